@@ -1,13 +1,16 @@
-"""The names of tests change no pass@k and no interval of a difference."""
+"""The names of tests change no pass@k, no mean of a record and no interval of a difference."""
 
 import itertools
+import math
 
 import numpy as np
 import pytest
 
 from forkline import compare, pool
 from forkline.pooling.comparison import compare_stored
-from forkline.pooling.pool import DEFAULT_OPTIONS, encode_records
+from forkline.pooling.index.score_index import FIRST_SUM, MEAN_SUM
+from forkline.pooling.pool import DEFAULT_OPTIONS, LocalReduction, encode_records
+from tests.cli.test_gate_fill_property import gate_records
 from tests.pooling.scores.score_builders import build_record, get_bounds, name_scores
 from tests.pooling.test_ambiguous_designs import build_shard
 from tests.pooling.test_renamed_evidence import FORMS, draw_run
@@ -111,3 +114,75 @@ def test_comparisons_with_ties_have_the_same_bits_in_any_order_and_partitioning(
 
 def test_pass_at_k_has_the_same_bits_in_any_order_and_partitioning():
     assert_same_bits(*(itertools.chain(*draw_reexecutions(count)) for count in (1, 3)))
+
+
+@pytest.mark.parametrize("repeat_count", [1, 3])
+def test_sums_of_a_record_are_correctly_rounded_under_any_names(repeat_count):
+    scores = np.random.default_rng(0).choice([0.1, 0.3, 0.7, 0.9], (64, repeat_count))
+    summaries = []
+    for first_test in FIRST_TESTS:
+        records = encode_records([build_record(0, name_scores(scores.tolist(), first_test))])
+        column = LocalReduction(records).columns.metrics.by_name["score"]
+        summaries.append(column.summaries[0, MEAN_SUM:].tolist())
+
+        assert column.summaries[0, FIRST_SUM] == math.fsum(scores[:, 0])
+    assert summaries == [summaries[0]] * len(summaries)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [[0.1, 0.2, 0.3, 0.6], [0.2, 0.1, 0.6, 0.3], [0.6, 0.3, 0.2, 0.1], [0.3, 0.6, 0.1, 0.2]],
+        [[0.1, 0.1, 0.1, 0.1], [0.1, 0.2, 0.3, 0.6], [0.5, 0.5, 0.5, 0.5], [0.2, 0.2, 0.2, 0.2]],
+    ],
+    ids=["equal_means", "mean_between_two_ranges"],
+)
+def test_renaming_tests_changes_no_hidden_fork(rows):
+    def list_figures(first_test):
+        result = pool(
+            build_record(n, name_scores(row, first_test + 4 * n), "snapshot", fork)
+            for fork in "ab"
+            for n, row in enumerate(rows)
+        )
+        return [*get_bounds(result.interval), *result.fork_layout.smallest_fork_sizes]
+
+    expected, *others = map(list_figures, FIRST_TESTS)
+
+    assert others == [pytest.approx(expected)] * len(others)
+
+
+def test_renaming_tests_changes_no_fork_layout_of_a_run_with_equal_means():
+    layouts = [pool(draw_run(2241, "scores", prefix)).fork_layout for prefix in "abcd"]
+    assert len({layout.branch_count for layout in layouts}) == 1
+
+
+def test_renaming_tests_changes_no_difference_whose_readings_have_equal_margins():
+    def compute_lower_bound(first_test):
+        a, b = (
+            [build_record(n, name_scores(row, first_test + 4 * n + start)) for n, start, row in run]
+            for run in (rows_a, rows_b)
+        )
+        return compare(a, b).interval.lower
+
+    # The worker, the index of the first test in its shard, and the scores.
+    rows_a = [(0, 0, [1, 1]), (0, 1, [0]), (1, 0, [0, 0]), (1, 0, [1, 1])]
+    rows_a += [(2, 0, [1, 1]), (2, 1, [0])]
+    rows_b = [(0, 0, [1, 1]), (1, 0, [0, 0, 1, 0]), (1, 0, [1, 0, 0, 0]), (2, 0, [0, 0])]
+
+    assert np.ptp(list(map(compute_lower_bound, FIRST_TESTS))) < 1e-9
+
+
+def test_renaming_tests_changes_no_gate_on_workers_with_unequal_records():
+    def compute_bounds(first_test):
+        records = [
+            build_record(n, name_scores(row[:size], first_test + 20 * n))
+            for n, rows in enumerate(passes.tolist())
+            for row, size in zip(rows, (20, 10), strict=True)
+        ]
+        return get_bounds(gate_records(records, expected_tests=162).interval)
+
+    passes = np.random.default_rng(0).random((8, 2, 20)) < 0.7
+
+    expected, *others = map(compute_bounds, FIRST_TESTS[:4])
+
+    assert others == [pytest.approx(expected)] * len(others)

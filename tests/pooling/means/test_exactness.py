@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "c3a408c7279e127fc9f7c09d2fbdcf49bc9acf3ba62e839ef7f0346b27ab7b8f"
+    "forkline/4": "3db7cb46d48852398077a74e500c638ee178667d627f1b86a59a6d3f61fadc71"
 }
 
 

@@ -49,6 +49,12 @@ def _list_sample_counts(worker: Worker) -> list[int]:
     return list(counts.values())
 
 
+def _compute_sort_key(stored: bytes) -> tuple[int, float, float]:
+    """Order a worker's records without their IDs, which depend on names. The largest is first."""
+    sections = canonical.split_sections(stored)
+    return -len(sections.keys), sections.estimate, sections.precision
+
+
 class ReportedRun:
     """The records of a run by worker. No attribute depends on their order or on copies."""
 
@@ -56,6 +62,9 @@ class ReportedRun:
         records_by_path = defaultdict(list)
         for _, stored in sorted({item[:RECORD_ID_SIZE]: item for item in records}.items()):
             records_by_path[tuple(canonical.read_path(stored))].append(stored)
+        for items in records_by_path.values():
+            if len(items) > 1:
+                items.sort(key=_compute_sort_key)
         self.workers = [
             Worker(path[:-1], path[-1], items) for path, items in sorted(records_by_path.items())
         ]

@@ -481,20 +481,34 @@ def _copy_scores(
     return stored_count
 
 
+@compile_inline_helper
+def _add_compensated(total: float, error: float, value: float) -> tuple[float, float]:
+    """Return `total + value`, and `error` plus the rounding error of that addition (TwoSum).
+
+    The names of tests order the addends. The final `total + error` is correctly rounded, and so
+    independent of that order, unless the sum of the errors needs over 53 bits.
+    """
+    new_total = total + value
+    added = new_total - total
+    return new_total, error + ((total - (new_total - added)) + (value - added))
+
+
 @compile_helper
 def _summarize_first_scores(
     values: Any, starts: Any, counts: Any, test_count: int, summary: Any
 ) -> None:
-    total, squares, lowest, highest = 0.0, 0.0, np.inf, -np.inf
+    total, error, lowest, highest = 0.0, 0.0, np.inf, -np.inf
     for i in range(len(counts)):
         if counts[i]:
             value = values[starts[i]]
-            total, lowest, highest = total + value, min(lowest, value), max(highest, value)
+            total, error = _add_compensated(total, error, value)
+            lowest, highest = min(lowest, value), max(highest, value)
+    total, squares, error = total + error, 0.0, 0.0
     for i in range(len(counts)):
         if counts[i]:
             deviation = values[starts[i]] - total / test_count
-            squares += deviation * deviation
-    summary[FIRST_SUM], summary[FIRST_SQUARED_DEVIATIONS] = total, squares
+            squares, error = _add_compensated(squares, error, deviation * deviation)
+    summary[FIRST_SUM], summary[FIRST_SQUARED_DEVIATIONS] = total, squares + error
     summary[FIRST_SPREAD] = highest - lowest
 
 
@@ -515,14 +529,16 @@ def _fingerprint_partial_metric(
 @compile_inline_helper
 def _summarize_means(means: Any, roots: Any, summary: Any) -> tuple[float, float]:
     """Fill the columns of `summary` that describe `means`, and return their range."""
-    total, squares, fingerprint, lowest, highest = 0.0, 0.0, 0.0, np.inf, -np.inf
+    total, error, fingerprint, lowest, highest = 0.0, 0.0, 0.0, np.inf, -np.inf
     for i in range(len(means)):
-        total, lowest, highest = total + means[i], min(lowest, means[i]), max(highest, means[i])
+        total, error = _add_compensated(total, error, means[i])
+        lowest, highest = min(lowest, means[i]), max(highest, means[i])
+    total, squares, error = total + error, 0.0, 0.0
     mean = total / max(1, len(means))
     for i in range(len(means)):
-        squares += (means[i] - mean) * (means[i] - mean)
+        squares, error = _add_compensated(squares, error, (means[i] - mean) * (means[i] - mean))
         fingerprint += means[i] * roots[i]  # other orders give other sums
     summary[FINGERPRINT] = fingerprint
-    summary[MEAN_SUM], summary[SQUARED_DEVIATIONS] = total, squares
+    summary[MEAN_SUM], summary[SQUARED_DEVIATIONS] = total, squares + error
     summary[MEAN_SPREAD] = highest - lowest
     return lowest, highest

@@ -33,6 +33,7 @@ from forkline.pooling.scores.group_spread import compute_relevance, estimate_gro
 from forkline.pooling.scores.score_queries import MomentsQuery, Sample, ScoreMoments, Totals
 
 _MIN_UNIT = 2.0**-1000  # its inverse must be finite
+_TIE_RATIO = 1 + 1e-9  # values within this ratio may differ by rounding only
 # More groups than this that have one score on a test have reproduced it, and not copied it.
 _MAX_COPY_COUNT = 3
 # A false finding that sizes predict scores costs little width, but its warning stops a gate.
@@ -226,7 +227,11 @@ def _reach_margins(fit: SampleFit, fits: list[SampleFit], distances: list[float]
         math.sqrt(item.total_square) + distance / unit
         for item, distance in zip(fits, distances, strict=True)
     ]
-    widest = fits[margins.index(margin := max(margins))]
+    margin = max(margins)
+    tied = [item for item, own in zip(fits, margins, strict=True) if own * _TIE_RATIO >= margin]
+    # A comparison subtracts a part of the branches' square, so the smallest one is the widest.
+    min_square = min(item.terms[0].square for item in tied)
+    widest = next(item for item in tied if item.terms[0].square <= min_square * _TIE_RATIO)
     fit = replace(fit.convert_unit(unit), terms=widest.terms)
     rest = max(0.0, margin * margin - fit.total_square)
     # The groups of any reading may hide a rare failure.
