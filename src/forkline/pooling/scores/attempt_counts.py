@@ -27,6 +27,9 @@ SIGNIFICANCE = 0.001
 _MIN_SUITE_HOLDER_COUNT, _MAX_SUITE_HOLDER_COUNT = 3, 16
 # The level at which records differ in `_list_completions`. A false finding only costs width.
 _RECORD_EFFECT_SIGNIFICANCE = 0.01
+# The levels if under half of the tests have several attempts: in place of SIGNIFICANCE, and for
+# the rule of the records with a private test, whose false findings cost less width.
+_FEW_RETRIES_SIGNIFICANCE, _ORIGINALS_SIGNIFICANCE = 0.01, 0.1
 _MAX_STOPPED_SHARE = 0.1  # of tests with at most half of the attempts, for `_list_completions`
 # With fewer tests, an allowance for the variance between attempts hides too many retries.
 _MIN_LARGE_TEST_COUNT = 50
@@ -101,12 +104,22 @@ def analyze_attempt_counts(
     noise = _estimate_attempt_variance(column, sums, center, unit) if is_large else 0.0
     z_scores = (_compute_slope_z_score(sums, suite_count, n, noise) for n in (1, 2))
     slope_z_score = max(z_scores, key=abs)
-    value = compute_critical_value(1 - SIGNIFICANCE, free_count := max(1, totals.test_count - 2))
+    has_few_repeats = 2 * totals.shared_count < totals.test_count
+    significance = _FEW_RETRIES_SIGNIFICANCE if has_few_repeats else SIGNIFICANCE
+    value = compute_critical_value(1 - significance, free_count := max(1, totals.test_count - 2))
     limit = value * math.sqrt((free_count + 2) / (free_count + value * value))  # as a z score
+    # A few retries do not reach `limit`, and can still move the estimate by a standard error.
+    may_have_few_retries = (
+        has_few_repeats
+        and abs(slope_z_score) > compute_critical_value(1 - _ORIGINALS_SIGNIFICANCE)
+        and sums.first_counts.min() > 0
+        and sums.shift_squares.any()
+    )
+    original_rules = [RetryRule(originals, 1)] if may_have_few_retries else []
     if not has_retries and abs(slope_z_score) <= limit:
         if sums.first_counts.max() < 2:
-            return None, []
-        return None, (yield from list_hidden_retry_rules(limit))
+            return None, original_rules
+        return None, original_rules + (yield from list_hidden_retry_rules(limit))
 
     extremes = [RetryRule(originals, suite_count, is_highest) for is_highest in (False, True)]
     completions = _list_completions(column, sums, grouping)
@@ -129,7 +142,7 @@ def analyze_attempt_counts(
         return None, extremes
     if is_predictive:
         return None, [*extremes, *completions]
-    return None, (yield from list_hidden_retry_rules(limit))
+    return None, original_rules + (yield from list_hidden_retry_rules(limit))
 
 
 def _list_completions(column: MetricColumn, sums: _AttemptSums, whole: Grouping) -> list[RetryRule]:
