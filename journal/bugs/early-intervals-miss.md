@@ -16,7 +16,7 @@ predicts score, or if the baseline scores differently on the reported tests.
 **Wrong guess.** A linear trend missed sorted scores, because an export lists each ingress's records in turn. The serial correlation finds them.
 
 **Open.** A rarer group, and first workers that all pass, give the same records as a run without that group and as a better model. No check at that
-look can tell them apart. `tests/known_issues/test_untraced_gaps.py` shows both.
+look can tell them apart. `tests/known_issues/test_untraced_gaps.py` shows both, the first for a prompt and for a cluster.
 
 **Rejected.** While only one prompt has been seen, giving an unseen group the largest share that n workers miss in 1% of runs, at either
 end of the range. These are 100 trials of a look after 50 of 200 workers with a pass rate of 0.75, where the rare prompt fails everything:

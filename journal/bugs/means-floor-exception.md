@@ -24,4 +24,4 @@ It also biased `naive` by 13%, and earlier releases would take such precisions f
 `Record.from_scores` and in the run, gives 0.0019 in every unit.
 
 **Test.** `test_interval_is_never_narrower_than_the_distinct_evidence`, which skipped such records, and
-`test_one_task_workers_have_the_floor_of_their_derived_precisions`.
+`test_one_task_workers_have_the_floor_of_their_derived_precisions`. `tests/known_issues/test_mean_model_limits.py` shows the dependence on the unit.

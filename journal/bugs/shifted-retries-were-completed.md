@@ -16,6 +16,9 @@ if every record had a private test.
 | Of passes, lower by 0.5, in five shards with a private test in every record | 50% | 100% |
 
 **Cost.** Of 100 runs with 10 and 20 private failures, the mean width rose from 0.100 to 0.107 and from 0.132 to 0.146. Private failures beside workers
-with significant effects keep the wide interval.
+with significant effects keep the wide interval: one private failure for each of 20 such workers takes the width from 0.10 to 0.87.
+
+**Failed attempt.** The narrow bound whatever the records' means is the version before this fix. It covered 50% of the table's last row.
+There, too, every record has a private test and the records' means differ.
 
 **Test.** `test_interval_covers_first_attempts_if_retries_of_high_scores_are_higher`; `tests/known_issues/test_private_failures_with_effects.py` for the cost.

@@ -19,5 +19,7 @@ all of its tests omit go uncounted, as do those that all tests of a record omit.
 - Always taking the slice's largest number: if failures are omitted, no test of a slice need have all attempts.
 
 **Open.** For a smaller or uneven slice, the table still takes the slice's largest number, and the run that of the record.
+The table has the same rows whether the slice had fewer trials by design or omitted its failures. The importer could keep the other rows' number of attempts,
+and so be as strict as the run on these slices alone. That has not been built or measured.
 
 **Test.** `tests/pooling/scores/test_slice_repeats.py`; `tests/known_issues/test_ambiguous_slices_and_tags.py`.

@@ -17,5 +17,7 @@ has `--allow-different-tests`. A tag that only one run has still applies to both
 **Rejected.** Listing no slice of such a tag: one retagged test would hide a regression in every other slice.
 
 **Open.** Outcomes under another name that only one run has. Their records equal those of a property that only one run declares.
+Take equal models, and tag the tests that B failed. Then take a fixed set of tests of that size that B always fails and A passes at its usual rate, while B passes
+all others. Both give the same distribution of records, and only in the second is A truly higher on the slice. A rule names that winner equally often in both.
 
 **Test.** `tests/pooling/scores/test_outcome_tags.py`; `tests/known_issues/test_ambiguous_slices_and_tags.py`.

@@ -1,10 +1,13 @@
 """Designs on which pooled means undercover, or are wider than needed."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy import stats
 
 import forkline
+from calibration.designs import build_shards
 from calibration.scenarios import SCENARIOS
 from calibration.trials import measure_scenario
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
@@ -29,6 +32,16 @@ from tests.pooling.means.coverage import (
 )
 def test_calibration_scenario_is_covered(names, has_trigger):
     [measurement] = measure_scenario(SCENARIOS[names[has_trigger]](), TRIAL_COUNT, seed=0)
+
+    assert_correct(measurement.coverage >= measurement.min_coverage, measurement)
+
+
+@xfail_with_trigger("the bias of precisions is below the error of the regression that shows it")
+def test_400_workers_whose_noise_grows_with_their_mean_are_covered(has_trigger):
+    workers = build_shards([20] * 400, 0.01, stddev_slope=100 * has_trigger)
+    scenario = replace(SCENARIOS["weak_costs_by_length"](), workers=workers)
+
+    [measurement] = measure_scenario(scenario, TRIAL_COUNT, seed=0)
 
     assert_correct(measurement.coverage >= measurement.min_coverage, measurement)
 

@@ -6,8 +6,9 @@ from scipy import stats
 from forkline import pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
-from tests.pooling.scores.score_builders import build_record, name_scores
+from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 from tests.pooling.scores.test_carried_scores import build_shard_records, draw_carried_scores
+from tests.pooling.scores.test_few_retries import draw_few_retries
 from tests.pooling.scores.test_retries_with_private_tests import build_retries
 
 
@@ -70,3 +71,42 @@ def test_retries_with_private_tests_and_a_small_bias_are_covered(has_trigger):
         return build_retries(scores, scores[0] >= 0.08 * has_trigger)
 
     assert_coverage(draw_records, 0.5, branch_depth=0)
+
+
+@xfail_with_trigger("a sample that misses a heavy tail has the scores of a light-tailed one")
+def test_costs_with_rare_extreme_values_are_covered(has_trigger):
+    extreme_rate = 0.01 * has_trigger
+
+    def draw_records(rng):
+        costs = rng.exponential(size=30) + 1000 * (rng.random(30) < extreme_rate)
+        return [build_record(0, name_scores(costs.tolist()))]
+
+    assert_coverage(draw_records, 1 + 1000 * extreme_rate)
+
+
+@xfail_with_trigger("forks that remain after pruning have the records of a better model")
+def test_run_with_pruned_forks_is_covered(has_trigger):
+    def draw_records(rng):
+        effects = rng.normal(0, 0.3, 32)
+        effects = effects[effects > 0] if has_trigger else effects[:16]
+        rows = enumerate(rng.normal(effects, 1, (50, len(effects))).T.tolist())
+        return [build_record(n, name_scores(row, 50 * n), "s", f"f{n}") for n, row in rows]
+
+    assert_coverage(draw_records, 0)
+
+
+@xfail_with_trigger("a private test makes a retry look like a shard that overlaps another")
+def test_few_retries_with_private_tests_are_covered(has_trigger):
+    def draw_records(rng):
+        return draw_few_retries(rng, 20, 8, has_private_tests=has_trigger)
+
+    assert_coverage(draw_records, 0, branch_depth=0)
+
+
+@xfail_with_trigger("beside a copy of the first attempt, no record has a private test")
+def test_copy_of_first_attempt_does_not_narrow_a_run_with_few_retries(has_trigger):
+    records = draw_few_retries(np.random.default_rng(0))
+    copy = records[0 if has_trigger else -1] | {"worker_id": "copy"}
+
+    widths = [get_width(pool(run, branch_depth=0).interval) for run in (records, [*records, copy])]
+    assert_correct(widths[1] >= 0.95 * widths[0], widths)

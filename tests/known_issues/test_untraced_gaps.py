@@ -104,3 +104,17 @@ def test_omitted_failures_do_not_beat_a_baseline_of_one_worker(has_trigger):
         records[0]["scores"] = dict(list(records[0]["scores"].items())[:200])
     verdict = forkline.compare(records, build_replicates(1)).verdict
     assert_correct(verdict == "inconclusive", verdict)
+
+
+@xfail_with_trigger("a cluster that few workers have can still be unseen after 44 workers")
+def test_sequential_interval_allows_for_a_rare_cluster(has_trigger):
+    records = build_records(BETTER, 50)
+    for index, record in enumerate(records):
+        is_rare = index < 2 and not has_trigger
+        record["tags"] = {
+            test: {"repo": "rare" if is_rare else "usual"} for test in record["scores"]
+        }
+        if is_rare:
+            record["scores"] = dict.fromkeys(record["scores"], 0)
+    interval = compute_early_interval(records, 200, cluster_by="repo")
+    assert_correct(interval.lower < 0.4, interval)
