@@ -11,7 +11,7 @@
 | Two readings had the same margin but for the last bit, and unequal terms of the branches. A comparison subtracts a part of that term | Among margins within a billionth of the largest, the reading with the smallest such term counts, which gives the widest difference |
 | A gate added omitted tests to the worker's record with the lowest ID | It takes the largest record, and then the lowest mean |
 
-With the first fix, renaming changed no field of 9,600 results in four families of runs. The second cause showed in one of about 900 comparisons after that,
+Renaming now changes no field of 7,200 results in four families of runs. The second cause showed in one of about 900 comparisons after the first fix,
 where it moved a bound by 0.00004. The tester's own input was not kept, so that is a likely match and no certain one.
 
 **Limit.** The compensation is exact while the sum of the rounding errors fits 53 bits. Scores that span over about ten orders of magnitude in one record can still change its last bit.
