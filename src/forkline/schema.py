@@ -317,6 +317,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     damaged_run_count: int = 0  # those of the blocked runs whose majority of disks is damaged
     missing_archive_count: int  # runs with sealed records that this node should hold and does not
     has_checked_archives: bool = True  # false until it has compared all runs with its disk
+    is_stale: bool = False  # no comparison with etcd and its peers for 10 s, so it may lack more
     # Its runs that are on fewer nodes than the replication factor, or on one that is leaving.
     under_replicated_run_count: int = 0
     under_replicated_run_ids: list[str] = []  # at most five of them

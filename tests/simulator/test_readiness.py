@@ -3,17 +3,24 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from forkline.metadata.endpoints import MetadataQuotaError
+from forkline.replication.replica_messages import PeekStream
 from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress
+from tests.simulator.faults import list_process_names
 from tests.simulator.test_recovery_faults import (
     call_ingress,
     create_run,
     delete_files,
     start_machines,
+    submit_records,
 )
 from tests.simulator.unchecked_steps import (
+    block_messages,
     create_sealed_run,
+    disconnect_store,
     get_cluster_status,
     get_outcome,
     restart_with_settings,
@@ -71,6 +78,35 @@ def test_status_fails_while_etcd_refuses_writes_for_its_quota():
         status = await get_cluster_status(cluster.machines[0])
         assert not status.is_healthy
         assert "--quota-backend-bytes" in status.problems[0]
+
+    simulate(steps)
+
+
+@pytest.mark.parametrize("is_store_reachable", [False, True])
+def test_status_fails_until_a_reconnected_node_has_what_it_missed(is_store_reachable):
+    async def steps(cluster):
+        node, *others = cluster.machines
+        await create_run(node, "open")
+        await asyncio.sleep(3)
+        store_blockage = None if is_store_reachable else disconnect_store(cluster, [node])
+        blockage = block_messages(cluster, list_process_names(others), list_process_names([node]))
+        await submit_records(others[0], [0], "open")
+        if store_blockage:
+            await create_sealed_run(others[0])
+        await asyncio.sleep(20)
+        cluster.network.unblock(blockage)
+        if store_blockage:
+            await asyncio.sleep(20)
+            status = await get_cluster_status(others[0])
+            assert not status.is_healthy
+            assert f"node {node.node_name} has not compared" in status.problems[0]
+            cluster.network.unblock(store_blockage)
+        async with asyncio.timeout(20):
+            while not (await get_cluster_status(others[0])).is_healthy:
+                await asyncio.sleep(0.01)
+        handlers = cluster.network.servers[node.replica_name].handlers
+        assert (await handlers[PeekStream](PeekStream("open#0"))).record_count == 1
+        assert node.get_status().missing_archive_count == 0
 
     simulate(steps)
 

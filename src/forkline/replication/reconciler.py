@@ -6,6 +6,7 @@ import itertools
 import logging
 import math
 import operator
+from collections import deque
 from collections.abc import AsyncIterator
 from typing import Literal, NoReturn
 
@@ -61,6 +62,7 @@ POLL_INTERVAL_SECONDS = 0.5
 MAX_POLLS_PER_SECOND = 50
 REPAIR_INTERVAL_SECONDS = 1.0
 RECOVERY_INTERVAL_SECONDS = 0.1
+MAX_COMPARISON_AGE_SECONDS = 10.0  # a poll and two repairs take about 3 s
 ARCHIVE_CHECK_SECONDS = 1.0
 SCRUB_INTERVAL_SECONDS = 7 * 86_400.0
 MAX_JOB_COUNT = 256
@@ -115,7 +117,10 @@ class Reconciler:
         self._requested_sweeps: list[_Sweep] = [
             "scrub" if replica.store.log.has_stopped_for_damage else "local"
         ]
-        self._scrubbed_at = asyncio.get_running_loop().time()
+        self._scrubbed_at = self._polled_at = asyncio.get_running_loop().time()
+        # `_polled_at` before each of the last two repairs. What the disk lacked at the first of
+        # these times, it has since copied or reports in its status.
+        self._comparison_times = deque([self._polled_at], maxlen=2)
         if replica.archives.sizes and not witness.copies.header.is_complete:
             self._scrubbed_at = -math.inf  # the archives are of 0.1.0, or the disk is damaged
         self._nodes: dict[str, Node] | None = None
@@ -189,9 +194,16 @@ class Reconciler:
         """Start both polls together, so that they share one request to the store."""
         while True:
             jobs.start("poll of nodes", self._poll_nodes)
-            jobs.start("poll of runs", self.poller.poll_notifications)
-            shared_seconds = len(self._member_names) / MAX_POLLS_PER_SECOND
-            await asyncio.sleep(max(POLL_INTERVAL_SECONDS, shared_seconds))
+            jobs.start("poll of runs", self._poll_runs)
+            await asyncio.sleep(self._compute_poll_interval())
+
+    def _compute_poll_interval(self) -> float:
+        return max(POLL_INTERVAL_SECONDS, len(self._member_names) / MAX_POLLS_PER_SECOND)
+
+    async def _poll_runs(self) -> None:
+        started_at = asyncio.get_running_loop().time()
+        await self.poller.poll_notifications()
+        self._polled_at = started_at
 
     async def _poll_nodes(self) -> None:
         await self._load_nodes()
@@ -244,6 +256,7 @@ class Reconciler:
         further_ids = [run_id for run_id in lagging_ids if run_id not in self._under_replicated_ids]
         run_ids = itertools.chain(self._under_replicated_ids, further_ids)
         refusal = self._witness.refusal
+        age_seconds = asyncio.get_running_loop().time() - self._comparison_times[0]
         return ReplicaStatus(
             open_run_count=len(self.poller.open_run_ids),
             recovering_run_count=len(self._repairer.list_recovering_streams()),
@@ -252,6 +265,7 @@ class Reconciler:
             has_checked_archives=self._has_swept
             and {*request.removed_names} <= self._removed_names
             and request.membership_key in (None, self._membership_key),
+            is_stale=age_seconds > MAX_COMPARISON_AGE_SECONDS + self._compute_poll_interval(),
             under_replicated_run_count=len(self._under_replicated_ids) + len(further_ids),
             under_replicated_run_ids=[*itertools.islice(run_ids, MAX_NAMED_RUNS)],
             blocked_run_count=len(replica.blockers),
@@ -360,7 +374,9 @@ class Reconciler:
     async def _repair_forever(self) -> NoReturn:
         while True:
             self._replica.store.log.record_caught_up(not self._repairer.list_recovering_streams())
-            await self._repairer.repair_changes()
+            polled_at = self._polled_at
+            if await self._repairer.repair_changes():
+                self._comparison_times.append(polled_at)
             self._replica.require_current_epoch()
             is_recovering = self._repairer.list_recovering_streams()
             await asyncio.sleep(

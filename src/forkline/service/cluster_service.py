@@ -42,6 +42,10 @@ QUOTA_MESSAGE = (
     "--quota-backend-bytes"
 )
 NO_VOTE_MESSAGE = "votes once it has copied the metadata and reached the other nodes of its group"
+STALE_MESSAGE = (
+    "has not compared its disk with etcd and its peers recently, and may lack records; if that "
+    "lasts, check its connections to them"
+)
 
 Membership = Literal["member", "draining", "removed"]
 
@@ -106,6 +110,8 @@ class ClusterService:
             )
         problems += describe_handoff(self._context, layout) if is_metadata_available else []
         is_metadata_available &= not refusals
+        if is_metadata_available and not problems:  # most of those make a node stale too
+            problems += (f"node {n} {STALE_MESSAGE}" for n, r in replicas.items() if r.is_stale)
         is_ready = all(status.state == "ready" for status in statuses)
         return ClusterStatus(
             nodes=statuses,

@@ -100,17 +100,23 @@ class Repairer:
         }
         return list(self._missed_batches)
 
-    async def repair_changes(self) -> None:
-        """ListStreams the peers once, and start pulling what this node lacks."""
+    async def repair_changes(self) -> bool:
+        """List the peers once, and start pulling what this node lacks. Return whether any answered.
+
+        A batch that this node has missed counts as lagging after two such calls.
+        """
         changes = asyncio.ensure_future(self._find_changes())
         if self.list_recovering_streams():  # a recovery does not wait for a silent peer twice
             await asyncio.wait([changes], timeout=MAX_CHANGES_WAIT_SECONDS)
         else:
             await changes
-        streams = [*self.list_recovering_streams(), *(changes.result() if changes.done() else ())]
+        changed_streams = changes.result() if changes.done() else None
+        streams = [*self.list_recovering_streams(), *(changed_streams or ())]
         await self._repair_streams(list({s.stream_id: s for s in streams}.values()))
+        return changed_streams is not None
 
-    async def _find_changes(self) -> list[Stream]:
+    async def _find_changes(self) -> list[Stream] | None:
+        """Return None if the node has peers to ask, and none answers."""
         replica = self._replica
         for name in replica.context.directory.list_removed_names():
             self._unlisted_ids.pop(name, None)
@@ -121,6 +127,8 @@ class Repairer:
         }
         transport = replica.context.transport
         replies = await call_replicas(transport, requests, StreamChanges, LISTING_TIMEOUT_SECONDS)
+        if requests and not replies:
+            return None
         stream_ids: dict[str, None] = {}
         for peer, changes in replies.items():
             self._peer_versions[peer] = changes.version
