@@ -164,3 +164,20 @@ def test_table_past_the_limits_of_a_record_is_split(open_table, monkeypatch):
 def test_ambiguous_or_invalid_table_names_the_cause(open_table, content, message):
     with pytest.raises(InvalidRecordError, match=rf"scores\.csv: .*{message}"):
         open_table(content)
+
+
+def test_percentage_without_its_sign_is_refused(open_table):
+    with pytest.raises(InvalidRecordError, match="'52' may be a percentage, as '48%' is"):
+        list_records(open_table("task_id,score\na,48%\nb,52\nc,50%\n"))
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "task_id,score\na,48%\nb,0.52\nc,1\nd,0\n",
+        "task_id,score\na,150%\nb,1.5\n",
+        "task_id,metric,score\na,score,48%\na,steps,52\n",
+    ],
+)
+def test_percentages_beside_other_numbers_are_read_if_unambiguous(open_table, content):
+    assert len(list_records(open_table(content))) == 1

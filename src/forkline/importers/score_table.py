@@ -29,6 +29,7 @@ from forkline.importers.table_repeats import NUMBERED_ID, TableRows, check_unnum
 from forkline.importers.table_scores import (
     SUMMARY_LABEL,
     check_decimal_marks,
+    check_percent_signs,
     find_summary_row,
     is_score,
     parse_score,
@@ -253,11 +254,12 @@ class _TableImport:
         for index, column_metric in self._metrics.items():
             self._check_readable(index)
             name, is_first = self._header.names[index], index == self._columns.scores[0]
-            check_decimal_marks(self._table.read_column(index), name)
+            cells = self._table.read_column(index)
+            check_decimal_marks(cells, name)
             rows_by_metric: dict[str, list[tuple[int, float]]] = defaultdict(list)
             parse = functools.partial(parse_score, column=name, score_values=score_values)
             parse_text = functools.cache(parse)
-            for row_index, cell in enumerate(self._table.read_column(index)):
+            for row_index, cell in enumerate(cells):
                 metric = column_metric
                 if (row_metric := self._row_metrics[row_index]) is not None:
                     metric = row_metric if is_first else f"{row_metric}/{column_metric}"
@@ -270,6 +272,7 @@ class _TableImport:
                         rows_by_metric[metric].append((row_index, score))
             for metric, rows in rows_by_metric.items():
                 self._check_summary_rows(rows)
+                check_percent_signs(((cells[row], score) for row, score in rows), name)
                 if ranks:
                     rows.sort(key=lambda row: ranks[row[0]])
                 yield from ((row_index, metric, score) for row_index, score in rows)

@@ -82,6 +82,22 @@ def check_decimal_marks(cells: Iterable[object], column: str) -> None:
         )
 
 
+def check_percent_signs(scores: Iterable[tuple[object, float]], column: str) -> None:
+    """Refuse a number such as 52 beside one such as 48%. `scores` has one metric's cells."""
+    percentages: dict[object, float] = {}
+    plain_cell = None
+    for cell, score in scores:
+        if type(cell) is str and cell.endswith("%"):
+            percentages[cell] = abs(score)
+        elif 1 < abs(score) <= 100:
+            plain_cell = cell
+    if plain_cell is not None and percentages and max(percentages.values()) <= 1:
+        raise InvalidRecordError(
+            f"{column} {plain_cell!r} may be a percentage, as {next(iter(percentages))!r} is; "
+            "write all scores with a percent sign or all without"
+        )
+
+
 def _find_subtotal_row(scores: list[float]) -> int | None:
     """Return the first row that is not pass/fail, if each such row aggregates the rows above it."""
     indexes = [
