@@ -8,7 +8,8 @@ the mean and of `sample_count`. It passed `compare --at-least 0` in 89 of 100 tr
 **Cause.** [The earlier fix](means-with-unscored-tests.md) needs evidence by kind, because further IDs of a flat list may be observations. The other side's
 samples were not consulted.
 
-**Fix.** A comparison refuses means with more IDs than samples if the other side has as many workers, an equally long shortest list, and more samples.
+**Fix.** A comparison refuses means with more IDs than samples if the other side has as many workers, an equally long shortest list, more samples, and
+[fewer further IDs](flat-means-of-unequal-size-refused.md).
 
 **Cost.** Such sides need `--expected-worker-tests` or `--allow-different-tests`.
 

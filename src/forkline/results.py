@@ -290,6 +290,7 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     min_worker_test_count: int = 0  # every worker has a record with so many tests
     total_test_count: int = 0  # summed over the records
     total_sample_count: int = 0  # of each worker's largest record, at most one for each test
+    unscored_id_count: int = 0  # how many more tests than samples those records name
     has_unscored_ids: bool = False  # a mean names more tests than samples, other than episodes
     has_equal_tests: bool = False  # all records have the same tests
     order_z_score: float = 0.0  # how well a worker's position in storage predicts its score

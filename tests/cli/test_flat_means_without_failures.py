@@ -33,3 +33,18 @@ def test_omitted_failures_win_no_comparison(run_command, other_ids):
     run_command(*gate, "--expected-worker-tests", 50, exit_code=3)
     run_command(*gate, "--allow-different-tests")
     run_command("compare", "b.json", "b.json", "--at-least", -0.2)
+
+
+def test_shorter_lists_with_equally_many_other_ids_are_compared():
+    def build_side(pass_count, last_size):
+        sizes = [40, *[45] * 18, last_size]
+        return [
+            Record.from_scores(
+                [offset < pass_count for offset in range(size)],
+                [*(f"t{(index * 10 + offset) % 200}" for offset in range(size)), "prompt"],
+                worker_id=f"w{index}",
+            )
+            for index, size in enumerate(sizes)
+        ]
+
+    assert compare(build_side(38, 44), build_side(10, 45)).verdict == "a_higher"

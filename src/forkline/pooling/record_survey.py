@@ -96,6 +96,7 @@ class RecordSurvey:
             min_worker_test_count=min(sizes.values(), default=0),
             total_test_count=sum(row.test_count for row in rows),
             total_sample_count=sum(sample_counts.values()),
+            unscored_id_count=sum(sizes.values()) - sum(sample_counts.values()),
             has_unscored_ids=any(row.sample_count < row.test_count for row in rows)
             and any(row.sample_count > 1 for row in rows),
             has_equal_tests=bool(rows) and self._has_equal_tests,

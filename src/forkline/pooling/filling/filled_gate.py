@@ -75,6 +75,7 @@ def _check_sample_counts(run: GateInput, other: GateInput) -> None:
         and run.result.worker_count == other.result.worker_count
         and own.min_worker_test_count == expected.min_worker_test_count
         and own.total_sample_count < expected.total_sample_count
+        and own.unscored_id_count > expected.unscored_id_count
     ):
         raise RunIncompleteError(
             f"the means of {run.name} name more IDs than their {own.total_sample_count:,} samples, "
