@@ -10,6 +10,8 @@ empty entries. In the quorum of a and c, neither node named the runs.
 
 **Fix.** The pass after each start stores a digest in memory for every 50 rows, and writes update those. A scan also reads the ranges
 that cover it, and compares their digests. So it reads its rows twice, and about 50 more; so does a lookup of an absent key.
+Only a scan splits a range that has grown. The first one after many writes to a range, as on a replaced disk, reads all of it
+while writes wait: 1.3 s and about 200 MiB for a million rows, in one trial.
 
 **Limit.** A scan is not checked until that pass has reached its keys. The pass then finds the damage. Refusing lists until then
 would make each restart an outage that grows with the number of runs. `tests/known_issues/test_unverified_index.py` shows the limit.
