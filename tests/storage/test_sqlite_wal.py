@@ -49,8 +49,13 @@ def test_intact_wal_is_replayed(tmp_path, files):
 def test_flipped_bit_is_detected(tmp_path, files):
     database, wal, used_bytes = files
     rng, last_frame_offset = random.Random(0), used_bytes - FRAME_BYTES
-    header_offsets = [*range(HEADER_BYTES), *range(last_frame_offset + 8, last_frame_offset + 16)]
     page_offsets = range(HEADER_BYTES, used_bytes - 2 * FRAME_BYTES)  # before the last transaction
+    header_offsets = [
+        *range(HEADER_BYTES),
+        *(start + index for start in page_offsets[::FRAME_BYTES] for index in range(24)),
+        *range(last_frame_offset - FRAME_BYTES + 4, last_frame_offset - FRAME_BYTES + 16),
+        *range(last_frame_offset + 8, last_frame_offset + 16),
+    ]
     for offset in header_offsets + rng.sample(page_offsets, 30):
         content = bytearray(wal)
         content[offset] ^= 1 << rng.randrange(8)
