@@ -13,7 +13,17 @@ that cover it, and compares their digests. So it reads its rows twice, and about
 Only a scan splits a range that has grown. The first one after many writes to a range, as on a replaced disk, reads all of it
 while writes wait: 1.3 s and about 200 MiB for a million rows, in one trial.
 
-**Limit.** A scan is not checked until that pass has reached its keys. The pass then finds the damage. Refusing lists until then
-would make each restart an outage that grows with the number of runs. `tests/known_issues/test_unverified_index.py` shows the limit.
+## Before the verification
 
-**Test.** `test_damaged_header_of_an_index_page_shortens_no_scan` in `tests/storage/test_sorted_table.py`.
+That fix left the time from a start to the end of its pass, because refusing lists until then "would make each restart an outage". An independent reviewer (a model)
+found that too strong: one restarted node leaves a majority. On real processes, with a's index damaged while it was stopped, c full and b paused, lists
+answered 200 with 201 of 300 runs. A backup takes its runs from such a list. The reviewer also found that the first pass over a table of an earlier release, which has no digest, accepted a damaged index.
+
+**Fix.** A node answers lists only after its pass, as it already did for reads without etcd. The same script now gets 503, and all 300 runs without the damage.
+A pass without a digest ends with SQLite's integrity check.
+
+**Cost.** After a restart of a majority of a home group, or of one node while another is down, lists and backups wait for the pass. For a synthetic table of 50,000 runs in the page cache,
+it took 1.4 to 2.5 s on a busy machine. The integrity check took 0.7 s, during which the node stores no metadata; it runs at the upgrade.
+
+**Tests.** `test_damaged_header_of_an_index_page_shortens_no_scan` and `test_first_verification_finds_rows_that_an_index_page_hides` in `tests/storage/test_sorted_table.py`;
+`tests/simulator/test_unverified_tables.py`.

@@ -189,6 +189,18 @@ def test_damaged_header_of_an_index_page_shortens_no_scan(tmp_path, key_count):
             assert table.scan("i/", "j", 1000) == entries, bit_index
 
 
+def test_first_verification_finds_rows_that_an_index_page_hides(tmp_path):
+    """A table of an earlier release has no digest to compare."""
+    path = tmp_path / "table"
+    with closing(SqliteTable(path)) as table:
+        table.write({f"i/sealed/{index}": b"" for index in range(3)})
+    content = bytearray(path.read_bytes())
+    content[2 * 4096 + 4] ^= 1  # the low byte of the cell count in the root page of the index
+    path.write_bytes(content)
+    with closing(SqliteTable(path)) as table, pytest.raises(CorruptDataError):
+        verify_entries(table)
+
+
 def test_scans_between_writes_and_verification_steps_find_no_damage(tmp_path, monkeypatch):
     monkeypatch.setattr(sorted_table, "VERIFICATION_PAGE_SIZE", 70)
     rng, keys = random.Random(0), [f"{index:03}" for index in range(600)]

@@ -158,7 +158,9 @@ class SqliteTable:
             if len(rows) == VERIFICATION_PAGE_SIZE:
                 self._verified_key, self._verified_digest = keys[-1], digest
                 return False
-            if self._digest not in (None, digest):
+            if self._digest is None:  # no stored digest shows the rows that the index hides
+                self.verify_structure()
+            elif self._digest != digest:
                 raise CorruptDataError(
                     f"{self._path}: the entries have digest {digest}, expected {self._digest}"
                 )
