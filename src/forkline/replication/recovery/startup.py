@@ -148,8 +148,9 @@ class _Start:
         last = self._apply_memory(last)
         witness = self._witness
         witness.is_admitted = previous.protocol_version < FIRST_WITNESS_PROTOCOL_VERSION
-        witness.is_continuous = self._local_checkpoint.is_continuous or has_ended_before_upgrade(
-            self._host, last.process
+        # A killed process of an earlier release has left a WAL, whose end can be lost undetected.
+        witness.is_continuous = self._local_checkpoint.is_continuous or (
+            last.is_final and has_ended_before_upgrade(self._host, last.process)
         )
         epoch = max(last.epoch, registry.generation.forgotten_epoch) + 1
         history = advance_history(history, last, epoch, self._classify_disk)
