@@ -1,4 +1,4 @@
-"""Damage to the WAL of a killed earlier release does not roll its table back."""
+"""Damage to the WAL that an earlier release has left does not roll its table back."""
 
 from contextlib import suppress
 

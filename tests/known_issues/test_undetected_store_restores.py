@@ -1,8 +1,11 @@
 """A restore of the metadata store undoes no confirmed change."""
 
+import asyncio
+
 import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import (
     delete_files,
     remove_node,
@@ -10,7 +13,15 @@ from tests.simulator.test_recovery_faults import (
     submit_records,
 )
 from tests.simulator.test_restored_sealed_runs import restore_before_change
-from tests.simulator.unchecked_steps import delete_run, get_outcome, get_run, pin_run, simulate
+from tests.simulator.unchecked_steps import (
+    create_sealed_run,
+    delete_run,
+    get_outcome,
+    get_run,
+    pin_run,
+    simulate,
+    stop_cleanly,
+)
 
 
 async def submit_late_record(machine):
@@ -39,5 +50,31 @@ def test_change_is_not_lost_silently_with_the_store_and_a_majority(
         if outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
             run = await get_run(outdated)
             assert_correct(run.is_pinned or run.has_late_records or run.lost_disks, run)
+
+    simulate(steps)
+
+
+@xfail_with_trigger("old block devices and a store as old look like a power loss")
+@pytest.mark.parametrize("change_run", [pin_run, delete_run])
+def test_change_is_not_lost_silently_with_the_store_and_rolled_back_devices(
+    change_run, has_trigger
+):
+    async def steps(cluster):
+        outdated, *majority = cluster.machines
+        await create_sealed_run(outdated)
+        await stop_cleanly([outdated])
+        image = cluster.metadata.take_image()
+        volumes = [copy_volume(machine, is_block_copy=True) for machine in majority]
+        await change_run(majority[0])
+        for machine in majority:
+            machine.lose_power()
+        for machine, volume in zip(majority[: 1 + has_trigger], volumes, strict=False):
+            machine.file_system.mount_volume(volume)
+        cluster.replace_store(image)
+        await start_machines(cluster.machines)
+        await asyncio.sleep(3)
+        if outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
+            run = await get_run(outdated)
+            assert_correct(run.is_pinned or run.lost_disks, run)
 
     simulate(steps)
