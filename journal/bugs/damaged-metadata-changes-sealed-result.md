@@ -46,3 +46,5 @@ An operator can make the last check: `forkline pool` of 0.1.0 on the run's expor
 
 **Tests.** `tests/simulator/test_metadata_damage.py`, `tests/cluster/test_damaged_metadata_files.py`, and
 `test_every_flipped_bit_and_every_truncation_is_detected` in `tests/metadata/test_model.py`.
+
+**Review.** An independent reviewer (a model) confirmed that two checks for 0.1.0 were tried and failed. A fix is possible, by pooling with that release's code, and was not tried.

@@ -22,3 +22,23 @@ killed before those commits. 0.3.0 stored their number nowhere else. That is [a 
 upgrade excludes it unless the disk is full: SIGTERM merges and removes the WAL only if there is space.
 
 **Test.** `tests/storage/test_sqlite_wal.py`.
+
+## A killed node trusted its table
+
+An independent reviewer (a model) agreed that no check can see every such loss, but not that nothing can be done. On real processes, A and B of 0.3.0 confirmed a pin
+while C was down, and were killed. With one bit flipped in A's last transaction, or its WAL as before the pin, and etcd restored, the upgraded A and C served the run unpinned. B's return did not bring the pin back.
+
+**Cause.** A process of an earlier release that had ended on this kernel counted as continued, so its node voted at once.
+
+**Fix.** That now needs a clean stop. After a kill, the node votes once its peers have checked the store, as after a reboot. Both cases then wait for B, and keep the pin.
+
+**Cost.** After a kill of the earlier release, an upgraded group of three serves only once all its nodes have started, a lost one on an empty directory.
+
+**Test.** `tests/simulator/test_upgrade_after_kill.py`.
+
+**Still open.** The rollback itself is undetected, so it counts if every other disk with that change is lost too. A WAL that a clean stop leaves on a full disk is still trusted.
+The same rule could cover it, but was not tried: it would also make that node recover its open runs from peers, without space.
+
+**The narrowed test.** Accepting a torn transaction took the last transaction's pages, checksums and page numbers out of `test_flipped_bit_is_detected`. The reviewer found that justified, since a kill leaves
+a frame whose checksum fails, and flipped each bit of every frame header: only those of the last transaction pass. The test had also lost its only whole frame header, and now has all earlier ones.
+A checksum that is off by one bit could be told from a torn page. That was not built, since it covers no other damage.

@@ -26,3 +26,5 @@ may exist, so the second serves too, and it has no bit that names the other node
 
 **Tests.** `test_empty_disks_found_no_cluster_beside_running_nodes_with_runs` in `tests/simulator/test_rolled_back_disks.py`, and
 `tests/cluster/test_empty_disk_on_emptied_store.py`. `tests/known_issues/test_unwitnessed_metadata.py` shows what is open.
+
+**Review.** An independent reviewer (a model) found the argument sound for the released commands. A required step that creates a cluster would fix the bug, and break every existing first start; it was not tried.

@@ -27,3 +27,7 @@ the first request of every whole export that was posted in parts. Of 4,000 recor
 500 lines, and 3,999 from single lines. It was not kept. Those programs work with 0.3.0, and one that continues after an error would get the very
 partial run that the refusal is to prevent, because no later part has a start. A broken download never ends between two lines, so a cut body
 comes from a later step, and equals the first part of a split byte for byte.
+
+**Review.** An independent reviewer (a model) agreed that no rule can judge the request: its bytes equal the first part of a split. It did not agree that no fix exists. If the start delimiter carried the export's
+record count, a node could store that, and a seal with fewer records could count as incomplete. That would survive a retry with parsed records and notice a missing middle part, the two reasons for which the marks were undone.
+It needs a new export format and a commit in the path of a submission, and was not tried.

@@ -31,3 +31,6 @@ A tool that walks the directory of a busy node can report a vanished marker. The
 | 9,300 | ext4 with a journal, on a loop device | 3 | 30-33 | 36-42 |
 
 **Tests.** `tests/replication/test_restore_markers.py`, `tests/cluster/test_restored_files.py` and `tests/cluster/test_changed_attributes.py`.
+
+**Open: no inode generations.** There, `chmod` after a power loss still counts as a restore (`tests/known_issues/test_attributes_without_inode_generations.py`), which is a false refusal and loses no record.
+An independent reviewer (a model) found neither an attempt nor a proof. A marker's birth time or file handle could stand in for the generation where the file system has one; that was not tried.

@@ -51,3 +51,5 @@ Replacing a minority costs one more commit and fsync.
 **Test.** `tests/simulator/test_lost_homes.py`, and `test_lost_home_majority_serves_gates_and_backups_but_no_deletion` in `tests/cluster/test_damaged_disks.py`.
 `tests/known_issues/test_undetected_store_restores.py` shows what is open. The simulator now excuses
 an old process's reply only beside a clone, and fails if a disk that it never damaged counts as lost.
+
+**Review.** An independent reviewer (a model) found the argument for the open case sound. etcd's Raft term and cluster ID do not help, since a copy of its data directory keeps both. The full refusal remains the only fix, and breaks the promise of sealed results.

@@ -10,3 +10,6 @@ after SIGTERM, or after SIGKILL on the same kernel, serves all records.
 **Open.** Ignoring markers beside a checkpoint of 0.3.0 would also pass a backup from before the upgrade, which loses records silently. Delete `markers/` at the downgrade.
 
 **Test.** `tests/known_issues/test_markers_after_downgrade.py`.
+
+**Review.** An independent reviewer (a model) found that this rejects one rule, and does not show that no fix exists. A marker that records its time could be compared with the start of the 0.3.0 process; that rests on clocks, and was not tried.
+The bug is a false refusal, and loses no record.

@@ -35,3 +35,5 @@ either: a restored cluster is the right one after a disaster, while the lost one
 intended cluster, separates the histories. HTTP clients can send `Forkline-Cluster-Id`, and a copy with another secret refuses the original's tokens.
 
 **Tests.** `tests/client/test_cluster_identity.py`; `tests/known_issues/test_urls_of_two_clusters.py` for the silent cluster.
+
+**Review.** An independent reviewer (a model) found the argument sound for a client that has only URLs. An option that names the intended cluster would help those who set it; the Python client and the commands have none, and it was not tried.
