@@ -64,6 +64,15 @@ def _check_reducers(first: DefinedScores, second: DefinedScores) -> None:
             )
 
 
+def _check_score_scales(first: DefinedScores, second: DefinedScores) -> None:
+    names = {part.definition.score_scales.get(part.metric): part.name for part in (first, second)}
+    if "percentages" in names and "points" in names:
+        raise ConflictError(
+            f"{names['percentages']} has percentages, which count as 0 to 1, and {names['points']} "
+            "has numbers above 1; write all scores with a percent sign or all without"
+        )
+
+
 def _check_metrics(
     first: DefinedScores, second: DefinedScores, has_shared_tests: bool, is_pooled: bool
 ) -> None:
@@ -137,6 +146,7 @@ def _check_test_identities(parts: Sequence[DefinedScores], options: ImportOption
 def _check_pairs(parts: Sequence[DefinedScores], options: ImportOptions, is_pooled: bool) -> None:
     for first, second, has_shared_tests in _iterate_related_pairs(parts):
         _check_reducers(first, second)
+        _check_score_scales(first, second)
         if not options.declares_one_metric:
             _check_metrics(first, second, has_shared_tests, is_pooled)
         if has_shared_tests and is_pooled:

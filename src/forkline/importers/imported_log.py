@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, S
 from dataclasses import dataclass, field
 from decimal import Decimal
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, Literal, TypeAlias
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
 from forkline.importers.import_options import ImportOptions, InputKind, format_names
@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 DiagnosticHandler: TypeAlias = Callable[[str], None]
 RepeatsByTest: TypeAlias = dict[str, list[float | None]]  # None is an attempt that errored
 AttemptRank: TypeAlias = tuple[int, ...]  # the numbers by which a table orders a test's attempts
+# "percentages": mostly cells such as 48%, none above 100%. "points": plain numbers such as 52.
+ScoreScale: TypeAlias = Literal["percentages", "points"]
 
 MAX_AUTOMATIC_TAG_COUNT = 8
 MAX_AUTOMATIC_TAG_LENGTH = 64  # characters of a name or value
@@ -69,6 +71,7 @@ class ImportedLog:
     trials: Collection[object] = ()  # of a table: the distinct cells of its attempt columns
     source_metrics: dict[str, str] = field(default_factory=dict)  # names in the file, by alias
     offered_metrics: Collection[str] = ()  # the metrics of a log, or the columns of a table
+    score_scale: ScoreScale | None = None  # of `metric` in a table
     omitted_tags: Collection[str] = ()  # fields of the tests that are not in `tags`
     scorer_options: dict[str, object] = field(default_factory=dict)  # by metric
     epoch_count: int | None = None  # if the expected score under `reducer` depends on it

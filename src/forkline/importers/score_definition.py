@@ -14,7 +14,12 @@ import msgspec
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions, InputKind, format_names
-from forkline.importers.imported_log import MAX_AUTOMATIC_TAG_LENGTH, ImportedLog, hash_content
+from forkline.importers.imported_log import (
+    MAX_AUTOMATIC_TAG_LENGTH,
+    ImportedLog,
+    ScoreScale,
+    hash_content,
+)
 from forkline.importers.unnamed_workers import UnnamedWorkers
 from forkline.records import Record
 from forkline.records.record_layout import DEFAULT_METRIC
@@ -44,6 +49,7 @@ class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     source_metrics: dict[str, str | None] = {}
     excluded_metrics: list[str] = []  # of an import by 0.3.0: those that differ from `score`
     offered_metrics: list[str] = []  # the metrics of a log, or the columns of a table
+    score_scales: dict[str, ScoreScale] = {}  # by stored name, of a table's selected metric
     omitted_tags: list[str] = []  # fields that the file has, and its records do not
     test_id: Literal["content", "name"] | None = None
 
@@ -139,6 +145,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         score_values=dict(islice(options.score_values.items(), _MAX_NAME_COUNT)),
         source_metrics=source_metrics,
         offered_metrics=_limit_names(log.offered_metrics),
+        score_scales={log.metric: log.score_scale} if log.score_scale else {},
         omitted_tags=_limit_names(log.omitted_tags),
         test_id=options.test_id,
     )

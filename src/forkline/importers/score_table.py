@@ -18,6 +18,7 @@ from forkline.importers.imported_log import (
     AttemptRank,
     ImportedLog,
     RepeatsByTest,
+    ScoreScale,
     TagFields,
     hash_content,
     is_skipped,
@@ -29,7 +30,7 @@ from forkline.importers.table_repeats import NUMBERED_ID, TableRows, check_unnum
 from forkline.importers.table_scores import (
     SUMMARY_LABEL,
     check_decimal_marks,
-    check_percent_signs,
+    find_score_scale,
     find_summary_row,
     is_score,
     parse_score,
@@ -76,6 +77,7 @@ class _TableImport:
         self._row_metrics: Sequence[str | None] = self._build_constant_column()
         if columns.metric is not None:
             self._row_metrics = self._require_texts(columns.metric)
+        self._score_scales: dict[str, ScoreScale | None] = {}  # by metric
         self._metrics = {index: table.header[index] for index in columns.scores}
         if options.metric == DEFAULT_METRIC or (len(columns.scores) == 1 and not options.metric):
             self._metrics[columns.scores[0]] = DEFAULT_METRIC
@@ -134,6 +136,7 @@ class _TableImport:
                 trials=trials,
                 source_metrics={metric: score_name} if self._columns.metric is None else {},
                 offered_metrics=offered_metrics,
+                score_scale=self._score_scales.get(metric),
                 rows=rows,
                 execution=execution,
             )
@@ -272,7 +275,8 @@ class _TableImport:
                         rows_by_metric[metric].append((row_index, score))
             for metric, rows in rows_by_metric.items():
                 self._check_summary_rows(rows)
-                check_percent_signs(((cells[row], score) for row, score in rows), name)
+                scored_cells = ((cells[row], score) for row, score in rows)
+                self._score_scales[metric] = find_score_scale(scored_cells, name)
                 if ranks:
                     rows.sort(key=lambda row: ranks[row[0]])
                 yield from ((row_index, metric, score) for row_index, score in rows)

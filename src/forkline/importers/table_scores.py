@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.imported_log import BOOLEAN_WORDS, convert_score
+from forkline.importers.imported_log import BOOLEAN_WORDS, ScoreScale, convert_score
 from forkline.records.validation import build_field_error
 
 _WORDS: dict[str, float] = {
@@ -82,20 +82,26 @@ def check_decimal_marks(cells: Iterable[object], column: str) -> None:
         )
 
 
-def check_percent_signs(scores: Iterable[tuple[object, float]], column: str) -> None:
-    """Refuse a number such as 52 beside one such as 48%. `scores` has one metric's cells."""
+def find_score_scale(scores: Iterable[tuple[object, float]], column: str) -> ScoreScale | None:
+    """Return the scale of one metric's cells. Refuse a number such as 52 beside one such as 48%."""
     percentages: dict[object, float] = {}
-    plain_cell = None
+    plain_cell, percentage_count, fraction_count = None, 0, 0
     for cell, score in scores:
         if type(cell) is str and cell.endswith("%"):
             percentages[cell] = abs(score)
+            percentage_count += 1
         elif 1 < abs(score) <= 100:
             plain_cell = cell
+        elif 0 < abs(score) <= 1:
+            fraction_count += 1
     if plain_cell is not None and percentages and max(percentages.values()) <= 1:
         raise InvalidRecordError(
             f"{column} {plain_cell!r} may be a percentage, as {next(iter(percentages))!r} is; "
             "write all scores with a percent sign or all without"
         )
+    if percentage_count > fraction_count:
+        return "percentages" if max(percentages.values()) <= 1 else None
+    return None if plain_cell is None else "points"
 
 
 def _find_subtotal_row(scores: list[float]) -> int | None:
