@@ -31,3 +31,7 @@ comes from a later step, and equals the first part of a split byte for byte.
 **Review.** An independent reviewer (a model) agreed that no rule can judge the request: its bytes equal the first part of a split. It did not agree that no fix exists. If the start delimiter carried the export's
 record count, a node could store that, and a seal with fewer records could count as incomplete. That would survive a retry with parsed records and notice a missing middle part, the two reasons for which the marks were undone.
 It needs a new export format and a commit in the path of a submission, and was not tried.
+
+**Open: tables.** An independent tester (a model) removed the last 25 or 30 rows of a CSV export, and `check` passed. A `--late` table that ends within its
+last record also cancels its run's gap. No fix was tried: a mark in the last row would also refuse tables that were filtered in a data frame.
+`test_cut_export_has_a_gap` in the same file shows it.
