@@ -1,17 +1,23 @@
 """What no remaining disk can tell after `--allow-missing-nodes`."""
 
+import pytest
+
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.test_undetected_store_restores import submit_late_record
 from tests.simulator.test_forced_recoveries import (
     create_open_run,
     recover_without_others,
     replace_disks,
 )
 from tests.simulator.test_recovery_faults import seal_run
+from tests.simulator.test_restored_sealed_runs import edit_labels
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
     get_outcome,
     get_result,
+    get_run,
+    pin_run,
     simulate,
 )
 
@@ -43,5 +49,45 @@ def test_complete_run_has_no_lost_disks_after_a_minority_was_given_up(has_trigge
         document = await seal_run(third)
         assert document.record_count == 5
         assert_correct(not document.lost_disks, document.lost_disks)
+
+    simulate(steps)
+
+
+async def give_up_majority(cluster, change_run, *, has_survivor_missed_change):
+    """Apply `change_run` with one node down, then recover from the third disk alone."""
+    first, second, third = cluster.machines
+    (third if has_survivor_missed_change else second).kill_node()
+    await change_run(first)
+    await recover_without_others(cluster, [third])
+    await replace_disks(cluster, [first, second])
+
+
+@xfail_with_trigger("a run is lost with etcd and all disks that stored it")
+def test_run_exists_after_a_forced_recovery(has_trigger):
+    async def steps(cluster):
+        await give_up_majority(cluster, create_sealed_run, has_survivor_missed_change=has_trigger)
+        outcome = await get_outcome(get_result(cluster.machines[2]))
+        assert outcome.startswith(("ok", "run_not_found")), outcome
+        assert_correct(outcome == "ok", outcome)
+
+    simulate(steps)
+
+
+@xfail_with_trigger("a change is lost with etcd and all disks that stored it")
+@pytest.mark.parametrize(
+    ("change_run", "field_name"),
+    [(pin_run, "is_pinned"), (edit_labels, "labels"), (submit_late_record, "has_late_records")],
+)
+def test_sealed_run_keeps_its_last_change_after_a_forced_recovery(
+    change_run, field_name, has_trigger
+):
+    async def steps(cluster):
+        first, _, third = cluster.machines
+        await create_sealed_run(first)
+        assert not getattr(await get_run(first), field_name)
+        await give_up_majority(cluster, change_run, has_survivor_missed_change=has_trigger)
+        run = await get_run(third)
+        assert run.lost_disks == ["n0", "n1"]
+        assert_correct(getattr(run, field_name), run)
 
     simulate(steps)

@@ -5,14 +5,18 @@ import asyncio
 import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.simulator.test_forced_recoveries import create_open_run
 from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import (
+    create_run,
     delete_files,
+    recover_store,
     remove_node,
+    seal_run,
     start_machines,
     submit_records,
 )
-from tests.simulator.test_restored_sealed_runs import restore_before_change
+from tests.simulator.test_restored_sealed_runs import edit_labels, restore_before_change
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
@@ -30,7 +34,7 @@ async def submit_late_record(machine):
 
 @xfail_with_trigger("no remaining disk shows that the restored store lacks the change")
 @pytest.mark.parametrize("is_removed", [False, True], ids=["emptied", "removed"])
-@pytest.mark.parametrize("change_run", [pin_run, delete_run, submit_late_record])
+@pytest.mark.parametrize("change_run", [pin_run, edit_labels, delete_run, submit_late_record])
 def test_change_is_not_lost_silently_with_the_store_and_a_majority(
     change_run, is_removed, has_trigger
 ):
@@ -49,7 +53,8 @@ def test_change_is_not_lost_silently_with_the_store_and_a_majority(
         # A node that refuses the store starts no ingress.
         if outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
             run = await get_run(outdated)
-            assert_correct(run.is_pinned or run.has_late_records or run.lost_disks, run)
+            has_change = run.is_pinned or run.labels or run.has_late_records
+            assert_correct(has_change or run.lost_disks, run)
 
     simulate(steps)
 
@@ -76,5 +81,47 @@ def test_change_is_not_lost_silently_with_the_store_and_rolled_back_devices(
         if outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
             run = await get_run(outdated)
             assert_correct(run.is_pinned or run.lost_disks, run)
+
+    simulate(steps)
+
+
+async def roll_back_change(cluster, change_run, *, device_count):
+    """Apply `change_run` without the first node, then roll back the store and `device_count` disks.
+
+    Returns the result of `change_run`, after all nodes have started with `recover_metadata`.
+    """
+    outdated, *majority = cluster.machines
+    await stop_cleanly([outdated])
+    image = cluster.metadata.take_image()
+    volumes = [copy_volume(machine, is_block_copy=True) for machine in majority]
+    result = await change_run(majority[0])
+    for machine in majority:
+        machine.lose_power()
+    for machine, volume in zip(majority[:device_count], volumes, strict=False):
+        machine.file_system.mount_volume(volume)
+    await recover_store(cluster, image)
+    return result
+
+
+@xfail_with_trigger("old block devices and a store as old contain no trace of the creation")
+def test_created_run_exists_after_the_store_and_devices_are_rolled_back(has_trigger):
+    async def steps(cluster):
+        await roll_back_change(cluster, create_run, device_count=1 + has_trigger)
+        outcome = await get_outcome(get_run(cluster.machines[0]))
+        assert outcome.startswith(("ok", "run_not_found")), outcome
+        assert_correct(outcome == "ok", outcome)
+
+    simulate(steps)
+
+
+@xfail_with_trigger("old block devices and a store as old contain no trace of the seal")
+def test_run_is_not_sealed_again_after_the_store_and_devices_are_rolled_back(has_trigger):
+    async def steps(cluster):
+        outdated = cluster.machines[0]
+        await create_open_run(outdated)
+        first_seal = await roll_back_change(cluster, seal_run, device_count=1 + has_trigger)
+        await get_outcome(submit_records(outdated, [5]))
+        second_seal = await seal_run(outdated)
+        assert_correct(second_seal == first_seal or second_seal.lost_disks, second_seal)
 
     simulate(steps)
