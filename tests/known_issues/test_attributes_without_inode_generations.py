@@ -9,11 +9,18 @@ from tests.replication.test_restore_markers import is_current_after
 
 @pytest.mark.usefixtures("require_inode_generations")
 @xfail_with_trigger("a restored marker can get the same inode number, so the ctimes decide")
-def test_chmod_after_a_power_loss_damages_no_disk(tmp_path, monkeypatch, has_trigger):
+@pytest.mark.parametrize(
+    "command",
+    ["chmod -R g+r .", 'chown -R "$(id -u)" .', "cp -al . ../links"],
+    ids=["chmod", "chown", "hard_link"],
+)
+def test_attribute_change_after_a_power_loss_damages_no_disk(
+    tmp_path, monkeypatch, command, has_trigger
+):
     def omit_generation(disk, path):
         return identify_inode(disk, path)._replace(generation=b"")
 
     identify_inode = LocalDisk.identify_inode
     if has_trigger:
         monkeypatch.setattr(LocalDisk, "identify_inode", omit_generation)
-    assert_correct(is_current_after("chmod -R g+r .", tmp_path), "the disk counts as damaged")
+    assert_correct(is_current_after(command, tmp_path), "the disk counts as damaged")

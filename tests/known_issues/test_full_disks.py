@@ -1,8 +1,12 @@
 """Reads on disks that another program has filled to the last byte."""
 
+import pytest
+
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.cluster import RESERVED_DISK_BYTES
 from tests.simulator.test_recovery_faults import (
+    RUN_ID,
+    call_ingress,
     create_run,
     submit_records,
 )
@@ -15,8 +19,13 @@ from tests.simulator.unchecked_steps import (
 )
 
 
+async def select_export(machine):
+    await call_ingress(machine, lambda ingress: ingress.runs.select_export(RUN_ID, False))
+
+
 @xfail_with_trigger("a read must copy records to a majority, and no space is set aside for that")
-def test_acknowledged_records_are_read_from_a_majority_of_full_disks(has_trigger):
+@pytest.mark.parametrize("read_run", [get_result, select_export])
+def test_acknowledged_records_are_read_from_a_majority_of_full_disks(read_run, has_trigger):
     async def steps(cluster):
         first, second, third = cluster.machines
         await create_run(first)
@@ -26,7 +35,7 @@ def test_acknowledged_records_are_read_from_a_majority_of_full_disks(has_trigger
         for machine in first, third:
             machine.file_system.free_bytes = 0 if has_trigger else RESERVED_DISK_BYTES // 2
         cluster.network.blockages.clear()
-        outcome = await get_outcome(get_result(first))
+        outcome = await get_outcome(read_run(first))
         assert_correct(outcome == "ok", outcome)
 
     simulate(steps)

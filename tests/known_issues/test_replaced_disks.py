@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from forkline.errors import UnavailableError
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.test_old_disks import copy_volume
@@ -13,9 +15,13 @@ from tests.simulator.test_recovery_faults import (
 )
 from tests.simulator.test_rolled_back_disks import roll_back_majority
 from tests.simulator.unchecked_steps import (
+    create_sealed_run,
+    delete_run,
     disconnect_store,
     get_outcome,
+    get_run,
     partition_machines,
+    pin_run,
     simulate,
 )
 
@@ -62,5 +68,27 @@ def test_seal_omits_no_record_that_the_originals_of_a_cloned_majority_acknowledg
         await assert_seal_is_complete_or_refused(
             successors[0], acknowledged_count, may_refuse=has_trigger
         )
+
+    simulate(steps)
+
+
+@xfail_with_trigger("the originals of a cloned majority confirm their outdated value to each other")
+@pytest.mark.parametrize("change_run", [pin_run, delete_run])
+def test_originals_of_a_cloned_majority_miss_no_confirmed_change(change_run, has_trigger):
+    async def steps(cluster):
+        *originals, third = cluster.machines
+        await create_sealed_run(third)
+        successors = [cluster.add_machine(machine.node_name) for machine in originals]
+        disconnect_store(cluster, originals)
+        partition_machines(cluster, originals, [third, *successors])
+        if has_trigger:  # Otherwise both successors have empty disks, and refuse the change.
+            successors[0].file_system.mount_volume(copy_volume(originals[0], is_block_copy=True))
+        await start_machines(successors)
+        await asyncio.sleep(5)
+        outcome = await get_outcome(change_run(successors[0]))
+        assert outcome.startswith(("ok", "unavailable")), outcome
+        if await get_outcome(get_run(originals[0])) == "ok":
+            run = await get_run(originals[0])
+            assert_correct(outcome != "ok" or run.is_pinned, run)
 
     simulate(steps)
