@@ -66,5 +66,5 @@ Empty or removed disks differ, as do successors on empty disks beside old proces
 
 An independent reviewer (a model) checked the three arguments, and found no state outside the disks that they omit. They show that no fix keeps all other promises, not that none exists: a write to etcd before each
 acknowledgement would close the rollback and the clone while etcd is intact, and would stop submissions in its outage. That was not built. The third case has no fix at all.
-It had no test for rolled-back devices, and `tests/known_issues/test_undetected_store_restores.py` now shows a lost pin and a lost deletion. No test shows a 404 or a second seal there,
-a deletion or pin that the originals of a clone miss, or a clone of a process's memory.
+`tests/known_issues/test_undetected_store_restores.py` shows its 404, second seal, lost pin and lost deletion. `test_replaced_disks.py` also shows
+a deletion and a pin that the originals of a clone miss. No test shows a clone of a process's memory.

@@ -53,4 +53,4 @@ the argument returns when they are given up too. A backup is such a copy.
 **Without the option.** If etcd is restored first, and A and B alone had stored anything since the snapshot, no survivor can tell that there was a
 restore. Removing or replacing A and B then looks as it does after the loss of two disks, which [holds retention, but sets no `lost_disks`](lost-home-majority.md).
 
-**Review.** An independent reviewer (a model) found the argument sound: no surviving bit depends on the change. The expected failure shows only the lost deletion; a missing run, a pin, labels and late records have the same cause.
+**Review.** An independent reviewer (a model) found the argument sound: no surviving bit depends on the change. The expected failures show a missing run, and a lost deletion, pin, label edit and late record.

@@ -9,6 +9,7 @@ from tests.known_issues.expected_failures import assert_correct, xfail_with_trig
 from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import (
     create_run,
+    delete_files,
     seal_run,
     start_machines,
     submit_records,
@@ -90,5 +91,27 @@ def test_originals_of_a_cloned_majority_miss_no_confirmed_change(change_run, has
         if await get_outcome(get_run(originals[0])) == "ok":
             run = await get_run(originals[0])
             assert_correct(outcome != "ok" or run.is_pinned, run)
+
+    simulate(steps)
+
+
+@xfail_with_trigger("one old block device and one empty disk look like a power loss of one disk")
+def test_seal_omits_no_record_after_one_rollback_beside_an_empty_disk(has_trigger):
+    async def steps(cluster):
+        rolled_back, emptied, outdated = cluster.machines
+        await create_run(outdated)
+        await submit_records(rolled_back, range(5))
+        await asyncio.sleep(1)
+        outdated.kill_node()
+        outage = disconnect_store(cluster, [rolled_back, emptied])
+        volume = copy_volume(rolled_back, is_block_copy=True)
+        await submit_records(rolled_back, range(5, 10))
+        rolled_back.lose_power()
+        if has_trigger:
+            rolled_back.file_system.mount_volume(volume)
+        delete_files(emptied, "")
+        cluster.network.unblock(outage)
+        await start_machines(cluster.machines)
+        await assert_seal_is_complete_or_refused(outdated, 10, may_refuse=has_trigger)
 
     simulate(steps)

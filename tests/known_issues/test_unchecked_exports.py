@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 import forkline
 from forkline.importers import FileSet
 from tests.cli.test_gate_rule import BETTER, WORSE
@@ -32,10 +34,11 @@ def test_cut_export_fills_no_run_that_wins_a_comparison(
 
 
 @xfail_with_trigger("a table export does not mark its last row")
-def test_cut_export_has_a_gap(cluster, run_on_cluster, run_id, has_trigger):
+@pytest.mark.parametrize("file_name", ["export.csv", "export.tsv"])
+def test_cut_export_has_a_gap(cluster, run_on_cluster, run_id, file_name, has_trigger):
     with forkline.Client(cluster.urls) as client:
         create_run(client, run_id, [{"worker_id": f"w{n}", "scores": BETTER} for n in range(20)])
-    path = Path("export.csv" if has_trigger else "export.jsonl")
+    path = Path(file_name if has_trigger else "export.jsonl")
     run_on_cluster("runs", "export", run_id, "-o", path)
     lines = path.read_bytes().splitlines(keepends=True)
     path.write_bytes(b"".join(lines[: len(lines) // 2 + 1]))
