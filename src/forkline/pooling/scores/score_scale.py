@@ -8,6 +8,7 @@ from forkline.errors import InvalidRequestError
 from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
 from forkline.pooling.means.arithmetic import (
     compute_critical_value,
+    compute_inflation,
     compute_long_tail_extension,
     round_quantile,
 )
@@ -125,7 +126,8 @@ class ScoreScale:
         below, above = _compute_unbounded_margins(fit, square)
         lowest, highest = fit.sums.totals.lowest, fit.sums.totals.highest
         if self.unseen_low == 0 and self.unseen_high is None and lowest >= 0 and center > 0:
-            above = max(above, math.sqrt(square) * fit.unit + _compute_tail_margin(fit, center))
+            extension = _compute_tail_margin(fit, center, cluster_size, terms)
+            above = max(above, math.sqrt(square) * fit.unit + extension)
         if self.unseen_low is not None and self.unseen_low < highest:
             bounds = min(lowest, self.unseen_low), highest
             below = max(below, _compute_bounded_margins(*design, bounds)[0])
@@ -211,14 +213,25 @@ def compute_unseen_step(fit: SampleFit) -> float:
     return highest - lowest
 
 
-def _compute_tail_margin(fit: SampleFit, center: float) -> float:
+def _compute_tail_margin(
+    fit: SampleFit, center: float, cluster_size: float, terms: Sequence[FactorTerm]
+) -> float:
     """Return the long-tail extension, or 0 if the scores vary little or many are highest."""
     squares, test_count = fit.sums.get_test_sum(queries.SQUARES), fit.sums.test_count
     if squares <= 0 or test_count < 2:
         return 0.0
     deviation = (fit.sums.totals.highest - fit.mean) / fit.unit
     weight = min(1.0, max(0.0, deviation * deviation / squares / _MIN_HIGHEST_SHARE - 1))
-    margin, stddev = math.sqrt(fit.floor_square), math.sqrt(squares / (test_count - 1))
+    # Effects are skewed as the scores are. Their allowance for few groups is left out.
+    effects = [(term.square, term.effects.degrees_of_freedom) for term in terms]
+    if cluster_size > 1:
+        effects.append((fit.cluster_square - fit.floor_square, fit.cluster_degrees_of_freedom))
+    effect_square = math.fsum(
+        square / compute_inflation(max(1.0, degrees_of_freedom))
+        for square, degrees_of_freedom in effects
+    )
+    margin = math.sqrt(fit.floor_square + max(0.0, effect_square))
+    stddev = math.sqrt(squares / (test_count - 1))
     weight *= min(1.0, max(0.0, 2 * stddev * fit.unit / center - 1))
     return weight * compute_long_tail_extension(margin * fit.unit, center)
 

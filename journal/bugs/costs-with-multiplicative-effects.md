@@ -1,0 +1,45 @@
+# Costs whose forks or clusters differ had too low an upper bound
+
+**Found by** an independent tester (a model).
+
+**Symptom.** Eight forks had 80 log-normal per-test costs each, times a log-normal factor of the fork with σ = 0.8. The upper bound was below the mean
+in 10% of the runs.
+
+**Cause.** The [extension for long tails](scores-model-limits.md#long-tails-fixed-for-log-normal-costs) grew only the margin of independent tests.
+Effects that multiply costs are skewed too.
+
+**Fix.** It also grows what clusters and factors add, without their allowance for few groups, as the correction for skewness of means does. No lower
+bound or estimate changes, and no upper bound falls.
+
+From 1,000 trials, alike for forks and for clusters:
+
+| Groups, σ | Upper misses before | Now | Median width before | Now |
+|---|--:|--:|--:|--:|
+| 4, 0.8 | 14.1% | 7.8% | 4.04 | 6.38 |
+| 8, 0.8 | 10.2% | 6.0% | 2.57 | 3.96 |
+| 20, 0.8 | 8.4% | 6.4% | 1.73 | 1.97 |
+| 8, 0.4 | 4.4% | 3.7% | 1.17 | 1.27 |
+| 2, 0 | 0.4% | 0.4% | 2.84 | 2.86 |
+| 8, 0 | 1.4% | 1.4% | 0.41 | 0.41 |
+
+**Cost.** Five shards of 20 costs without a lineage or effects have 1.51 times the oracle's width, where they had 1.41, and 1.39 in 0.3.0. The digest
+of `forkline-scores/3`, which is unreleased, changed: in five of its 30 runs, the upper bound of the metric `cost` rose.
+
+**Rejected.** Growing the whole margin leaves 5.8% of misses in the second row, in other trials, but makes two forks without effects 2.1 times as
+wide.
+
+## Open: misses on one side
+
+The upper bound should miss in 2.5% of runs. For 100 costs with σ = 1.5 in one record, it misses in 5.3% of 2,000, and in 6.3% for their mean. The
+mean of 80 costs with σ = 1 has 7.0%. The lower bound misses in under 0.5%. A larger extension could reach the level, at the widths that [light
+tails](long-tail-margin-on-light-tails.md) would pay too. It was not tried.
+
+## Open: a copy can narrow the interval
+
+The squared margin is the largest of all readings of the copies. The corrections for skewness and long tails are not: they use the run with its
+copies. For two workers on 20 costs, a copy of one narrowed the interval by up to 30% in 100 runs, before and after this fix. The fix made that more
+frequent in other designs: of 756 random runs with copies outside their forks, 6 narrow by over 5%, where 2 did. Each still contains its interval from
+before the fix. Building each reading's interval and joining them would remove that, and was not tried.
+
+**Test.** `tests/pooling/scores/test_costs_with_effects.py`. For what is open, `tests/known_issues/test_skewed_fork_effects.py` and
+`test_score_model_limits.py`.
