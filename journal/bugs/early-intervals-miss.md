@@ -31,3 +31,11 @@ Every sound run with one prompt or model would be two to four times as wide at t
 prompt appears would deny it to all of them.
 
 **Test.** `tests/pooling/test_early_and_errored_attempts.py`, and `test_assumed_random_order_is_checked`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules.
+
+- A false declaration of random order: the test shows a lower bound of 0.94 for a true 0.6, and the argument holds.
+- Rare groups: the tests only demanded a bound below 0.4 of a run without such a group, which showed no miss. The reviewer replaced them by one of
+  coverage, which is 82% for a prompt or cluster of 3% of the workers. The rejected rule reaches the coverage, at far over a quarter of the width. It
+  was measured for prompts only.

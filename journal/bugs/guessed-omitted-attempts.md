@@ -12,14 +12,18 @@ only the remaining tests. A rule that widens the first case widens the second. A
 
 - The caller passes `--expected-worker-tests`. This also covers the pending records of a worker that has reported.
 - In a comparison, all workers of one side hold one suite, and the same workers of the other hold most of it and nothing else.
-  Other workers count too, if each holds over half of the suite, and the average test has over 1.5 of them.
+  Other workers count too, if they hold over half of the suite, and the average test has over 1.5 of them.
 
 The last sentence came later: five seeds that omitted their failures beat a better baseline if it had one, three or eight workers, or
 other worker IDs. The average size alone would not do there. Beside a baseline of one worker, it takes two shards with one common test, or a
 whole suite and a repetition of 30 tests, for replicates.
 
 **Cost.** Without the option, `check` no longer notices uneven workers that omit failures, as in 0.3.0. The API's verdict has no such option.
-Against other workers, one worker with at most half of the suite hides the omissions of all. `tests/known_issues/test_untraced_gaps.py`
+Against other workers, workers that [average at most half of the suite](short-worker-hid-omissions.md) hide their omissions. `tests/known_issues/test_untraced_gaps.py`
 shows both. A design in which each worker samples most of the baseline's suite needs `--allow-different-tests`.
 
 **Test.** `tests/cli/test_filled_runs.py`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. For `check`, the test shows the bug and the argument from equal records holds. It did not cover one short worker beside replicates in
+a comparison, which is [now fixed](short-worker-hid-omissions.md). The remaining test has the records of a design that samples its tests.

@@ -125,6 +125,16 @@ def test_omitted_failures_do_not_beat_a_baseline_of_other_workers(worker_count, 
     assert forkline.compare(better, baseline).verdict == "a_higher"
 
 
+@pytest.mark.parametrize("test_count", [30, 200])
+def test_short_worker_hides_no_omitted_attempt_of_the_others(test_count):
+    def compute_verdict(omitted_score):
+        records = build_seeds(5, omitted_score)
+        records[0]["scores"] = dict(list(records[0]["scores"].items())[:test_count])
+        return forkline.compare(records, build_replicates(1)).verdict
+
+    assert (compute_verdict(None), compute_verdict(1)) == ("inconclusive", "a_higher")
+
+
 @pytest.mark.parametrize("baseline_worker_count", [1, 8])
 @pytest.mark.parametrize(
     "test_ranges",

@@ -1,5 +1,6 @@
 """Gates pass where what is missing, or a false declaration, leaves no trace in the records."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from tests.cli.test_gate_rule import (
     gate_result,
 )
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.pooling.scores.score_builders import name_scores
 from tests.pooling.test_early_and_errored_attempts import compute_early_interval
 
 
@@ -66,18 +68,24 @@ def test_early_gate_waits_for_further_records_of_a_worker(has_trigger):
     assert_correct(interval.lower < 0.6, interval)
 
 
-@xfail_with_trigger("a prompt that few workers have can still be unseen after 44 workers")
-def test_sequential_interval_allows_for_a_rare_prompt(has_trigger):
-    records = [item | {"evidence": {"prompt": ["usual"]}} for item in build_records(BETTER, 50)]
-    if not has_trigger:
-        scores = dict.fromkeys(records[0]["scores"], 0)
-        records[0] |= {"scores": scores, "evidence": {"prompt": ["rare"]}}
-        records[1] |= {
-            "scores": dict.fromkeys(records[1]["scores"], 0),
-            "evidence": {"prompt": ["rare"]},
-        }
-    interval = compute_early_interval(records, 200)
-    assert_correct(interval.lower < 0.4, interval)
+@xfail_with_trigger("a prompt or cluster that few workers have can be unseen after 44 workers")
+@pytest.mark.parametrize("kind", ["prompt", "cluster"])
+def test_sequential_interval_allows_for_a_rare_group(has_trigger, kind):
+    rng, rare_share = np.random.default_rng(0), 0.03 if has_trigger else 0.2
+    options = {"cluster_by": "repo"} if kind == "cluster" else {}
+
+    def draw_record(index):
+        group = "rare" if rng.random() < rare_share else "usual"
+        scores = name_scores((rng.random(200) < 0.75 * (group == "usual")).tolist(), 200 * index)
+        record = {"worker_id": f"w{index}", "scores": scores}
+        if kind == "cluster":
+            return record | {"tags": {test: {"repo": group} for test in scores}}
+        return record | {"evidence": {"prompt": [group]}}
+
+    runs = (list(map(draw_record, range(50))) for _ in range(60))
+    intervals = [compute_early_interval(records, 200, **options) for records in runs]
+    coverage = np.mean([item.lower <= 0.75 * (1 - rare_share) <= item.upper for item in intervals])
+    assert_correct(coverage >= 0.88, coverage)
 
 
 @xfail_with_trigger("a gate ignores the warning informative_branch_size of a filled run")
@@ -97,24 +105,11 @@ def test_gate_refuses_a_run_whose_missing_workers_make_branch_sizes_informative(
     assert_correct("a branch's size predicts its score" in str(gated), gated)
 
 
-@xfail_with_trigger("a worker with at most half of the baseline's suite looks like a shard")
+@xfail_with_trigger("workers that average at most half of the baseline's suite look like shards")
 def test_omitted_failures_do_not_beat_a_baseline_of_one_worker(has_trigger):
     records = build_seeds(5, None)
     if has_trigger:
-        records[0]["scores"] = dict(list(records[0]["scores"].items())[:200])
+        for index, record in enumerate(records):
+            record["scores"] = dict(list(record["scores"].items())[index % 2 :: 2])
     verdict = forkline.compare(records, build_replicates(1)).verdict
     assert_correct(verdict == "inconclusive", verdict)
-
-
-@xfail_with_trigger("a cluster that few workers have can still be unseen after 44 workers")
-def test_sequential_interval_allows_for_a_rare_cluster(has_trigger):
-    records = build_records(BETTER, 50)
-    for index, record in enumerate(records):
-        is_rare = index < 2 and not has_trigger
-        record["tags"] = {
-            test: {"repo": "rare" if is_rare else "usual"} for test in record["scores"]
-        }
-        if is_rare:
-            record["scores"] = dict.fromkeys(record["scores"], 0)
-    interval = compute_early_interval(records, 200, cluster_by="repo")
-    assert_correct(interval.lower < 0.4, interval)

@@ -20,21 +20,22 @@ def list_suite_omissions(
 ) -> dict[int, list[AbsentTest]]:
     """Return, by worker index, the tests of `run` that a worker holds only in `other`.
 
-    All workers of `other` must hold one suite, and `run` no other test. Its workers must be
-    replicates: those of `other` with most attempts together, or else each with most of the tests.
+    All workers of `other` must hold one suite, and `run` no other test. Only replicates omit tests:
+    the workers of `other` with most attempts together, or else each worker with most of the tests.
     """
     if min(other.sizes) < len(np.unique(np.concatenate(other.test_hashes))):
         return {}
     own_ids, other_ids = ({item.worker_id for item in side.workers} for side in (run, other))
-    hashes = np.unique(np.concatenate(run.test_hashes))
+    hashes, sizes = np.unique(np.concatenate(run.test_hashes)), run.sizes
     if has_same_count and own_ids <= other_ids:
-        is_replicated = 2 * sum(run.sizes) > len(run.workers) * len(hashes)
+        is_replicated = 2 * sum(sizes) > len(run.workers) * len(hashes)
     else:
-        has_overlap = sum(run.sizes) > _MAX_SHARDS_PER_TEST * len(hashes)
-        is_replicated = has_overlap and 2 * min(run.sizes) > len(hashes)
+        attempt_count = sum(size for size in sizes if 2 * size > len(hashes))
+        is_replicated = attempt_count > _MAX_SHARDS_PER_TEST * len(hashes)
+        sizes = [size if 2 * size > len(hashes) else len(hashes) for size in sizes]
     if is_replicated and np.isin(hashes, other.test_hashes[0]).all():
         return list_omitted_attempts(
-            run, run, len(hashes), options, has_same_overlap=True, sizes=run.sizes
+            run, run, len(hashes), options, has_same_overlap=True, sizes=sizes
         )
     return {}
 
