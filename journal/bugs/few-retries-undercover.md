@@ -60,3 +60,14 @@ It was not kept, because it also applies to [private failures beside replicas](p
 interval over ten times as wide. That cost was not measured.
 
 **Test.** `tests/pooling/scores/test_few_retries.py`, and the last two tests of `tests/known_issues/test_score_model_limits.py` for what is open.
+
+## Review
+
+An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the rejected rules. The
+tests show 86%, and widths of 0.75 and 0.41. Neither open case has a proof. The level 5% for private tests and the level 1% for every run each gain
+coverage, and were rejected by judgment. Counting identical records once before the test might fix whole copies, and was not tried.
+
+The reviewer also compared the fix with the code before it, in 18 sound designs of 400 trials. No estimate moved, and no miss rate rose. Mean widths
+rose by at most 3%, and the power of comparisons fell by at most 2 points. A single run was 19 times as wide. False `unequal_repeats` warnings reached
+3% without worker effects, and 24% with them; the warning stops no gate. Of 1,440 gates with missing scores, tests or workers, 18 had a lower bound
+that fell by over 0.01, by at most 0.39, and none rose by over 0.001.

@@ -22,3 +22,6 @@ complete run's interval.
 **Cost.** None.
 
 **Test.** The expected failure in `tests/known_issues/`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The argument holds. The test shows the missing refusal and no wrong decision: its gate's interval is 0 to 1.

@@ -33,3 +33,10 @@ A gate also ignores the warning `informative_branch_size` of a filled run. Failu
 the search itself would cause that warning.
 
 **Test.** `tests/cli/test_filled_runs.py`, one of which changes the method, and `tests/cli/test_gate_fill_property.py`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules.
+
+- Pending records: the test shows a lower bound of 0.83 for a true 0.6, and the argument holds.
+- An unreported fork or snapshot: the tests show a gate's bound above the filled run's. Always allowing for it would fix that, so the case is open by
+  a choice of width over this coverage.

@@ -33,3 +33,8 @@ every pruning must reach the lowest possible score in 95% of sound runs. A calle
 counts them as missing if the run expects their workers, within the [limit for unreported forks](fitted-gate-margins.md).
 
 **Tests.** `test_costs_with_rare_extreme_values_are_covered` and `test_run_with_pruned_forks_is_covered` in `tests/known_issues/test_score_model_limits.py`.
+
+## Review
+
+An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning. The tests show 26% and 0%. Both proofs and
+their figures hold.

@@ -29,3 +29,7 @@ have Student's width, and the range −4 to 5 gives 1.16 for the 30 scores and 0
 
 **Tests.** `tests/pooling/test_light_tail_width.py`, `tests/pooling/means/test_unseen_outcomes.py`, and
 `tests/known_issues/test_mean_model_limits.py` for what is open.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The tests show an upper margin of 4 times Student's, and widths of 1.6 and 2.4 times. That equal records exist does not by itself show
+undercoverage; the measured 82% of the wrong guess does, for that rule. The bug only adds width.

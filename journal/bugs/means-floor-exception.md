@@ -25,3 +25,7 @@ It also biased `naive` by 13%, and earlier releases would take such precisions f
 
 **Test.** `test_interval_is_never_narrower_than_the_distinct_evidence`, which skipped such records, and
 `test_one_task_workers_have_the_floor_of_their_derived_precisions`. `tests/known_issues/test_mean_model_limits.py` shows the dependence on the unit.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The test shows margins of 0.045 and 0.0012 for the same costs in two units. The attempt is real, and lost coverage. The bug only adds
+width.

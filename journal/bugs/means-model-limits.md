@@ -80,3 +80,13 @@ and a hundredth of shared variance, which already gives 1.7 times the standard e
 
 **Tests.** `tests/pooling/means/test_unseen_outcomes.py`, `test_nearly_perfect_scores_allow_for_an_unseen_zero`, and
 `tests/known_issues/test_mean_model_limits.py` for what is open.
+
+## Review
+
+An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the rejected rules.
+
+- Weak undeclared sharing: the test shows 35%, and the argument holds, with its factor of 4.6.
+- Precisions that depend on the scores: the tests show 87% and 73%. Weights by sample count reach the coverage, at 2.63 times the width. That is a
+  failed attempt, and no proof.
+- Broken forks: the test shows 83%, and the argument holds.
+- Failures that raise the bound: the test has three of them, and shows 0.69 and 0.93. The argument against a narrower monotone rule holds.

@@ -38,3 +38,7 @@ Those records are also those of an outcome tag. Any rule that drops the tag for 
 it switches. Never dropping it gives the symptom above, and always dropping it ignores all true clusters under such a name.
 
 **Test.** `tests/pooling/scores/test_outcome_tags.py`; `tests/known_issues/test_ambiguous_slices_and_tags.py`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The tests show an interval of 0.03 to 1.00, and the jump from 0.915 to 0.970. The argument from equal records holds for both. The jump
+alone can be removed by never dropping a tag, which brings the width back under known names.

@@ -34,3 +34,7 @@ shared tests 1.8, 7.5 and 8.0 times as wide as in 0.3.0.
 finding in every run without carrying, whose mean width rose from 0.028 to 0.138.
 
 **Tests.** `tests/pooling/scores/test_carried_scores.py`, and `tests/known_issues/test_score_model_limits.py` for what is open.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The tests show 0% and 20%. The attempts are real, and cost far over a quarter of the width. They are no proof: all vary one detector,
+and the second has only three thresholds and 30 trials. A test that pairs each record with its successor in all shards is not ruled out.

@@ -77,3 +77,12 @@ independent. `hidden_forks.py` now groups them by their means, in as many ranges
 
 **Tests.** `tests/pooling/scores/test_unseen_scores.py` and `test_undeclared_groups.py`, and `tests/known_issues/test_score_model_limits.py`
 for what is open.
+
+## Review
+
+An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the rejected rules.
+
+- Broken forks: the test shows 79%, and the argument and its figures hold.
+- A lower score that raises the bound: the test shows 0.79 and 0.94. The argument holds for a method that covers forks that fail whole. A monotone
+  bound must give up that coverage or the width.
+- Few tagged clusters: see [that entry](undeclared-cluster-tags.md).

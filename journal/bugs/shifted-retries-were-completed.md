@@ -22,3 +22,7 @@ with significant effects keep the wide interval: one private failure for each of
 There, too, every record has a private test and the records' means differ.
 
 **Test.** `test_interval_covers_first_attempts_if_retries_of_high_scores_are_higher`; `tests/known_issues/test_private_failures_with_effects.py` for the cost.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The test shows widths of 0.10 and 0.87. The attempt is the earlier code, which undercovered. Nothing proves that no rule separates the
+two designs. The bug only adds width.

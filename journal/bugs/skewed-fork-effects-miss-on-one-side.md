@@ -26,3 +26,7 @@ Only the square comes near the level, at up to half more width. The power 1.5 re
 interval with fork effects in both methods, the first stage of gates, and the calibration.
 
 **Test.** `tests/known_issues/test_skewed_fork_effects.py`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The test shows 59 misses in 600 runs for either method. The attempt has not failed by the measure of the other entries: its widths are
+those of runs with effects, and its cost in sound runs is unmeasured. A fix is possible, and was not made.

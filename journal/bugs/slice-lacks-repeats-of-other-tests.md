@@ -23,3 +23,6 @@ The table has the same rows whether the slice had fewer trials by design or omit
 and so be as strict as the run on these slices alone. That has not been built or measured.
 
 **Test.** `tests/pooling/scores/test_slice_repeats.py`; `tests/known_issues/test_ambiguous_slices_and_tags.py`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning. The test shows 1 missing score
+in the table and 43 in its run. There is neither a failed attempt nor a proof: the fix above is possible, and was not made.

@@ -21,3 +21,7 @@ Take equal models, and tag the tests that B failed. Then take a fixed set of tes
 all others. Both give the same distribution of records, and only in the second is A truly higher on the slice. A rule names that winner equally often in both.
 
 **Test.** `tests/pooling/scores/test_outcome_tags.py`; `tests/known_issues/test_ambiguous_slices_and_tags.py`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The test shows a false winner, and the argument holds. It rules out only telling the two cases apart. Calling every slice of a one-run
+tag inconclusive would fix the bug, and would hide real regressions against untagged baselines. That was not tried.

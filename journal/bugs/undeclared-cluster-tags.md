@@ -19,3 +19,7 @@ whose tags of nine values have no effect are still over a quarter wider, and war
 lm-evaluation-harness suite of six subjects then has the width 0.877 instead of 0.065, so that attempt has failed.
 
 **Test.** `tests/pooling/test_ambiguous_designs.py`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The test shows 58%. Six subjects of a fixed suite and six sampled clusters give the same records, so any rule that covers the second
+widens the first. The case is open because of that width.

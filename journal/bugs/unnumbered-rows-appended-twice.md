@@ -20,3 +20,7 @@ is right, and pass@2 equals it.
 **Rejected.** Counting any repeated block once: a small table that repeats by chance would lower the repeats that count in its whole run.
 
 **Test.** `tests/importers/test_appended_rows.py`; `tests/known_issues/test_undetected_imports.py`.
+
+**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
+rejected rules. The test shows the limit for single attempts, and the argument holds. No test shows copies of several attempts at under 20 varying
+tests.

@@ -54,3 +54,13 @@ The rules that reach the width undercover. The other two stay far above it, and 
 for one value of 500 tests and ten of 50. The result warns `missing_cluster_tag`, whose text names `cluster_by="none"`.
 
 **Tests.** `tests/pooling/test_ambiguous_designs.py`, and `tests/known_issues/test_wide_sound_runs.py` for what is open.
+
+## Review
+
+An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the rejected rules. The
+tests show widths of 0.18, 0.96 and 0.36. All three bugs only add width.
+
+- Five epochs: the argument holds. It needs both orders, so it would not if a run declared which outcome is good.
+- A lacking common ID: the table, which was not recomputed, rules out 1.25 times the floor. It does not show that 9 times is needed rather than 6.
+- A dominant tag value: the attempts were simulated on the clusters' means, and not built. Two of them remove a third to a half of the width, for some
+  coverage.

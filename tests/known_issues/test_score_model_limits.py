@@ -110,3 +110,43 @@ def test_copy_of_first_attempt_does_not_narrow_a_run_with_few_retries(has_trigge
 
     widths = [get_width(pool(run, branch_depth=0).interval) for run in (records, [*records, copy])]
     assert_correct(widths[1] >= 0.95 * widths[0], widths)
+
+
+@xfail_with_trigger("a rerun of a low shard regresses to the mean, and counts like its first run")
+def test_reruns_of_the_worst_shards_do_not_bias_the_estimate(has_trigger):
+    rng, errors = np.random.default_rng(0), []
+    for _ in range(200):
+        difficulties = rng.normal(size=(20, 20))
+        passes = rng.normal(difficulties + rng.normal(0, 0.3, (2, 20, 1))) > 0
+        shards = np.argsort(passes[0].sum(axis=1), kind="stable") if has_trigger else range(20)
+        attempts = [(0, n) for n in range(20)] + [(1, int(n)) for n in shards[:5]]
+        records = [build_record(n, name_scores(passes[k, n].tolist(), 20 * n)) for k, n in attempts]
+        errors.append(pool(records).estimate - 0.5)
+
+    assert_correct(abs(np.mean(errors)) < 3 * stats.sem(errors), np.mean(errors))
+
+
+@xfail_with_trigger("the margin for a long tail is not the widest of all readings of the copies")
+def test_copy_of_a_worker_does_not_narrow_the_interval_of_costs(has_trigger):
+    rng, ratios = np.random.default_rng(0), []
+    for _ in range(100):
+        rows = enumerate(rng.lognormal(size=(2, 20)).tolist())
+        records = [build_record(n, name_scores(row)) for n, row in rows]
+        copy = records[0] | ({"worker_id": "copy"} if has_trigger else {})
+        widths = [get_width(pool(run).interval) for run in (records, [*records, copy])]
+        ratios.append(widths[1] / widths[0])
+
+    assert_correct(min(ratios) >= 0.95, sorted(ratios)[:8])
+
+
+@xfail_with_trigger("equal one-test records may be copies, so only flaky runs have a pass^k")
+def test_reported_pass_rate_of_single_attempt_workers_is_unbiased(has_trigger):
+    rng, errors = np.random.default_rng(0), []
+    for _ in range(200):
+        rows = (rng.random((50, 4)) < rng.beta(3, 1, (50, 1))).tolist()
+        attempts = [(n, item) for n, row in enumerate(rows) for item in row]
+        attempts = attempts if has_trigger else list(enumerate(rows))
+        result = pool(build_record(k, {f"t{n}": item}) for k, (n, item) in enumerate(attempts))
+        errors += [item.pass_hat_k.estimate - 0.6 for item in result.repeated_pass_rates[:1]]
+
+    assert_correct(abs(np.mean(errors)) < 3 * stats.sem(errors), (np.mean(errors), len(errors)))

@@ -27,3 +27,13 @@ def test_lower_bound_exceeds_the_pass_rate_in_a_fortieth_of_the_runs(has_trigger
         records = [build_record(index, row, has_scores) for index, row in enumerate(rows)]
         miss_count += pool(records).interval.lower > pass_rate
     assert_correct(miss_count <= stats.binom.ppf(0.999, TRIAL_COUNT, 0.025), miss_count)
+
+
+@pytest.mark.parametrize("has_scores", [False, True])
+@xfail_with_trigger("costs that miss their tail have both a low mean and a small spread")
+def test_upper_bound_is_below_the_mean_cost_in_a_fortieth_of_the_runs(has_trigger, has_scores):
+    cost_stddev, rng, miss_count = 1.5 if has_trigger else 0.1, np.random.default_rng(0), 0
+    for _ in range(2000):
+        record = build_record(0, rng.lognormal(0, cost_stddev, 100).tolist(), has_scores)
+        miss_count += pool([record]).interval.upper < np.exp(cost_stddev**2 / 2)
+    assert_correct(miss_count <= stats.binom.ppf(0.999, 2000, 0.025), miss_count)
