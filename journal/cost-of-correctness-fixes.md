@@ -44,3 +44,17 @@ The same method, with 1254d51 as the candidate.
 | CPU a record, us | (132) 89, 86, 89 | (104) 93, 101, 97 | (137) 114, 119, 115 | (135) 128, 128, 127 |
 
 Ack p99 is now about 2 ms above that of 0.3.0. New on its path are a rename and a directory fsync for each commit of the log.
+
+## With merged reads, range digests and compensated sums
+
+The same method, with df8dd16 as the candidate.
+
+| Figure | Means, 0.3.0 | Means, df8dd16 | Scores, 0.3.0 | Scores, df8dd16 |
+|---|---|---|---|---|
+| Ack p99, ms | (40.0) 28.5, 29.4, 28.3 | (30.6) 30.9, 31.2, 30.0 | (32.8) 30.9, 30.9, 30.3 | (34.5) 32.5, 33.5, 32.2 |
+| Median seal, ms | (98) 83, 71, 69 | (155) 150, 150, 153 | (93) 87, 108, 91 | (235) 242, 224, 209 |
+| Slowest seal, ms | (140) 120, 90, 97 | (211) 175, 197, 180 | (136) 109, 113, 103 | (419) 411, 287, 233 |
+| Read p99, ms | (197) 104, 83, 81 | (144) 211, 222, 77 | (112) 105, 122, 72 | (383) 317, 195, 268 |
+| CPU a record, us | (128) 91, 94, 88 | (101) 100, 105, 100 | (129) 121, 126, 119 | (137) 137, 133, 124 |
+
+The median seal takes 2.1 times as long as in 0.3.0 for means, and 2.5 times for scores.
