@@ -103,7 +103,7 @@ class Witness:
     @property
     def has_metadata_copy(self) -> bool:
         """Whether the cluster has formed, and the disk counts in its home group."""
-        if self.tokens.is_verifying_store:
+        if self.tokens.is_verifying_store or not self.is_table_verified:
             return False
         return self.layout.version > 0 and self.copies.header.is_complete and self.may_vote
 
