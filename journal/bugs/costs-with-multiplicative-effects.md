@@ -22,7 +22,8 @@ From 1,000 trials, alike for forks and for clusters:
 | 2, 0 | 0.4% | 0.4% | 2.84 | 2.86 |
 | 8, 0 | 1.4% | 1.4% | 0.41 | 0.41 |
 
-**Cost.** Five shards of 20 costs without a lineage or effects have 1.51 times the oracle's width, where they had 1.41, and 1.39 in 0.3.0. The digest
+**Cost.** Five shards of 20 costs without a lineage or effects have 1.51 times the oracle's width, where they had 1.41, and 1.39 in 0.3.0.
+That exceeds the bound of 1.45 set for this design; with `branch_depth=0` they have 1.07, and cover 95.7% of 1,000 trials. The digest
 of `forkline-scores/3`, which is unreleased, changed: in five of its 30 runs, the upper bound of the metric `cost` rose.
 
 **Rejected.** Growing the whole margin leaves 5.8% of misses in the second row, in other trials, but makes two forks without effects 2.1 times as
