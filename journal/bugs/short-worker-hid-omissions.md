@@ -8,6 +8,7 @@ that seed the verdict was inconclusive.
 **Cause.** Either all workers were replicates of the suite, or none was.
 
 **Fix.** Each worker with over half of the tests is a replicate, and the overlap counts only those. A shorter one is a shard, and omits nothing.
+So is a longer one that [short workers complete](resumed-seed-counted-as-omissions.md).
 
 **Cost.** Workers that sample unequal parts of the baseline's suite, on average over half, now need `--allow-different-tests` even if some hold less.
 

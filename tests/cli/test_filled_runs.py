@@ -135,6 +135,15 @@ def test_short_worker_hides_no_omitted_attempt_of_the_others(test_count):
     assert (compute_verdict(None), compute_verdict(1)) == ("inconclusive", "a_higher")
 
 
+def test_sharded_seed_hides_no_omitted_attempt_of_the_others():
+    shards = [
+        {"worker_id": f"shard{part}", "scores": {f"t{n}": n % 5 > 0 for n in range(part, 400, 2)}}
+        for part in range(2)
+    ]
+    comparison = forkline.compare(build_seeds(4, None) + shards, build_replicates(1))
+    assert (comparison.interval.lower > 0, comparison.verdict) == (True, "inconclusive")
+
+
 @pytest.mark.parametrize("baseline_worker_count", [1, 8])
 @pytest.mark.parametrize(
     "test_ranges",
@@ -143,6 +152,9 @@ def test_short_worker_hides_no_omitted_attempt_of_the_others(test_count):
         [range(400), range(30)],  # a partial repetition
         [range(400), range(400), range(100)],
         [range(n, 400, 4) for n in range(4)] * 3,  # shards of three seeds
+        [range(400), range(400), range(240), range(240, 400)],  # a resumed seed
+        [range(400), range(240), range(235, 399), range(390), range(390, 400)],
+        [range(400), *[range(201), range(201, 400)] * 2],  # unequal shards of two seeds
     ],
 )
 def test_shards_omit_no_attempt_of_a_baseline_of_other_workers(test_ranges, baseline_worker_count):

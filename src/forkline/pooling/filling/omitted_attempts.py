@@ -32,12 +32,34 @@ def list_suite_omissions(
     else:
         attempt_count = sum(size for size in sizes if 2 * size > len(hashes))
         is_replicated = attempt_count > _MAX_SHARDS_PER_TEST * len(hashes)
-        sizes = [size if 2 * size > len(hashes) else len(hashes) for size in sizes]
+        sizes = _exempt_shards(run, hashes)
     if is_replicated and np.isin(hashes, other.test_hashes[0]).all():
         return list_omitted_attempts(
             run, run, len(hashes), options, has_same_overlap=True, sizes=sizes
         )
     return {}
+
+
+def _exempt_shards(run: ReportedRun, hashes: Array) -> list[int]:
+    """Return `run.sizes`, with the size of the whole suite, `hashes`, for each shard.
+
+    A shard is short, with at most half of the suite, or short workers complete it: their mean
+    number of attempts is over 0.5 higher on the tests that it lacks than on its own.
+    """
+    suite_size, sizes = len(hashes), list(run.sizes)
+    short_counts = np.zeros(suite_size, np.int64)
+    for size, tests in zip(sizes, run.test_hashes, strict=True):
+        if 2 * size <= suite_size:
+            short_counts[hashes.searchsorted(tests)] += 1
+    total = int(short_counts.sum())
+    for index, (size, tests) in enumerate(zip(run.sizes, run.test_hashes, strict=True)):
+        if 2 * size <= suite_size:
+            sizes[index] = suite_size
+        elif total and size < suite_size:
+            own = int(short_counts[hashes.searchsorted(tests)].sum())
+            if (total - own) / (suite_size - size) - own / size > 0.5:
+                sizes[index] = suite_size
+    return sizes
 
 
 def _list_namesake_tests(
