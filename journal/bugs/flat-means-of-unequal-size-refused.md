@@ -11,4 +11,8 @@ with 4 in three of three trials. Before that fix it passed.
 
 **Cost.** Omissions go unnoticed if the other side has as many more observations in its lists.
 
-**Test.** `test_shorter_lists_with_equally_many_other_ids_are_compared`.
+**Open.** Another tester gave 200 workers 20 to 24 random tests and up to three of five shared observations. By chance one side had both fewer
+samples and more further IDs in 17 of 40 comparisons, which were refused; none was without the check. The check stays, because the false passes that it
+prevents are worse. A threshold for the difference would miss small omissions, and was not tried.
+
+**Test.** `test_shorter_lists_with_equally_many_other_ids_are_compared`; `tests/known_issues/test_false_gaps.py` for what is open.
