@@ -1,10 +1,13 @@
 """The metadata store and one node's disk are lost together, and that node starts first."""
 
+import asyncio
 import shutil
 
 import pytest
 
 import forkline
+from forkline.metadata import open_store
+from forkline.metadata.registry import Registry
 from forkline.node.local_process import wait_until_ready
 from tests.cluster.helpers import create_sealed_run, generate_records, send_request, wait_until
 
@@ -50,21 +53,31 @@ def test_empty_node_denies_no_run_and_joins_the_recovery(start_cluster, founder_
         assert client.export_result("sealed") == result
 
 
+async def read_home_names(cluster, run_id):
+    store = open_store(cluster.metadata.urls, login=cluster.metadata.login, timeout_seconds=10)
+    layout, _ = await Registry(store).read_layout()
+    await store.close()
+    return layout.list_holders(run_id)
+
+
 @pytest.mark.parametrize("is_founder_first", [False, True])
 def test_group_of_empty_disks_yields_to_a_node_with_runs(start_cluster, is_founder_first):
     arguments = ["--replication-factor", "1", "--request-timeout-seconds", "2"]
     cluster = start_cluster(2, metadata="etcd", node_arguments=arguments)
-    [etcd], (founder, holder) = cluster.metadata.etcd_members, cluster.nodes
+    [etcd] = cluster.metadata.etcd_members
     with forkline.Client(cluster.urls) as client:
-        client.create_run("x")  # its home is the second group, but its records can be on either
+        wait_until(lambda: client.get_cluster_status().is_healthy, "the handoff has ended")
+        client.create_run("x")  # its records can be on either node
         client.delete_run("x")
+    [home_name] = asyncio.run(read_home_names(cluster, "x"))  # it depends on which joined first
+    founder, holder = sorted(cluster.nodes, key=lambda node: node.name == home_name)
     for process in founder, holder, etcd:
         process.stop()
     for process in founder, etcd:
         shutil.rmtree(process.data_directory)
     etcd.start()
     if is_founder_first:
-        cluster.restart_node(0)
+        cluster.restart_node(cluster.nodes.index(founder))
     holder.start()
     wait_until(lambda: not holder.is_running(), "the node with the run refuses the store")
     if not is_founder_first:
