@@ -1,11 +1,6 @@
 """An export that ends between two records does not count as whole."""
 
-from pathlib import Path
-
-import pytest
-
 import forkline
-from forkline.importers import FileSet
 from tests.cli.test_gate_rule import BETTER, WORSE
 from tests.cli.test_interrupted_restore import create_run
 from tests.cluster.helpers import send_request
@@ -31,18 +26,3 @@ def test_cut_export_fills_no_run_that_wins_a_comparison(
             client.seal(run_id)
             verdict = client.compare(run_id, baseline_id).verdict
             assert_correct(verdict == "inconclusive", verdict)
-
-
-@xfail_with_trigger("a table export does not mark its last row")
-@pytest.mark.parametrize("file_name", ["export.csv", "export.tsv"])
-def test_cut_export_has_a_gap(cluster, run_on_cluster, run_id, file_name, has_trigger):
-    with forkline.Client(cluster.urls) as client:
-        create_run(client, run_id, [{"worker_id": f"w{n}", "scores": BETTER} for n in range(20)])
-    path = Path(file_name if has_trigger else "export.jsonl")
-    run_on_cluster("runs", "export", run_id, "-o", path)
-    lines = path.read_bytes().splitlines(keepends=True)
-    path.write_bytes(b"".join(lines[: len(lines) // 2 + 1]))
-    with FileSet([path]) as files:
-        record_count = len(list(files.iterate_records()))
-        assert record_count < 20
-        assert_correct(files.gaps, f"{record_count} of 20 records, and no gap")

@@ -1,6 +1,5 @@
 """The scores of exported records as a table, with one row for each score."""
 
-import csv
 import gzip
 import io
 from collections import Counter, defaultdict
@@ -17,6 +16,7 @@ from forkline.importers.import_options import ImportOptions
 from forkline.importers.score_definition import ImportedRecords, read_import_description
 from forkline.importers.table_cells import FORMULA_PATTERN
 from forkline.importers.table_columns import EXPORT_COLUMNS, has_conventional_role
+from forkline.importers.table_delimiters import write_delimited_rows
 from forkline.records.export_mark import (
     EXPORT_FIELDS,
     INCOMPLETE_EXPORT_FIELD,
@@ -96,7 +96,7 @@ def _guard_formula(cell: object) -> object:
 
 def _write_text(rows: Iterable[Iterable[object]], stream: Any, delimiter: str) -> None:
     text = io.TextIOWrapper(stream, "utf-8", newline="")
-    csv.writer(text, delimiter=delimiter).writerows(map(_guard_formula, row) for row in rows)
+    write_delimited_rows((list(map(_guard_formula, row)) for row in rows), text, delimiter)
     text.detach()
 
 

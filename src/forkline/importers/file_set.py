@@ -311,6 +311,7 @@ class FileSet:
                 gaps = "; ".join(log.gaps)
                 raise ConflictError(f"{log.file_name}: {gaps}, and cannot be used: {log.error}")
         self._remove_supplied_late_gaps()
+        self._find_truncated_tables()
         add_missing_samples(self.logs, self._options)
         assign_tags(self.logs)
         for log in self.logs:
@@ -349,6 +350,12 @@ class FileSet:
             remaining_gaps = set(list_marked_gaps(marks))
             for log in self.logs:
                 log.gaps = [gap for gap in log.gaps if gap in remaining_gaps]
+
+    def _find_truncated_tables(self) -> None:
+        """Add a gap if more table exports start than end. It is first, so that records mark it."""
+        if sum(log.open_export_count for log in self.logs) > 0:
+            log = max(self.logs, key=lambda item: item.open_export_count)
+            log.gaps.insert(0, "the table has the first row of an export, and no file has its last")
 
     def _find_absent_tasks(self) -> None:
         """Add a gap for each harness run that is read as a whole, and lacks a samples file."""

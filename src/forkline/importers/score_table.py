@@ -396,15 +396,17 @@ def import_table(table: Table, options: ImportOptions, file_label: str) -> list[
     `file_label` is the value of `FILE_COLUMN`.
     """
     table = dataclasses.replace(table, read_column=functools.cache(table.read_column))
-    export = DetailedExport(table, options)
+    export, open_export_count = DetailedExport(table, options), table.open_export_count
     table, options = export.table, export.options
     selected = select_rows(table, options, file_label)
     gaps = _read_export_marks(table, INCOMPLETE_EXPORT_FIELD)
-    if options.where and table.positions and not (selected.positions or gaps):
+    may_be_incomplete = gaps or open_export_count > 0
+    if options.where and table.positions and not (selected.positions or may_be_incomplete):
         return []  # Another file may have the rows.
     logs = _TableImport(selected, options).read_logs()
     export.complete_logs(logs)
     _mark_late_logs(table, logs)
     logs[0].gaps += gaps
+    logs[0].open_export_count = open_export_count
     logs[0].run_options += _read_export_marks(table, OPTIONS_EXPORT_FIELD)
     return logs
