@@ -1,10 +1,8 @@
 """Tags and slices whose records allow two readings."""
 
 import numpy as np
-import pandas as pd
 
-from forkline import compare, pool, read_records
-from forkline.importers import ImportOptions
+from forkline import compare, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.scores.score_builders import build_record, name_scores
 from tests.pooling.scores.test_outcome_tags import build_tagged_run, draw_failure_counts
@@ -22,20 +20,6 @@ def test_outcome_tag_of_one_run_gives_equal_models_no_winning_slice(has_trigger)
     tag = "mistakes" if has_trigger else "failed_tests"
     slices = compare(build_tagged_run(a, tag, []), build_tagged_run(b, tag, 1 - b)).slices
     assert_correct(all(item.verdict == "inconclusive" for item in slices), slices)
-
-
-@xfail_with_trigger("a table's other rows are dropped before its slice's attempts are counted")
-def test_uneven_slice_of_a_table_lacks_as_many_scores_as_in_its_run(tmp_path, has_trigger):
-    tests = [("a", "go", 2 - has_trigger), ("b", "rust", 4)]
-    tests += [(f"{index}-case", "go", 2) for index in range(20)]
-    rows = [(name, tag, trial, 1) for name, tag, count in tests for trial in range(count)]
-    path, where = tmp_path / "a.csv", {"language": "go"}
-    pd.DataFrame(rows, columns=["test_id", "language", "trial", "score"]).to_csv(path, index=False)
-    in_table, in_run = (
-        pool(read_records(path, options), where=where).missing_scores
-        for options in (ImportOptions(where=where), ImportOptions(tag_columns=["language"]))
-    )
-    assert_correct(in_table == in_run, (in_table, in_run))
 
 
 @xfail_with_trigger("clusters under an outcome's name are dropped if only the largest has failures")

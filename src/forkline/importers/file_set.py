@@ -43,6 +43,7 @@ from forkline.importers.score_definition import (
     describe_import,
     hash_shard,
 )
+from forkline.importers.slice_repeats import add_missing_repeats
 from forkline.importers.table_attempts import align_attempts
 from forkline.importers.table_repeats import check_repeats
 from forkline.importers.tag_selection import assign_tags
@@ -321,6 +322,7 @@ class FileSet:
         check_repeats(list_tables(self.logs))
         check_consistency(self.logs, self._options)
         self.logs = align_attempts(self.logs)
+        add_missing_repeats(self.logs, self._on_notice)
         self._find_absent_tasks()
         self._find_runs_without_samples()
         self._check_groups()

@@ -56,6 +56,8 @@ class ImportedLog:
     sample_counts: Mapping[str, int] = field(default_factory=dict)
     # Of a table with numbered attempts: one for each of `scores`, ascending within a test.
     attempt_ranks: dict[str, dict[str, list[AttemptRank]]] = field(default_factory=dict)
+    # By metric and test, the worker's attempts at the tests of a table that `where` leaves out.
+    other_attempt_counts: Mapping[str, Mapping[object, int]] = field(default_factory=dict)
     tag_fields: TagFields = field(default_factory=TagFields)
     tags: dict[str, dict[str, str]] = field(default_factory=dict)  # by test ID
     lineage: Sequence[str] = ()

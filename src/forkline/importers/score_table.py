@@ -25,7 +25,7 @@ from forkline.importers.imported_log import (
     shorten_name,
 )
 from forkline.importers.table_cells import Table, UnreadableCell, format_cell, normalize_cell
-from forkline.importers.table_columns import FILE_COLUMN, TableHeader, find_columns
+from forkline.importers.table_columns import FILE_COLUMN, TableHeader, find_columns, read_row_keys
 from forkline.importers.table_repeats import NUMBERED_ID, TableRows, check_unnumbered_attempts
 from forkline.importers.table_scores import (
     SUMMARY_LABEL,
@@ -35,7 +35,7 @@ from forkline.importers.table_scores import (
     is_score,
     parse_score,
 )
-from forkline.importers.table_selection import select_rows
+from forkline.importers.table_selection import RowSelection, select_rows
 from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
@@ -67,9 +67,11 @@ def _parse_lineage(cells: Sequence[object]) -> tuple[str, ...]:
 class _TableImport:
     """Groups the rows of one table by worker."""
 
-    def __init__(self, table: Table, options: ImportOptions) -> None:
+    def __init__(self, selection: RowSelection, options: ImportOptions) -> None:
+        table = selection.selected_rows
         self._table, self._options, self._header = table, options, TableHeader(table.header)
         self._columns = columns = find_columns(table, options)
+        self._other_tests = selection.take_other_tests(columns.tests)
         self._read_texts = functools.cache(self._format_column)
         self._check_quotes()
         test_columns = map(self._require_texts, columns.tests)
@@ -104,6 +106,7 @@ class _TableImport:
         metric = self._select_metric(scored_metrics or set(unscored_positions))
         rows, tag_fields = self._describe_rows(keys), self._read_tag_fields()
         sample_counts = self._count_rows(keys, metric)
+        other_attempt_counts = self._count_other_attempts(keys)
         rows.content = [(key, dict(scores)) for key, scores in workers.items()]
         score_name = self._header.normalized_names[self._columns.scores[0]]
         offered_metrics = set(filter(None, self._row_metrics)) or self._header.normalized_names
@@ -128,6 +131,7 @@ class _TableImport:
                 scores=worker_scores,
                 sample_counts=sample_counts[key],
                 attempt_ranks=worker_ranks[key],
+                other_attempt_counts=other_attempt_counts.get(key, {}),
                 tag_fields=tag_fields,
                 lineage=lineage,
                 model=model,
@@ -236,6 +240,37 @@ class _TableImport:
                 counts[key][test_id] += 1
         return counts
 
+    def _count_other_attempts(
+        self, keys: list[_WorkerKey]
+    ) -> dict[_WorkerKey, dict[str, Counter[object]]]:
+        """Return each worker's `other_attempt_counts`. Those rows need not have valid cells."""
+        table, columns, score_values = self._other_tests, self._columns, self._options.score_values
+        if self._header.is_export or not table.positions:
+            return {}
+
+        def read_workers(rows: Table) -> list[tuple[str | None, ...]]:
+            cells = read_row_keys(rows, columns.worker, *columns.lineage, *columns.models)
+            return cells or [()] * len(rows.positions)
+
+        row_metrics = read_row_keys(table, columns.metric) or [(None,)] * len(table.positions)
+        row_keys = read_workers(table), read_row_keys(table, *columns.tests), row_metrics
+        counts: dict[object, dict[str, Counter[object]]] = defaultdict(lambda: defaultdict(Counter))
+        for index in columns.scores:
+            for worker, test, (metric,), cell in zip(
+                *row_keys, table.read_column(index), strict=True
+            ):
+                items = (cell or [None]) if isinstance(cell, list) else [cell]
+                count = sum(not is_skipped(item, score_values) for item in items)
+                counts[worker][self._get_metric_name(index, metric)][test] += count
+        return dict(zip(keys, map(counts.__getitem__, read_workers(self._table)), strict=True))
+
+    def _get_metric_name(self, index: int, row_metric: str | None) -> str:
+        """Return the metric of the score column `index`, in a row whose metric is `row_metric`."""
+        if row_metric is None:
+            return self._metrics[index]
+        is_first = index == self._columns.scores[0]
+        return row_metric if is_first else f"{row_metric}/{self._metrics[index]}"
+
     def _read_attempt_ranks(self) -> list[AttemptRank]:
         """Return the numbers of each row's attempt, or an empty list if no column has them.
 
@@ -254,18 +289,15 @@ class _TableImport:
     def _iterate_scores(self, ranks: list[AttemptRank]) -> Iterator[tuple[int, str, float]]:
         """Yield the row index, metric and value of each score. A missing score is NaN."""
         score_values = self._options.score_values
-        for index, column_metric in self._metrics.items():
+        for index in self._metrics:
             self._check_readable(index)
-            name, is_first = self._header.names[index], index == self._columns.scores[0]
-            cells = self._table.read_column(index)
+            name, cells = self._header.names[index], self._table.read_column(index)
             check_decimal_marks(cells, name)
             rows_by_metric: dict[str, list[tuple[int, float]]] = defaultdict(list)
             parse = functools.partial(parse_score, column=name, score_values=score_values)
             parse_text = functools.cache(parse)
             for row_index, cell in enumerate(cells):
-                metric = column_metric
-                if (row_metric := self._row_metrics[row_index]) is not None:
-                    metric = row_metric if is_first else f"{row_metric}/{column_metric}"
+                metric = self._get_metric_name(index, self._row_metrics[row_index])
                 for item in (cell or [None]) if isinstance(cell, list) else [cell]:
                     try:
                         score = parse_text(item) if type(item) is str else parse(item)
@@ -398,12 +430,16 @@ def import_table(table: Table, options: ImportOptions, file_label: str) -> list[
     table = dataclasses.replace(table, read_column=functools.cache(table.read_column))
     export, open_export_count = DetailedExport(table, options), table.open_export_count
     table, options = export.table, export.options
-    selected = select_rows(table, options, file_label)
+    selection = select_rows(table, options, file_label)
     gaps = _read_export_marks(table, INCOMPLETE_EXPORT_FIELD)
     may_be_incomplete = gaps or open_export_count > 0
-    if options.where and table.positions and not (selected.positions or may_be_incomplete):
+    if (
+        options.where
+        and table.positions
+        and not (selection.selected_rows.positions or may_be_incomplete)
+    ):
         return []  # Another file may have the rows.
-    logs = _TableImport(selected, options).read_logs()
+    logs = _TableImport(selection, options).read_logs()
     export.complete_logs(logs)
     _mark_late_logs(table, logs)
     logs[0].gaps += gaps

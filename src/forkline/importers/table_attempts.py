@@ -81,6 +81,7 @@ def _split_attempts(
         replace(
             log,
             scores=item,
+            other_attempt_counts={},
             gaps=[] if index else log.gaps,
             replicate_key=[log.replicate_key, index],
         )

@@ -2,6 +2,8 @@
 
 import re
 from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
 from urllib.parse import unquote
 
 from forkline.errors import InvalidRecordError
@@ -78,8 +80,36 @@ def _match_rows(table: Table, options: ImportOptions, name: str, value: str) -> 
     return selected | untagged_rows | {row for row in empty_rows if tests[row] in selected_tests}
 
 
-def select_rows(table: Table, options: ImportOptions, file_label: str) -> Table:
-    """Return the rows that are not empty and that `where` selects, with the path's columns."""
+@dataclass(frozen=True)
+class RowSelection:
+    """A table, and the indexes of the rows that each condition of `where` matches."""
+
+    table: Table
+    matches: list[set[int]]
+
+    @cached_property
+    def selected_rows(self) -> Table:
+        """The rows that match all conditions."""
+        if not self.matches:
+            return self.table
+        return _take_rows(self.table, sorted(set.intersection(*self.matches)))
+
+    def take_other_tests(self, test_columns: Sequence[int]) -> Table:
+        """Return the other rows of the run that a slice is of.
+
+        A condition that matches only some rows of a test selects a run, and any other a slice.
+        """
+        tests = read_row_keys(self.table, *test_columns) if self.matches else []
+        run_rows = set(range(len(tests)))
+        for rows in self.matches:
+            matched_tests = {tests[index] for index in rows}
+            if sum(test in matched_tests for test in tests) > len(rows):
+                run_rows &= rows
+        return _take_rows(self.table, sorted(run_rows - run_rows.intersection(*self.matches)))
+
+
+def select_rows(table: Table, options: ImportOptions, file_label: str) -> RowSelection:
+    """Apply `where` to the rows that are not empty, with the path's columns."""
     names, columns = list(table.header), list(map(table.read_column, range(len(table.header))))
     indexes = [
         index for index, row in enumerate(zip(*columns, strict=True)) if row.count(None) < len(row)
@@ -91,4 +121,4 @@ def select_rows(table: Table, options: ImportOptions, file_label: str) -> Table:
     table = Table(names, table.positions, columns.__getitem__, table.unquoted_rows)
     table = _take_rows(table, indexes)
     matches = [_match_rows(table, options, name, value) for name, value in options.where.items()]
-    return _take_rows(table, sorted(set.intersection(*matches))) if matches else table
+    return RowSelection(table, matches)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 
+from forkline.importers.slice_repeats import MIN_EVEN_SLICE_TEST_COUNT
 from forkline.pooling.index import score_index
 from forkline.pooling.queries import Rounds, SideQuery, gather_rounds
 from forkline.pooling.scores.fill_queries import (
@@ -31,9 +32,6 @@ from forkline.results import (
     RepeatedPassRate,
     ScoreSummary,
 )
-
-# Fewer tests can have equally many attempts by chance, although their failures were omitted.
-_MIN_EVEN_SLICE_TEST_COUNT = 20
 
 
 @dataclass(frozen=True)
@@ -71,7 +69,7 @@ def add_missing_scores(
         return bounded
     # If all tests of a slice have one number of attempts, no score has determined that number.
     has_equal_attempts = scored_count * attempt_squares == attempt_count * attempt_count
-    is_even = has_equal_attempts and scored_count >= _MIN_EVEN_SLICE_TEST_COUNT
+    is_even = has_equal_attempts and scored_count >= MIN_EVEN_SLICE_TEST_COUNT
     if sample.where and is_even and max_repeat_count == MAX_REPEATS:
         summaries = run.columns.metrics.by_name[run.metric].summaries
         if attempt_count < scored_count * summaries[:, score_index.MAX_REPEAT_COUNT].max():
