@@ -312,7 +312,7 @@ class SliceDifference(ScoreDifference, frozen=True, kw_only=True):
 
     tag: str
     value: str
-    # The runs disagree on which common tests have `value`. Only those that have it in both count.
+    # The runs disagree on which common tests have `value`. One of them may lack the tag.
     has_tag_conflicts: bool = False
 
 

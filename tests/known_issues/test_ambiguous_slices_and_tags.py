@@ -1,25 +1,15 @@
 """Tags and slices whose records allow two readings."""
 
-import numpy as np
-
-from forkline import compare, pool
+from forkline import pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.scores.score_builders import build_record, name_scores
-from tests.pooling.scores.test_outcome_tags import build_tagged_run, draw_failure_counts
+from tests.pooling.scores.test_outcome_tags import draw_failure_counts
 
 
 @xfail_with_trigger("outcomes under an unknown name look like clusters that pass or fail whole")
 def test_tag_of_outcomes_adds_no_width(has_trigger):
     result = pool(draw_failure_counts("mistakes" if has_trigger else "failed_tests"))
     assert_correct(result.interval == result.floor_interval, result.interval)
-
-
-@xfail_with_trigger("one run's outcomes under an unknown name look like a property of the tests")
-def test_outcome_tag_of_one_run_gives_equal_models_no_winning_slice(has_trigger):
-    a, b = np.random.default_rng(0).random((2, 600)) < 0.6
-    tag = "mistakes" if has_trigger else "failed_tests"
-    slices = compare(build_tagged_run(a, tag, []), build_tagged_run(b, tag, 1 - b)).slices
-    assert_correct(all(item.verdict == "inconclusive" for item in slices), slices)
 
 
 @xfail_with_trigger("clusters under an outcome's name are dropped if only the largest has failures")

@@ -41,6 +41,28 @@ def test_equal_models_with_different_statuses_have_no_winning_slice(other_value,
         assert item.test_count == expected.test_counts.common
 
 
+@pytest.mark.parametrize("tag", ["mistakes", "failed_tests"])
+def test_outcome_tag_of_one_run_gives_equal_models_no_winning_slice(tag):
+    a, b = np.random.default_rng(0).random((2, 600)) < 0.6
+    runs = build_tagged_run(a, tag, []), build_tagged_run(b, tag, 1 - b)
+
+    for sides in runs, runs[::-1]:
+        assert all(item.verdict == "inconclusive" for item in compare(*sides).slices)
+
+
+def test_tag_of_one_run_keeps_the_intervals_of_its_slices():
+    values = ["c", "go"] * 50
+    a = build_tagged_run(np.ones(100), "language", values)
+
+    slices, expected = (
+        compare(a, build_tagged_run(np.zeros(100), "language", item)).slices
+        for item in ([], values)
+    )
+
+    assert [item.has_tag_conflicts for item in slices] == [True, True]
+    assert [item.interval for item in slices] == [item.interval for item in expected]
+
+
 def test_retagged_test_leaves_the_verdicts_of_other_slices():
     values = ["c", "go", "rust"] * 50
     a = build_tagged_run(np.ones(150), "language", values)

@@ -113,14 +113,14 @@ def _resolve_tag_conflicts(sample: Sample) -> Rounds[tuple[Sample, bool]]:
     """Return a slice, and whether the runs disagree on its tests.
 
     Such a tag may describe each run's outcomes, so the slice then has only the tests that `where`
-    selects in both runs. A tag that only one run has applies to both, unless it names an outcome.
+    selects in both runs. A tag that only one run has keeps its tests, unless it names an outcome.
     """
     [(tag, value)] = sample.slice_tags.items()
     query = queries.SliceAgreementQuery(replace(sample, slice_tags={}), tag, value)
     [counts] = yield [SideQuery(0, query)]
     conflict_count, *tagged_counts = counts.tolist()
     if not (conflict_count and (all(tagged_counts) or has_outcome_name(tag))):
-        return sample, False
+        return sample, conflict_count > 0
     return replace(sample, where=sample.where | sample.slice_tags), True
 
 
