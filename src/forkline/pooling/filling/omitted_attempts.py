@@ -4,6 +4,8 @@ One run's records cannot show them, because a design that samples or shards its 
 records. Only a declaration does, or the other side of a comparison.
 """
 
+import heapq
+
 import numpy as np
 
 from forkline.pooling.filling.filled_records import build_unknown_tags
@@ -13,6 +15,7 @@ from forkline.pooling.index.arrays import Array
 from forkline.schema import PoolingOptions
 
 _MAX_SHARDS_PER_TEST = 1.5  # two workers with less overlap are shards, not replicates
+_MAX_CHANCE_Z_SCORE = 3.0
 
 
 def list_suite_omissions(
@@ -38,6 +41,27 @@ def list_suite_omissions(
             run, run, len(hashes), options, has_same_overlap=True, sizes=sizes
         )
     return {}
+
+
+def list_omitted_samples(run: ReportedRun, other: ReportedRun) -> dict[int, list[AbsentTest]]:
+    """Return unknown tests for the samples that `run` lacks, or its further IDs if those are more.
+
+    The result is empty unless the spread of the workers of `other` explains both differences.
+    """
+    id_counts, other_id_counts = (np.subtract(n.sizes, n.scored_sizes) for n in (run, other))
+    omitted_count = 0
+    for counts, expected in (run.scored_sizes, other.scored_sizes), (id_counts, other_id_counts):
+        difference = abs(int(np.sum(counts) - np.sum(expected)))
+        if difference > _MAX_CHANCE_Z_SCORE * np.sqrt(2 * len(expected) * np.var(expected)):
+            return {}
+        omitted_count = max(omitted_count, difference)
+    # A worker's mean saturates, so the tests move the estimate most if they are spread evenly.
+    slots = ((n, run.scored_sizes[i], i) for i, count in enumerate(id_counts) for n in range(count))
+    omitted: dict[int, list[AbsentTest]] = {}
+    for number, _, index in heapq.nsmallest(omitted_count, slots):
+        test = AbsentTest(f"missing test of worker {index}: {number}", {}, is_unknown=True)
+        omitted.setdefault(index, []).append(test)
+    return omitted
 
 
 def _exempt_shards(run: ReportedRun, hashes: Array) -> list[int]:
