@@ -433,6 +433,10 @@ def _render_changed_tests(
     return build_table(["Test", "A>", "B>"], rows, f"{title} ({len(rows)} of {count:,})")
 
 
+def _excludes_zero(item: ScoreDifference) -> bool:
+    return not item.interval.lower <= 0 <= item.interval.upper
+
+
 def render_comparison(
     comparison: Comparison, name_a: str, name_b: str, test_names: Mapping[str, str]
 ) -> list[Table]:
@@ -464,8 +468,8 @@ def render_comparison(
         if item.test_count < counts.common
     ]
     # A slice with a significant difference is never cut off, and the largest changes come first.
-    slices.sort(key=lambda pair: (pair[1].verdict == "inconclusive", -abs(pair[1].difference)))
-    shown_count = max(MAX_ROWS, sum(item.verdict != "inconclusive" for _, item in slices))
+    slices.sort(key=lambda pair: (not _excludes_zero(pair[1]), -abs(pair[1].difference)))
+    shown_count = max(MAX_ROWS, sum(_excludes_zero(item) for _, item in slices))
     slices = slices[:shown_count]
     slice_title = f"Slices ({len(slices)} of {comparison.slice_count:,}; simultaneous intervals)"
     tables = [

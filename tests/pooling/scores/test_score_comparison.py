@@ -120,17 +120,20 @@ def test_changed_tests_are_listed_by_name_and_size():
     assert comparison.b_higher_tests == [ChangedTest(id=digest, a=1, b=2)]
 
 
-def test_slices_use_either_runs_tags_and_hold_simultaneously():
+@pytest.mark.parametrize("is_a_tagged", [False, True])
+def test_slices_use_either_runs_tags_and_hold_simultaneously(is_a_tagged):
     tags = {f"t{n}": {"language": "go" if n < 50 else "rust"} for n in range(100)}
-    a = [build_record(0, name_scores([{"score": n < 50, "cost": n} for n in range(100)]))]
+    scores = name_scores([{"score": n < 50, "cost": n} for n in range(100)])
+    a = [build_record(0, scores, tags=tags if is_a_tagged else {})]
     b = [build_record(0, name_scores([{"score": 0, "cost": 2 * n} for n in range(100)]), tags=tags)]
 
     comparison = compare(a, b)
 
     assert [(item.value, item.difference, item.verdict) for item in comparison.slices] == [
-        ("go", 1, "a_higher"),
+        ("go", 1, "a_higher" if is_a_tagged else "inconclusive"),
         ("rust", 0, "inconclusive"),
     ]
+    assert comparison.slices[0].interval.lower > 0
     assert comparison.slices[0].interval.confidence == pytest.approx(0.975)
     assert comparison.metrics["cost"].difference == -49.5
     assert comparison.metrics["cost"].verdict == "b_higher"
