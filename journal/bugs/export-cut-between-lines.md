@@ -32,6 +32,22 @@ comes from a later step, and equals the first part of a split byte for byte.
 record count, a node could store that, and a seal with fewer records could count as incomplete. That would survive a retry with parsed records and notice a missing middle part, the two reasons for which the marks were undone.
 It needs a new export format and a commit in the path of a submission, and was not tried.
 
-**Open: tables.** An independent tester (a model) removed the last 25 or 30 rows of a CSV export, and `check` passed. A `--late` table that ends within its
-last record also cancels its run's gap. No fix was tried: a mark in the last row would also refuse tables that were filtered in a data frame.
-`test_cut_export_has_a_gap` in the same file shows it.
+## Tables
+
+**Found by** an independent tester (a model), who removed the last 25 or 30 rows of a CSV export. `check` passed. A `--late` table that ended within its
+last record also cancelled its run's gap.
+
+**Fix.** An interrupted copy, a full disk and `head` keep a prefix of the bytes. A deliberate filter usually parses the table and writes it again. So the
+delimiters lie in what a parser discards: the first row quotes its `execution`, and the last its `repeat`. The last row counts only with its line end.
+They count only below the export's unquoted header, because a writer that quotes all text could produce them. The rule is that of JSON Lines.
+
+**Measured.** Of a table with 200 rows, all 199 cuts between rows have a gap, in both formats. Of 26 filters by worker or tag, none is refused after pandas,
+and 3 are as filters of lines. pandas and SQLite read the same values as without the quotes.
+
+**Not built.** A column with a mark or a row number would survive a data frame, and refuse filtered tables. A trailer or an empty line would be a row to some
+readers. Strict parsers may refuse mixed line ends.
+
+**Cost.** `awk` and `cut` show the quotes. A cut table that was then rewritten, as by a spreadsheet with a row limit, has no sign, and neither has an export of
+one row or of an earlier release. A file with only an end cancels another file's start.
+
+**Test.** `tests/cli/test_cut_table_exports.py`.

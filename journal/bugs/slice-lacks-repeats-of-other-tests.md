@@ -15,14 +15,31 @@ all of its tests omit go uncounted, as do those that all tests of a record omit.
 
 **Rejected.**
 
-- Making the table as strict as the run: it would refuse the one-trial benchmark of a sound table with two benchmarks.
+- Making the table as strict as the run for every slice: it would refuse the one-trial benchmark of a sound table with two benchmarks.
 - Always taking the slice's largest number: if failures are omitted, no test of a slice need have all attempts.
 
-**Open.** For a smaller or uneven slice, the table still takes the slice's largest number, and the run that of the record.
-The table has the same rows whether the slice had fewer trials by design or omitted its failures. The importer could keep the other rows' number of attempts,
-and so be as strict as the run on these slices alone. That has not been built or measured.
+**Test.** `tests/pooling/scores/test_slice_repeats.py`.
 
-**Test.** `tests/pooling/scores/test_slice_repeats.py`; `tests/known_issues/test_ambiguous_slices_and_tags.py`.
+## Small and uneven slices
 
-**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning. The test shows 1 missing score
-in the table and 43 in its run. There is neither a failed attempt nor a proof: the fix above is possible, and was not made.
+**Symptom.** For these, the table still took the slice's largest number: 1 missing score where its run had 43. An independent reviewer (a model) noted that no fix
+had been tried. It gave false passes. With all failed attempts omitted, a gate at the true score passed this often in 100 tables:
+
+| Tests, attempts and pass rate of the slice | Before | After |
+|---|--:|--:|
+| 15, 10, 0.3 | 26 | 0 |
+| 200, 10, 0.3 | 96 | 0 |
+| 200, 16, 0.5 | 82 | 0 |
+
+**Fix.** The importer counts the attempts of each worker's other tests, without parsing their scores. It extends that worker's longest list in the slice with nulls,
+and the method fills in the rest. A condition that splits a test's rows, such as `run=a`, selects a run, so the rows that it drops do not count.
+Of 316 random tables whose run has no gap, 81 counted fewer missing scores than their run. Now 310 count as many, and 6 have a gap.
+
+**What failed.** Extending every list. The shortest list sets how many repeats count, so the interval got narrower than the run's, and retries would bias the estimate.
+If no shortest list would remain, the table therefore gets a gap and no nulls.
+
+**Cost.** A small or uneven slice with fewer attempts by design is now as wide as in its run. Beside tests of four attempts, the lower bound for 15 tests of two
+falls from 0.58 to 0.16, and that for 200 with one absent row from 0.73 to 0.33. Even slices of 200 tests, and those with the others' number of attempts, do not change.
+Importing a quarter of 200,000 rows takes 2.9 s, not 2.0 s.
+
+**Test.** `tests/importers/test_table_slice_repeats.py`.

@@ -16,12 +16,21 @@ has `--allow-different-tests`. A tag that only one run has still applies to both
 
 **Rejected.** Listing no slice of such a tag: one retagged test would hide a regression in every other slice.
 
-**Open.** Outcomes under another name that only one run has. Their records equal those of a property that only one run declares.
+**Test.** `tests/pooling/scores/test_outcome_tags.py`.
+
+## A tag that only one run has
+
+**Symptom.** Outcomes under another name, such as `mistakes`, gave equal models a winning slice in 100 of 100 trials.
+
+**Cause.** Their records equal those of a property that only one run declares.
 Take equal models, and tag the tests that B failed. Then take a fixed set of tests of that size that B always fails and A passes at its usual rate, while B passes
 all others. Both give the same distribution of records, and only in the second is A truly higher on the slice. A rule names that winner equally often in both.
 
-**Test.** `tests/pooling/scores/test_outcome_tags.py`; `tests/known_issues/test_ambiguous_slices_and_tags.py`.
+**Fix.** As an independent reviewer (a model) suggested, such a slice has `has_tag_conflicts`, and so is inconclusive. None of the 100 trials names a winner.
+The slice keeps its difference and interval, and `compare` shows every slice whose interval excludes 0.
 
-**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
-rejected rules. The test shows a false winner, and the argument holds. It rules out only telling the two cases apart. Calling every slice of a one-run
-tag inconclusive would fix the bug, and would hide real regressions against untagged baselines. That was not tried.
+**Cost.** A true drop of 0.3 on 150 tests, against an untagged baseline, had a verdict in 100 of 100 trials, and now has none. Its interval still excludes 0
+in all of them. Tags in both runs, or `--allow-different-tests`, restore the verdict.
+
+**Test.** `test_outcome_tag_of_one_run_gives_equal_models_no_winning_slice`; `tests/cli/test_one_sided_tags.py`.
+`test_slices_use_either_runs_tags_and_hold_simultaneously` required the old verdict, and now requires it of two tagged runs.

@@ -35,6 +35,18 @@ def test_export_that_was_cut_passes_no_gate(client, run_on_cluster, run_id, inte
     run_on_cluster("check", "0.jsonl", "1.jsonl", "2.jsonl", "--at-least=0")
 
 
+@pytest.mark.parametrize("file_name", ["export.csv", "export.tsv"])
+def test_table_export_that_was_cut_passes_no_gate(client, run_on_cluster, run_id, file_name):
+    create_run(client, run_id, RECORDS)
+    path = Path(file_name)
+    run_on_cluster("runs", "export", run_id, "-o", path)
+    run_on_cluster("check", path, "--at-least=0")
+    path.write_bytes(b"".join(path.read_bytes().splitlines(keepends=True)[:-1]))
+
+    run_on_cluster("check", path, "--at-least=0", exit_code=4)
+    run_on_cluster("runs", "submit", f"{run_id}-copy", path, "--create", exit_code=4)
+
+
 @pytest.mark.parametrize("size", range(1, 20))
 def test_delimiters_are_counted_across_chunks(size):
     delimiters, counter = ExportDelimiters(), DelimiterCounter()

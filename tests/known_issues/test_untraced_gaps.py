@@ -90,9 +90,9 @@ def test_sequential_interval_allows_for_a_rare_group(has_trigger, kind):
 
 @xfail_with_trigger("a gate ignores the warning informative_branch_size of a filled run")
 def test_gate_refuses_a_run_whose_missing_workers_make_branch_sizes_informative(has_trigger):
-    records = build_records(BETTER, 140)
+    records = build_records(BETTER, 108)
     for index, record in enumerate(records):
-        record["lineage"] = ["snapshot", f"fork-{index % (10 if index < 100 else 4)}"]
+        record["lineage"] = ["snapshot", f"fork-{index % 10 if index < 100 else 0}"]
         if index >= 100:
             record["scores"] = dict.fromkeys(record["scores"], 0)
     reported = records[:100] if has_trigger else records
@@ -102,6 +102,8 @@ def test_gate_refuses_a_run_whose_missing_workers_make_branch_sizes_informative(
         )
     except ConflictError as error:
         gated = error
+    else:
+        assert 0.4 < gated.interval.lower <= forkline.pool(records).interval.lower
     assert_correct("a branch's size predicts its score" in str(gated), gated)
 
 
