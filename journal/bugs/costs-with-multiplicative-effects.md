@@ -35,12 +35,29 @@ The upper bound should miss in 2.5% of runs. For 100 costs with σ = 1.5 in one 
 mean of 80 costs with σ = 1 has 7.0%. The lower bound misses in under 0.5%. A larger extension could reach the level, at the widths that [light
 tails](long-tail-margin-on-light-tails.md) would pay too. It was not tried.
 
-## Open: a copy can narrow the interval
+## A copy could narrow the interval
 
-The squared margin is the largest of all readings of the copies. The corrections for skewness and long tails are not: they use the run with its
+The squared margin is the largest of all readings of the copies. The corrections for skewness and long tails were not: they used the run with its
 copies. For two workers on 20 costs, a copy of one narrowed the interval by up to 30% in 100 runs, before and after this fix. The fix made that more
 frequent in other designs: of 756 random runs with copies outside their forks, 6 narrow by over 5%, where 2 did. Each still contains its interval from
-before the fix. Building each reading's interval and joining them would remove that, and was not tried.
+before the fix.
 
-**Test.** `tests/pooling/scores/test_costs_with_effects.py`. For what is open, `tests/known_issues/test_skewed_fork_effects.py` and
+**Fix.** The interval of unbounded scores contains that of each reading. Under `branch_depth=0`, no reading omitted a clone, since no order separates two
+records of one size and branch. The run without its [certain copies](few-retries-undercover.md) is now a reading there.
+
+Width with a copy of one worker over that without, in 100 runs on 20 log-normal costs:
+
+| Workers | Lowest before | Now | Median before | Now |
+|---|--:|--:|--:|--:|
+| 2 | 0.70 | 1.00 | 1.05 | 1.05 |
+| 2, `branch_depth=0` | 0.44 | 1.00 | 1.12 | 1.20 |
+| 3 | 0.83 | 1.00 | 1.08 | 1.09 |
+| 5 | 0.88 | 1.00 | 1.07 | 1.09 |
+
+Four designs of counts with ties by chance kept their mean width to three decimals. The digest of `forkline-scores/3` changed again: one `cost` of its 30 runs is 0.03% wider.
+
+**Open.** A difference does not join its readings' intervals, because each lacks the other run's terms; that was not tried. The lowest ratios of comparisons in those four rows
+are 0.98, 0.92 (0.72 before), 0.94 and 0.97.
+
+**Test.** `tests/pooling/scores/test_costs_with_effects.py` and `test_copied_costs.py`. For what is open, `tests/known_issues/test_skewed_fork_effects.py` and
 `test_score_model_limits.py`.

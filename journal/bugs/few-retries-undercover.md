@@ -41,16 +41,16 @@ The records then do not show which came first, so only the extremes remain. Cove
 **Failed attempt.** The level 5% does not reach the coverage either. It was not kept although it leaves the median width as it is, because one sound run
 in 15 would warn and be up to 2.6 times as wide. No higher level was measured.
 
-## Open: a copy of the first record
+## A copy of the first record
 
-No record then has a private test, and every test has several attempts. For 40 tests and 12 retried ones, the copy takes the median width from 0.87 to 0.60,
+No record then has a private test, and every test has several attempts. For 40 tests and 12 retried ones, the copy took the median width from 0.87 to 0.60,
 and coverage to 90%. Before the fix, the run had that narrow interval without the copy too.
 
 **Failed attempts.** Each drops the condition on the share of repeated tests. The sound run has 20 workers that each sample 20 of 100 tests; 100 trials.
 
 | Rule | With the copy: median width, coverage | Mean width of the sound run | Its runs without pass@k |
 |---|---|--:|--:|
-| Kept | 0.60, 90% | 0.141 | 0% |
+| Unchanged | 0.60, 90% | 0.141 | 0% |
 | The level 1% for every run | 0.68, 97% | 0.147 | 1% |
 | The level 5% for every run | 0.84, 98% | 0.185 | 7% |
 | Always cover the records with a private test | Does not apply | 0.293 | 100% |
@@ -59,10 +59,28 @@ At 1% the copy still narrows the interval, and 5% adds over a quarter to the mea
 It was not kept, because it also applies to [private failures beside replicas](private-failures-beside-replicas.md), where a false finding makes a gate's
 interval over ten times as wide. That cost was not measured.
 
-**Test.** `tests/pooling/scores/test_few_retries.py`, and the last two tests of `tests/known_issues/test_score_model_limits.py` for what is open.
+**Fix.** The search for retries also runs without the *certain copies*: records of eight or more tests without a new score, where the other records predict
+over five. The interval covers what it finds, and the estimate does not depend on it. From 100 trials with `branch_depth=0`; without a copy, the median width is 0.89:
+
+| Copy | Median width before | Now | Runs that narrow by over 5% before | Now | Coverage before | Now |
+|---|--:|--:|--:|--:|--:|--:|
+| The first record | 0.60 | 0.91 | 69 | 0 | 89% | 98% |
+| Half of it | 0.63 | 1.62 | 56 | 0 | 85% | 100% |
+| Both halves | 0.70 | 0.91 | 69 | 0 | 94% | 98% |
+| Every record | 0.57 | 0.83 | 80 | 27 | 74% | 96% |
+| The first record, in tenths | 0.70 | 0.70 | 69 | 69 | 94% | 94% |
+
+Seven sound designs whose seeds tie by chance kept their mean width, and none warned. A first version lacked the prediction of new scores: three seeds of scores
+0 or 5, with 97% at 5, in shards of ten, then warned in 99% of runs and were twice as wide. A run of up to 1,000 records of unequal sizes with shared tests takes one more pass over its scores.
+
+**Open.** Shorter copies still hide retries, as the last two rows show. Omitting them would leave equal one-test attempts with one record and flaky ones
+with several, which looks like retries. Runs of over 1,000 records are not searched, to save ranking them.
+
+**Test.** `tests/pooling/scores/test_few_retries.py`, and `tests/known_issues/test_score_model_limits.py` for what is open.
 
 ## Review
 
+This review preceded the fix for copies.
 An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the rejected rules. The
 tests show 86%, and widths of 0.75 and 0.41. Neither open case has a proof. The level 5% for private tests and the level 1% for every run each gain
 coverage, and were rejected by judgment. Counting identical records once before the test might fix whole copies, and was not tried.

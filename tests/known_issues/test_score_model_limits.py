@@ -3,13 +3,15 @@
 import numpy as np
 from scipy import stats
 
-from forkline import pool
+from forkline import compare, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 from tests.pooling.scores.test_carried_scores import build_shard_records, draw_carried_scores
-from tests.pooling.scores.test_few_retries import draw_few_retries
+from tests.pooling.scores.test_few_retries import draw_few_retries, split_into_copies
 from tests.pooling.scores.test_retries_with_private_tests import build_retries
+from tests.pooling.scores.test_shard_reruns import draw_shard_reruns
+from tests.pooling.scores.test_single_attempt_workers import build_single_attempts
 
 
 @xfail_with_trigger("scattered failures hide that a fork can fail whole")
@@ -103,50 +105,45 @@ def test_few_retries_with_private_tests_are_covered(has_trigger):
     assert_coverage(draw_records, 0, branch_depth=0)
 
 
-@xfail_with_trigger("beside a copy of the first attempt, no record has a private test")
-def test_copy_of_first_attempt_does_not_narrow_a_run_with_few_retries(has_trigger):
+@xfail_with_trigger("a record of under eight tests can repeat their scores by chance")
+def test_copy_in_short_records_does_not_narrow_a_run_with_few_retries(has_trigger):
     records = draw_few_retries(np.random.default_rng(0))
-    copy = records[0 if has_trigger else -1] | {"worker_id": "copy"}
+    copies = split_into_copies(records[0], 4 if has_trigger else 20)
 
-    widths = [get_width(pool(run, branch_depth=0).interval) for run in (records, [*records, copy])]
+    widths = [get_width(pool(run, branch_depth=0).interval) for run in (records, records + copies)]
     assert_correct(widths[1] >= 0.95 * widths[0], widths)
 
 
-@xfail_with_trigger("a rerun of a low shard regresses to the mean, and counts like its first run")
-def test_reruns_of_the_worst_shards_do_not_bias_the_estimate(has_trigger):
-    rng, errors = np.random.default_rng(0), []
-    for _ in range(200):
-        difficulties = rng.normal(size=(20, 20))
-        passes = rng.normal(difficulties + rng.normal(0, 0.3, (2, 20, 1))) > 0
-        shards = np.argsort(passes[0].sum(axis=1), kind="stable") if has_trigger else range(20)
-        attempts = [(0, n) for n in range(20)] + [(1, int(n)) for n in shards[:5]]
-        records = [build_record(n, name_scores(passes[k, n].tolist(), 20 * n)) for k, n in attempts]
-        errors.append(pool(records).estimate - 0.5)
+@xfail_with_trigger("two random shards of eight often have the worst records")
+def test_reruns_of_the_worst_of_few_shards_do_not_bias_the_estimate(has_trigger):
+    rng = np.random.default_rng(0)
+    runs = (draw_shard_reruns(rng, 8, 2, sign=int(has_trigger)) for _ in range(200))
+
+    errors = [pool(records).estimate - first_mean for records, first_mean in runs]
 
     assert_correct(abs(np.mean(errors)) < 3 * stats.sem(errors), np.mean(errors))
 
 
-@xfail_with_trigger("the margin for a long tail is not the widest of all readings of the copies")
-def test_copy_of_a_worker_does_not_narrow_the_interval_of_costs(has_trigger):
+@xfail_with_trigger("a difference has the correction for skewness of the runs with their copies")
+def test_copy_of_a_worker_does_not_narrow_a_comparison_of_costs(has_trigger):
     rng, ratios = np.random.default_rng(0), []
     for _ in range(100):
-        rows = enumerate(rng.lognormal(size=(2, 20)).tolist())
-        records = [build_record(n, name_scores(row)) for n, row in rows]
-        copy = records[0] | ({"worker_id": "copy"} if has_trigger else {})
-        widths = [get_width(pool(run).interval) for run in (records, [*records, copy])]
+        a, b = (
+            [build_record(n, name_scores(row)) for n, row in enumerate(rows)]
+            for rows in rng.lognormal(size=(2, 2, 20)).tolist()
+        )
+        copy = a[0] | ({"worker_id": "copy"} if has_trigger else {})
+        widths = [get_width(compare(run, b, branch_depth=0).interval) for run in (a, [*a, copy])]
         ratios.append(widths[1] / widths[0])
 
     assert_correct(min(ratios) >= 0.95, sorted(ratios)[:8])
 
 
-@xfail_with_trigger("equal one-test records may be copies, so only flaky runs have a pass^k")
-def test_reported_pass_rate_of_single_attempt_workers_is_unbiased(has_trigger):
-    rng, errors = np.random.default_rng(0), []
-    for _ in range(200):
-        rows = (rng.random((50, 4)) < rng.beta(3, 1, (50, 1))).tolist()
-        attempts = [(n, item) for n, row in enumerate(rows) for item in row]
-        attempts = attempts if has_trigger else list(enumerate(rows))
-        result = pool(build_record(k, {f"t{n}": item}) for k, (n, item) in enumerate(attempts))
-        errors += [item.pass_hat_k.estimate - 0.6 for item in result.repeated_pass_rates[:1]]
+@xfail_with_trigger("equal records with the variance of 8 fair coins count as copies")
+def test_seeds_with_few_flaky_tests_have_pass_rates(has_trigger):
+    passes = np.resize([0, 1], (5, 2, 20))
+    flaky_shard_count = 2 if has_trigger else 5
+    passes[:flaky_shard_count, 1, :2] = 1, 0
 
-    assert_correct(abs(np.mean(errors)) < 3 * stats.sem(errors), (np.mean(errors), len(errors)))
+    rates = pool(build_single_attempts(passes)).repeated_pass_rates
+    assert_correct(len(rates) == 1, rates)

@@ -6,7 +6,7 @@ import pytest
 from forkline import pool
 from forkline.pooling.comparison import compare_stored
 from forkline.pooling.pool import DEFAULT_OPTIONS, encode_records
-from tests.pooling.scores.score_builders import build_record, get_width
+from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 
 
 def draw_few_retries(
@@ -63,3 +63,40 @@ def test_few_retries_have_the_same_bits_in_any_order_and_partitioning():
         partitioned = compare_stored(a[::-1], b[::-1], DEFAULT_OPTIONS, 3)
 
         assert partitioned == compare_stored(a, b, DEFAULT_OPTIONS)
+
+
+def split_into_copies(record, test_count):
+    """Return the scores of `record` in records of `test_count` tests, under new worker IDs."""
+    items = list(record["scores"].items())
+    starts = range(0, len(items), test_count)
+    return [build_record(f"copy-{n}", dict(items[n : n + test_count])) for n in starts]
+
+
+@pytest.mark.parametrize(("test_count", "copy_count"), [(40, 1), (20, 1), (20, 2)])
+def test_copy_of_first_attempt_does_not_narrow_a_run_with_few_retries(test_count, copy_count):
+    rng = np.random.default_rng(0)
+    for _ in range(20):
+        records = draw_few_retries(rng)
+        copies = split_into_copies(records[0], test_count)[-copy_count:]
+
+        original, copied = (pool(run, branch_depth=0) for run in (records, records + copies))
+
+        assert get_width(copied.interval) >= 0.95 * get_width(original.interval)
+
+
+def test_retries_beside_a_copy_have_the_same_bits_in_any_order_and_partitioning():
+    rng = np.random.default_rng(0)
+    for _ in range(5):
+        runs = (draw_few_retries(rng) for _ in range(2))
+        a, b = (list(encode_records(run + split_into_copies(run[0], 40))) for run in runs)
+
+        partitioned = compare_stored(a[::-1], b[::-1], DEFAULT_OPTIONS, 3)
+
+        assert partitioned == compare_stored(a, b, DEFAULT_OPTIONS)
+
+
+def test_graded_seeds_that_tie_by_chance_have_no_retries():
+    scores = (5 * (np.random.default_rng(0).random((120, 10)) < 0.97)).tolist()
+    records = [build_record(n, name_scores(row, 10 * (n % 40))) for n, row in enumerate(scores)]
+
+    assert "unequal_repeats" not in pool(records).warnings

@@ -58,7 +58,7 @@ def analyze_attempt_counts(
     Records with equal `attempts` are one attempt. There are no rules unless `has_retries` is set,
     or the number of attempts predicts the scores.
     """
-    column, attempt_count = run.columns.metrics.by_name[metric], len(np.unique(attempts))
+    column, attempt_count = run.select_column(metric), len(np.unique(attempts[run.positions]))
     # If every test is private or held by all records, there is nothing to compare it with.
     repeat_count = int(column.test_counts.sum()) - totals.test_count
     is_one_suite = repeat_count == totals.shared_count * (attempt_count - 1)
@@ -124,7 +124,7 @@ def analyze_attempt_counts(
     extremes = [RetryRule(originals, suite_count, is_highest) for is_highest in (False, True)]
     completions = _list_completions(column, sums, grouping)
     # A retry has no private test, and fewer tests than the attempt before it.
-    ranks = np.where(has_private_test, 0, 1 + run.test_counts.max() - run.test_counts)
+    ranks = ~has_private_test[run.positions] * (1 + run.test_counts.max() - run.test_counts)
     order = replace(run, attempt_rule=extremes[0]).build_factor("branches", ranks).grouping
     [new_counts] = yield [queries.NewScoresQuery(metric, order)]
     firsts = run.group_attempts(attempts, np.flatnonzero(new_counts))

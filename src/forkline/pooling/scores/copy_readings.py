@@ -10,7 +10,7 @@ from dataclasses import replace
 import numpy as np
 
 from forkline.pooling.means.arithmetic import has_ties, sum_ordered
-from forkline.pooling.queries import Rounds
+from forkline.pooling.queries import Floats, Rounds
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT
 from forkline.pooling.scores.score_queries import (
@@ -22,6 +22,8 @@ from forkline.pooling.scores.score_queries import (
 
 # Pass/fail scores with a smaller sum of variances, that of 8 fair coins, tie by chance.
 _MIN_CLONE_VARIANCE = 2
+# An attempt that is expected to have this many new scores has none with a probability below 1%.
+_MIN_EXPECTED_NEW_SCORE_COUNT = 5
 # In a larger run, the scores of any record may stand elsewhere by chance. And to save passes
 # over all scores, its sizes are rounded to powers of 2 and copies under _MIN_COPY_SHARE remain.
 _MAX_SMALL_RECORD_COUNT, _MIN_COPY_SHARE = 1000, 1 / 200
@@ -29,6 +31,55 @@ _MIN_UNCLONED_SHARE = 1 / 4  # fewer records without a clone may be only the fla
 _MAX_BRANCH_COUNT = 6  # by Kish's formula; with more, misplaced clones keep the coverage
 # Whether an order is by the size of branches or of records, and its direction.
 _ORDERS = (False, 1), (False, -1), (True, 1), (True, -1)
+
+
+def _sum_variances(run: RecordSet, metric: str) -> Floats:
+    """Return the variance of each record's total. A graded score counts as a fair coin."""
+    column, rates = run.columns.metrics.by_name[metric], np.full(len(run.positions), 0.5)
+    if column.is_pass_fail:
+        rates[column.positions] = column.compute_estimates()
+    variances: Floats = run.test_counts * rates * (1 - rates)
+    return variances
+
+
+def restore_chance_ties(run: RecordSet, reading: RecordSet, metric: str) -> RecordSet:
+    """Add to `reading` each record of `run` that can equal one of its records by chance."""
+    sets = run.columns.test_set_indexes
+    is_kept = np.isin(sets, sets[reading.positions])
+    is_kept &= _sum_variances(run, metric) < _MIN_CLONE_VARIANCE
+    is_kept[reading.positions] = True
+    if np.count_nonzero(is_kept) == len(reading.positions):
+        return reading
+    return replace(reading, positions=np.flatnonzero(is_kept))
+
+
+def omit_certain_copies(run: RecordSet, metric: str, test_count: int) -> Rounds[RecordSet | None]:
+    """Return `run` without the copies that chance does not explain.
+
+    Return None if it has none, or if none of its `test_count` tests has two different scores.
+    """
+    if len(run.positions) > _MAX_SMALL_RECORD_COUNT:
+        return None
+    is_copy = _sum_variances(run, metric) >= _MIN_CLONE_VARIANCE
+    if not run.clone_branch_counts[is_copy].any():  # Most runs then need no `rank_records`.
+        size_ranks = run.test_counts.max() - run.test_counts
+        if not size_ranks[is_copy].any():
+            return None
+        [new_counts] = yield [
+            NewScoresQuery(metric, run.build_factor("branches", size_ranks).grouping)
+        ]
+        if new_counts[is_copy].all():
+            return None
+    order = np.lexsort(((yield from run.rank_records(metric)), -run.test_counts))
+    grouping = run.build_factor("branches", np.argsort(order)).grouping
+    [new_counts] = yield [NewScoresQuery(metric, grouping)]
+    is_copy &= new_counts == 0
+    # The other records show how often a further attempt has a new score.
+    column, differing_count = run.select_column(metric), int(new_counts.sum()) - test_count
+    repeat_count = int(column.test_counts[~is_copy[column.positions]].sum()) - test_count
+    score_counts = np.bincount(column.positions, column.test_counts, len(is_copy))
+    is_copy &= score_counts * differing_count > _MIN_EXPECTED_NEW_SCORE_COUNT * repeat_count
+    return replace(run, positions=np.flatnonzero(~is_copy)) if is_copy.any() else None
 
 
 def find_readings(run: RecordSet, metric: str) -> Rounds[list[RecordSet]]:
@@ -53,10 +104,7 @@ def find_readings(run: RecordSet, metric: str) -> Rounds[list[RecordSet]]:
     if np.count_nonzero(is_tied) >= MIN_REPLICATE_COUNT:  # a merged record may have further tests
         max_new_counts = np.where(sizes >= 2 * ordered[-2], sizes // 2, max_new_counts)
     levels = sizes if is_small else np.frexp(1.5 * sizes / median_size)[1]
-    column, rates = run.columns.metrics.by_name[metric], np.full(len(sizes), 0.5)
-    if column.is_pass_fail:
-        rates[column.positions] = column.compute_estimates()
-    variances, min_share = sizes * rates * (1 - rates), 0 if is_small else _MIN_COPY_SHARE
+    variances, min_share = _sum_variances(run, metric), 0 if is_small else _MIN_COPY_SHARE
 
     def omit_copies(records: RecordSet, is_by_branch: bool, sign: int) -> Rounds[RecordSet]:
         """Omit the records, or else the whole branches, that are copies of earlier ones."""

@@ -24,6 +24,7 @@ from forkline.pooling.means.tie_breaks import (
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
 from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
+from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.score_overlaps import ComparedScoreOverlaps, ScoreOverlaps
 from forkline.pooling.scores.score_queries import AttemptRule, Grouping, Sample
 
@@ -56,6 +57,16 @@ class RecordSet:
     @property
     def fingerprints(self) -> Floats:
         return self.columns.metrics.fingerprints[self.positions]
+
+    def select_column(self, metric: str) -> MetricColumn:
+        """Return the rows of `metric` for the records at `positions`."""
+        column = self.columns.metrics.by_name[metric]
+        if len(self.positions) == len(self.columns.estimates):
+            return column
+        rows = np.isin(column.positions, self.positions)
+        return MetricColumn(
+            column.positions[rows], column.test_counts[rows], column.summaries[rows]
+        )
 
     def rank_records(self, metric: str) -> Rounds[Array]:
         """Rank all records in `columns`, in an order that no renaming changes."""

@@ -11,6 +11,7 @@ from typing import Literal
 import numpy as np
 from scipy import special
 
+from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.arithmetic import has_ties, round_quantile
 from forkline.pooling.queries import Integers, Rounds
 from forkline.pooling.scores.attempt_counts import SIGNIFICANCE, analyze_attempt_counts
@@ -24,23 +25,49 @@ from forkline.pooling.scores.score_queries import (
     RetryRule,
     Sample,
     Totals,
+    TotalsQuery,
 )
 
 # A few passed tests may have run again for another reason, such as a speculative re-execution.
 _MAX_UNFAILING_RATIO = 0.5
 _MAX_PASS_COUNT = 4  # tests with more passes were not repeated for a failure
+# Reruns of random shards exceed this with a probability below exp(-3) on each side (Markov).
+_MIN_RERUN_LOG_RATIO = 3
 
 # How firmly pass/fail scores show that each test's lowest score is that of its first attempt.
 _Certainty = Literal["none", "possible", "likely", "certain"]
 
 
 def list_attempt_rules(
-    run: RecordSet, metric: str, totals: Totals
+    run: RecordSet, metric: str, totals: Totals, originals: RecordSet | None
 ) -> Rounds[list[AttemptRule | None]]:
-    """Return each rule that the scores leave open, the estimate's first. None counts all scores."""
+    """Return each rule that the scores leave open, the estimate's first. None counts all scores.
+
+    `originals` is the result of `omit_certain_copies`. It does not change the estimate's rule.
+    """
     if run.columns.metrics.by_name[metric].test_counts.sum() == totals.test_count:
         return [None]
     attempts = yield from find_attempt_groups(run, metric)
+    rules = yield from _list_retry_rules(run, metric, totals, attempts)
+    if None not in rules:
+        return rules
+    if originals:
+        # A copy adds attempts that do not depend on a score, and so hides those that do.
+        [totals] = yield [TotalsQuery(Sample(metric, originals.tree_factors[0].grouping, {}, None))]
+        if any(hidden_rules := (yield from _list_retry_rules(originals, metric, totals, attempts))):
+            mean_rule = RetryRule(run.group_attempts(attempts, originals.positions), 1)
+            rules += [rule or mean_rule for rule in hidden_rules]
+            rules = [*{rule and rule.digest: rule for rule in rules}.values()]
+    if len(positions := np.flatnonzero(np.bincount(attempts)[attempts] > 1)):
+        factor = replace(run, positions=positions).build_factor("branches", attempts[positions])
+        rules += [ReexecutionRule(factor.grouping, is_highest) for is_highest in (False, True)]
+    return rules
+
+
+def _list_retry_rules(
+    run: RecordSet, metric: str, totals: Totals, attempts: Integers
+) -> Rounds[list[AttemptRule | None]]:
+    """Return the rules for retries in `run`, which may be a subset of the records."""
     certainty = yield from _detect_retried_failures(run, metric, totals, attempts)
     is_likely = certainty in ("likely", "certain")
     rules: list[AttemptRule | None] = []
@@ -51,11 +78,56 @@ def list_attempt_rules(
     first, extremes = yield from analyze_attempt_counts(
         run, metric, totals, attempts, has_retries=certainty != "none"
     )
-    rules = [*([first] if first else rules), None, *extremes]
-    if len(positions := np.flatnonzero(np.bincount(attempts)[attempts] > 1)):
-        factor = replace(run, positions=positions).build_factor("branches", attempts[positions])
-        rules += [ReexecutionRule(factor.grouping, is_highest) for is_highest in (False, True)]
-    return rules
+    if not (first or rules):
+        first = _detect_shard_reruns(run, metric, totals, attempts)
+    return [*([first] if first else rules), None, *extremes]
+
+
+def _detect_shard_reruns(
+    run: RecordSet, metric: str, totals: Totals, attempts: Integers
+) -> RetryRule | None:
+    """Return the rule of the possible first runs, if exactly the worst or best shards ran again.
+
+    A first run then scores below every shard with one record. Each record that does is equally
+    likely to be the first, so their mean is unbiased.
+    """
+    column = run.select_column(metric)
+    sets = run.columns.test_set_indexes[column.positions]
+    _, shards, record_counts = np.unique(sets, return_inverse=True, return_counts=True)
+    test_counts = np.zeros_like(record_counts)
+    np.maximum.at(test_counts, shards, column.test_counts)
+    is_rerun = record_counts > 1
+    if not 1 < np.count_nonzero(is_rerun) < len(is_rerun) or test_counts.sum() > totals.test_count:
+        return None
+    # If equal reruns may have merged, the shards with one record can be those without a failure.
+    if 2 * len(np.unique(attempts[column.positions])) < len(shards) + len(record_counts):
+        return None
+    for means in (estimates := column.compute_estimates()), -estimates:
+        threshold = means[~is_rerun[shards]].min()
+        is_tied = np.bincount(shards, means < threshold) == 0
+        is_first = np.where(is_tied[shards], means == threshold, means < threshold)
+        first_counts = np.bincount(shards, is_first)
+        is_first |= ~is_rerun[shards]
+        if is_first.all() or not first_counts[is_rerun].all():
+            continue
+        # The likelihood ratio of a selection by score, with random tie breaks, to a random one.
+        log_ratio = math.fsum(np.log(first_counts[is_rerun] / record_counts[is_rerun]))
+        log_ratio += _compute_log_binomial(is_rerun)
+        log_ratio -= _compute_log_binomial(is_rerun[is_tied & (first_counts > 0)])
+        if round_quantile(log_ratio) > _MIN_RERUN_LOG_RATIO:
+            indexes = np.arange(len(run.columns.estimates))
+            return RetryRule(run.group_attempts(indexes, column.positions[is_first]), 1)
+    return None
+
+
+def _compute_log_binomial(is_selected: Array) -> float:
+    """Return the logarithm of the number of permutations of the booleans `is_selected`."""
+    count, selected_count = len(is_selected), int(np.count_nonzero(is_selected))
+    return (
+        math.lgamma(count + 1)
+        - math.lgamma(selected_count + 1)
+        - math.lgamma(count - selected_count + 1)
+    )
 
 
 def _detect_retried_failures(
@@ -67,7 +139,7 @@ def _detect_retried_failures(
     tests pass all, by Jensen's inequality. A test that is retried for a failure never does. Neither
     does one whose equal attempts merged, so each group of `attempts` counts once.
     """
-    column, mean = run.columns.metrics.by_name[metric], totals.compute_mean()
+    column, mean = run.select_column(metric), totals.compute_mean()
     if not column.is_pass_fail or column.has_repeats:
         return "none"
     pass_counts = np.rint(column.compute_estimates() * column.test_counts).astype(np.int64)
@@ -77,10 +149,12 @@ def _detect_retried_failures(
     error = math.sqrt(mean * (1 - mean) / totals.test_count)
     if has_many_passes or 2 * shift <= error:
         return "none"
-    counts, ranks = np.bincount(column.positions, pass_counts, len(attempts)), run.positions
+    counts = np.bincount(column.positions, pass_counts, len(attempts))
+    ranks = np.arange(len(attempts))
     if has_ties(counts, attempts):
         ranks = yield from run.rank_records(metric)
     order = np.lexsort((ranks, -counts))  # The record with the most passes stands for its group.
+    order = order[np.isin(order, run.positions)]
     grouping = run.group_attempts(attempts, order[np.unique(attempts[order], return_index=True)[1]])
     [histogram] = yield [AttemptsQuery(Sample(metric, grouping, {}, None))]
     (min_n, (base_count, _, base_unfailing_count)), *rows = zip(

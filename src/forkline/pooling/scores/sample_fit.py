@@ -115,6 +115,7 @@ class SampleFit:
     # Of a difference: the fewest tests that the lower and the upper pseudo-score stand for.
     min_pseudo_weights: tuple[float, float] = (1.0, 1.0)
     undeclared_cluster_tag: str | None = None  # see `cover_clusters`
+    readings: tuple["SampleFit", ...] = ()  # the fits without copies, each with its own skewness
 
     @property
     def mean(self) -> float:
@@ -204,6 +205,7 @@ def apply_readings(fit: SampleFit | None, *readings: SampleFit | None) -> Sample
         _reach_margins(fit, fits, [abs(item.mean - fit.mean) for item in fits]),
         shift_below=max(item.shift_below for item in fits),
         shift_above=max(item.shift_above for item in fits),
+        readings=tuple(filter(None, readings)),
     )
 
 
@@ -216,6 +218,7 @@ def cover_alternatives(fit: SampleFit | None, *others: SampleFit | None) -> Samp
         _reach_margins(fit, fits, [0.0] * len(fits)),
         shift_below=max(fit.mean - item.mean + item.shift_below for item in fits),
         shift_above=max(item.mean - fit.mean + item.shift_above for item in fits),
+        readings=tuple(reading for item in fits for reading in item.readings),
     )
 
 

@@ -170,6 +170,7 @@ def _add_terms(
         # Without `cluster_by`, each run has its own possible clusters.
         cluster_square=max(fit.convert_unit(unit).cluster_square for fit in (a, b)),
         mean_cluster_size=max(a.mean_cluster_size, b.mean_cluster_size),
+        readings=(),  # they lack the other run's terms
     )
     terms = [*a.terms, *b.convert_unit(unit).terms]
     fine, coarse = terms[0], terms[len(a.terms)]

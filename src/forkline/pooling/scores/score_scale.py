@@ -76,7 +76,9 @@ class ScoreScale:
         return fit.mean_cluster_size > 1 and self._is_much_wider(fit, plain_fit)
 
     def _is_much_wider(self, fit: SampleFit, other_fit: SampleFit) -> bool:
-        whole, rest = (self.build_intervals(item)[-1] for item in (fit, other_fit))
+        whole, rest = (
+            self.build_intervals(replace(item, readings=()))[-1] for item in (fit, other_fit)
+        )
         return whole.upper - whole.lower > 1.25 * (rest.upper - rest.lower)
 
     def compute_own_pseudo_weights(self, fit: SampleFit) -> tuple[float, float]:
@@ -110,7 +112,11 @@ class ScoreScale:
                 lower = min(lower, self.clip(center - below))
                 upper = max(upper, self.clip(center + above))
             intervals.append(Interval(lower=lower, upper=upper, confidence=fit.confidence))
-        return intervals
+        # A copy changes the tests' means, and so the corrections for skewness and a long tail.
+        for reading in () if self.bounds else fit.readings:
+            other = self.build_intervals(reading)[-1]
+            lower, upper = min(lower, other.lower), max(upper, other.upper)
+        return [*intervals[:-1], Interval(lower=lower, upper=upper, confidence=fit.confidence)]
 
     def _compute_margins(
         self,

@@ -17,7 +17,11 @@ from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.attempt_counts import cover_attempt_rules
 from forkline.pooling.scores.context_factors import find_context_factors
-from forkline.pooling.scores.copy_readings import find_readings
+from forkline.pooling.scores.copy_readings import (
+    find_readings,
+    omit_certain_copies,
+    restore_chance_ties,
+)
 from forkline.pooling.scores.factors import Factor, RecordSet, find_lineage_factors, rate_minority
 from forkline.pooling.scores.hidden_forks import find_hidden_forks
 from forkline.pooling.scores.retry_detection import list_attempt_rules
@@ -254,12 +258,20 @@ def _find_factors(
     """
     sample = Sample(metric, run.tree_factors[0].grouping, {}, cluster_by)
     [totals] = yield [queries.TotalsQuery(sample)]
-    rows, rules = [], (yield from list_attempt_rules(run, metric, totals))
+    run_readings, originals = [run], None
+    if totals.shared_count:
+        run_readings = yield from find_readings(run, metric)
+        originals = yield from omit_certain_copies(run, metric, totals.test_count)
+    if originals and len(run_readings) == len(run.tree_factors[0].labels) == 1:
+        run_readings.append(originals)  # No order separates the clones within one branch.
+    rows, rules = [], (yield from list_attempt_rules(run, metric, totals, originals))
     if estimate:
         rules = [*{rule and rule.digest: rule for rule in (estimate.attempt_rule, *rules)}.values()]
     for rule in rules:
-        whole = replace(run, attempt_rule=rule) if rule else run
-        readings = (yield from find_readings(whole, metric)) if totals.shared_count else [whole]
+        whole, readings = run, run_readings
+        if rule:
+            whole = replace(run, attempt_rule=rule)
+            readings = (yield from find_readings(whole, metric)) if totals.shared_count else [whole]
         min_count = min(len(item.positions) for item in readings)
         for item, forks in zip(readings, find_hidden_forks(whole, readings, metric), strict=True):
             branches, *others = yield from _list_factors(
@@ -386,13 +398,26 @@ def _list_repeated_pass_rates(
     has_attempts = has_repeats or 2 * totals.shared_count >= totals.test_count
     if scale.model != "pass_fail" or run.may_have_retries or not has_attempts:
         return ()
-    # A copy is no attempt, so every reading must have k of them.
-    readings, max_count = [factors[0] for factors in run.factors[run.metric]], _ATTEMPT_COUNTS[-1]
-    for branches in readings:
+
+    def count_attempts(branches: Factor) -> Rounds[tuple[int, int]]:
+        """Return the most attempts that half of the tests have, and that any test has."""
         histogram: KeyedSums
         [histogram] = yield [queries.AttemptsQuery(sample.regroup(branches.grouping))]
         has_half = 2 * np.cumsum(histogram.sums[::-1, 0]) >= totals.test_count
-        max_count = min(max_count, histogram.keys[::-1][has_half].max(initial=0))
+        return histogram.keys[::-1][has_half].max(initial=0), histogram.keys.max(initial=0)
+
+    # A copy is no attempt, so every reading must have k of them. A tie by chance is one, or else
+    # only runs with many flaky tests would have rates.
+    readings, max_count = [factors[0] for factors in run.factors[run.metric]], _ATTEMPT_COUNTS[-1]
+    median_counts = []
+    for branches in readings:
+        median_count, highest_count = yield from count_attempts(branches)
+        median_counts.append(median_count)
+        if median_count < min(max_count, highest_count):
+            records = restore_chance_ties(readings[0].records, branches.records, run.metric)
+            if records is not branches.records:
+                median_count, _ = yield from count_attempts(records.tree_factors[0])
+        max_count = min(max_count, median_count, highest_count)
     attempt_counts = [k for k in _ATTEMPT_COUNTS if k <= max_count]
     samples = [
         replace(sample, attempt_count=k, needs_all_attempts=needs_all)
@@ -402,17 +427,42 @@ def _list_repeated_pass_rates(
     tags, fits_by_tag = run.cluster_tags[run.metric], []
     for tag in sample.cluster_by, *tags.names:
         rows, samples = [], [replace(item, cluster_by=tag) for item in samples]
-        for branches in readings:
-            fits = yield from fit_samples(samples, [branches], fit.confidence)
+        for branches, median_count in zip(readings, median_counts, strict=True):
+            supported = [item for item in samples if item.attempt_count <= median_count]
+            fits = yield from fit_samples(supported, [branches], fit.confidence)
+            fits += [None] * (len(samples) - len(supported))
             rows.append([item and _transfer_terms(fit, item) for item in fits])
         fits_by_tag.append(list(map(cover_alternatives, *rows)))
     fits = [cover_clusters(tags, *items) for items in zip(*fits_by_tag, strict=True)]
     summaries = [scale.summarize_fit(item) for item in fits if item]
-    return tuple(
+    rates = (
         RepeatedPassRate(k=k, pass_at_k=any_passes, pass_hat_k=all_pass)
         for k, any_passes, all_pass in zip(
             attempt_counts, summaries[::2], summaries[1::2], strict=True
         )
+    )
+    interval = scale.summarize_fit(fit).interval
+    return tuple(
+        _cover_independent_attempts(rate, interval) if rate.k > min(median_counts) else rate
+        for rate in rates
+    )
+
+
+def _cover_independent_attempts(rate: RepeatedPassRate, interval: Interval) -> RepeatedPassRate:
+    """Widen `rate` for a reading without k attempts, given the `interval` of the pass rate p.
+
+    Copies move both rates toward p. By Jensen's inequality, pass^k is at least p**k, and pass@k at
+    most 1 - (1 - p)**k.
+    """
+    any_passes, all_pass, replace_fields = rate.pass_at_k, rate.pass_hat_k, msgspec.structs.replace
+    upper = max(any_passes.interval.upper, 1 - math.prod([1 - interval.upper] * rate.k))
+    lower = min(all_pass.interval.lower, math.prod([interval.lower] * rate.k))
+    any_interval = replace_fields(any_passes.interval, upper=upper)
+    all_interval = replace_fields(all_pass.interval, lower=lower)
+    return RepeatedPassRate(
+        k=rate.k,
+        pass_at_k=replace_fields(any_passes, interval=any_interval),
+        pass_hat_k=replace_fields(all_pass, interval=all_interval),
     )
 
 

@@ -111,6 +111,7 @@ def cover_clusters(
         mean_cluster_size=coarsest.mean_cluster_size,
         # Without an excess, the clusters' size alone can widen the interval.
         undeclared_cluster_tag=(widest if excess else coarsest).sums.query.sample.cluster_by,
+        readings=tuple(reading for item in (fit, *differing_fits) for reading in item.readings),
     )
 
 
