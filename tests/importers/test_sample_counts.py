@@ -284,6 +284,7 @@ def test_tables_are_not_compared_in_all_pairs(monkeypatch, test_format):
         ([1000, 1001], {"observation": ["transcript"]}),
         (pd.MultiIndex.from_tuples([("a", 0), ("a", 1)]), {"prompt": ["system"]}),
         (["a", "b"], ["model-7"]),
+        ([1, 2], iter(["a", "b"])),
     ],
 )
 def test_series_does_not_lose_its_tests(index, evidence):

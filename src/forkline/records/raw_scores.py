@@ -1,7 +1,7 @@
 """The forms of scores that `Record.from_scores` accepts: mappings, pandas objects and lists."""
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Sized
 from typing import Any, TypeAlias
 
 from forkline.records import validation
@@ -47,6 +47,7 @@ def convert_raw_scores(scores: Any, evidence: Any, score_range: object) -> dict[
     has_own_index = is_pandas and list(scores.index) != list(range(len(scores)))
     if (
         has_own_index
+        and isinstance(evidence, Sized)
         and not isinstance(evidence, Mapping)
         and len(evidence) < len(set(scores.index))
     ):
