@@ -148,3 +148,12 @@ def test_expanded_harness_directory_needs_the_file_of_each_task(run_command):
     absent.unlink()
     outcome = run_command("check", *Path("output").iterdir(), "--at-least=0", exit_code=4)
     assert "lacks the files of law" in outcome.stderr
+
+
+def test_tasks_with_different_metric_names_are_compared_with_their_run(run_on_cluster, run_id):
+    _, path = write_harness_output(Path("logs"), {"arc": [0, 1] * 20, "gsm": [1, 0] * 20})
+    path.write_text(path.read_text().replace('"acc"', '"exact_match"'))
+    run_on_cluster("runs", "create", run_id)
+    run_on_cluster("runs", "submit", run_id, "./logs", "--seal")
+    document = run_on_cluster("compare", "./logs", run_id, "--json").parse_json()
+    assert (document["difference"], document["test_counts"]["common"]) == (0, 80)

@@ -453,7 +453,8 @@ def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
     for source in sources:
         if isinstance(source, RunSource) and given_metric not in (held := source.result.metrics):
             # The logs were read with the metric of a run that declares one.
-            candidates = [] if source.run.metric else [*sorted(source_names), *sorted(names)]
+            common_name = source_names if len(source_names) == 1 else ()
+            candidates = [] if source.run.metric else [*common_name, *sorted(names)]
             if name := next(filter(held.__contains__, candidates), source.result.metric):
                 run_names.add(name)
     if not names or len(names | run_names) == 1:
