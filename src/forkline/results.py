@@ -293,6 +293,7 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     unscored_id_count: int = 0  # how many more tests than samples those records name
     has_unscored_ids: bool = False  # a mean names more tests than samples, other than episodes
     has_equal_tests: bool = False  # all records have the same tests
+    has_equal_worker_totals: bool = False  # summed over its records, each has as many tests
     order_z_score: float = 0.0  # how well a worker's position in storage predicts its score
 
 

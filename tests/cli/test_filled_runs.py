@@ -153,6 +153,7 @@ def test_sharded_seed_hides_no_omitted_attempt_of_the_others():
         [range(400), range(400), range(100)],
         [range(n, 400, 4) for n in range(4)] * 3,  # shards of three seeds
         [range(400), range(400), range(240), range(240, 400)],  # a resumed seed
+        [range(400), range(240), range(240, 400), range(160), range(160, 400)],  # two of them
         [range(400), range(240), range(235, 399), range(390), range(390, 400)],
         [range(400), *[range(201), range(201, 400)] * 2],  # unequal shards of two seeds
     ],

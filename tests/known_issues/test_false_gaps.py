@@ -2,7 +2,12 @@
 
 import random
 
+import pytest
+
 import forkline
+from forkline.cli import main
+from tests.cli.test_filled_runs import build_replicates
+from tests.cli.test_suite_omissions import write_table
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.scores.score_builders import build_record
 
@@ -15,3 +20,13 @@ def test_attempts_from_a_work_queue_are_not_missing(has_trigger):
             record["scores"].setdefault(f"t{test}", []).append(rng.random() < 0.7)
     missing = forkline.pool(records).missing_scores
     assert_correct(missing is None, missing)
+
+
+@xfail_with_trigger("a table's slice has no other tests, which count in a run's slice")
+def test_complete_table_has_the_expected_worker_tests_of_its_run(tmp_path, has_trigger):
+    path = write_table(tmp_path / "scores.csv", build_replicates(4))
+    gate = ["check", str(path), "--at-least=0.5", "--branch-depth=0", "--expected-worker-tests=400"]
+    with pytest.raises(SystemExit) as raised:
+        main(gate + ["--where=lang=go"] * has_trigger)
+    assert raised.value.code in (0, 3)
+    assert_correct(raised.value.code == 0, raised.value.code)

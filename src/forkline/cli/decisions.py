@@ -200,7 +200,14 @@ def _build_filled_gate(
                 runs[side], roster=source.client.get_roster(source.name)
             )
     options = build_local_options(sources, arguments)
-    return FilledGate(runs, options, assumptions, lambda side: sources[side].reread_records())
+    has_tables = {not isinstance(n, RunSource) and "table" in n.files.kinds for n in sources}
+    return FilledGate(
+        runs,
+        options,
+        assumptions,
+        lambda side: sources[side].reread_records(),
+        has_one_sliced_input=bool(options.where) and len(has_tables) > 1,
+    )
 
 
 def _needs_second_stage(gate: "Gate", gated: "GateInterval", results: "Sequence[Result]") -> bool:

@@ -2,6 +2,7 @@
 
 import math
 import struct
+from collections import Counter
 from collections.abc import Iterable
 from itertools import compress
 from statistics import StatisticsError, correlation
@@ -86,7 +87,9 @@ class RecordSurvey:
         """Return what a gate needs of records that were not imported."""
         sizes: dict[bytes, int] = {}
         sample_counts: dict[bytes, int] = {}
+        totals = Counter[bytes]()
         for row in (rows := self._rows.values()):
+            totals[row.path] += row.test_count
             sizes[row.path] = max(sizes.get(row.path, 0), row.test_count)
             count = min(row.sample_count, row.test_count)
             sample_counts[row.path] = max(sample_counts.get(row.path, 0), count)
@@ -94,12 +97,13 @@ class RecordSurvey:
             marked_gaps=list_marked_gaps(dict(row.marks) for row in rows if row.marks),
             has_imports=any(row.imported_record for row in rows),
             min_worker_test_count=min(sizes.values(), default=0),
-            total_test_count=sum(row.test_count for row in rows),
+            total_test_count=totals.total(),
             total_sample_count=sum(sample_counts.values()),
             unscored_id_count=sum(sizes.values()) - sum(sample_counts.values()),
             has_unscored_ids=any(row.sample_count < row.test_count for row in rows)
             and any(row.sample_count > 1 for row in rows),
             has_equal_tests=bool(rows) and self._has_equal_tests,
+            has_equal_worker_totals=len(set(totals.values())) == 1,
             order_z_score=self._compute_order_z_score(),
         )
 

@@ -53,10 +53,14 @@ def _may_omit_suite_attempts(run: GateInput, other: GateInput) -> bool:
         suite_size = min(id_count, other.survey.total_test_count // other.result.worker_count)
         has_other_ids = has_same_count and not other.result.metrics
         has_suite = id_count <= suite_size * (_MAX_IDS_PER_SUITE_TEST if has_other_ids else 1)
-    has_fewer_attempts = run.survey.total_test_count < worker_count * suite_size
+    # A re-executed worker names its tests again, which can outweigh the omissions of others.
+    may_have_fewer_attempts = (
+        run.survey.total_test_count < worker_count * suite_size
+        or not run.survey.has_equal_worker_totals
+    )
     return (
         has_suite
-        and (has_fewer_attempts or (has_same_count and other.survey.has_equal_tests))
+        and (may_have_fewer_attempts or (has_same_count and other.survey.has_equal_tests))
         and not run.survey.has_equal_tests
         and (run.result.expected_workers or worker_count) > 1
         and run.survey.min_worker_test_count < suite_size
@@ -89,6 +93,7 @@ class FilledGate:
     read_records: Callable[[int], Iterable[bytes]]  # takes an index into `inputs`
     admit_fill: Callable[[int], object] = lambda _: None  # as in `pool_filled_runs`
     stops_at_zero: bool = False  # for a verdict alone: a bound past 0 need not be the worst
+    has_one_sliced_input: bool = False  # its import has dropped the tests outside `where`
     _estimates: dict[int, list[FilledEstimate]] = field(default_factory=dict)  # by end
     _amended_stages: "tuple[GateInterval, FilledGate] | None" = None
 
@@ -122,9 +127,8 @@ class FilledGate:
             survey = run.survey
             may_omit = survey.min_worker_test_count < expected_count or survey.has_unscored_ids
         else:
-            may_omit = (
-                _may_omit_suite_attempts(run, other) and not assumptions.allow_different_tests
-            )
+            may_omit = self.has_one_sliced_input or _may_omit_suite_attempts(run, other)
+            may_omit &= not assumptions.allow_different_tests
         if assumptions.allow_incomplete or not may_omit:
             return {}
         from forkline.pooling.filling import omitted_attempts
@@ -138,6 +142,9 @@ class FilledGate:
                 assumptions.assume_same_overlap,
                 self._runs[side].scored_sizes,
             )
+        if self.has_one_sliced_input:
+            runs = self._runs[side], self._runs[-1 - side]
+            return omitted_attempts.list_slice_omissions(*runs, self.options)
         return omitted_attempts.list_suite_omissions(
             self._runs[side],
             self._runs[-1 - side],

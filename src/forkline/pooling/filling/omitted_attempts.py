@@ -5,6 +5,7 @@ records. Only a declaration does, or the other side of a comparison.
 """
 
 import heapq
+from collections import Counter
 
 import numpy as np
 
@@ -43,6 +44,23 @@ def list_suite_omissions(
     return {}
 
 
+def list_slice_omissions(
+    run: ReportedRun, other: ReportedRun, options: PoolingOptions
+) -> dict[int, list[AbsentTest]]:
+    """Return `list_suite_omissions` for only the tests that `where` selects in either run."""
+    selected: list[int] = []
+    for side in run, other:
+        tests, workers = np.concatenate(side.test_hashes), range(len(side.workers))
+        selected += side.describe_tests(tests, options.where, workers)
+    (own, indexes), (baseline, _) = (
+        side.select_tests(np.array(selected, np.uint64)) for side in (run, other)
+    )
+    if not baseline.workers or 2 * sum(own.sizes) <= len(indexes) * min(baseline.sizes):
+        return {}
+    omitted = list_suite_omissions(own, baseline, options, len(indexes) == len(baseline.workers))
+    return {indexes[index]: tests for index, tests in omitted.items()}
+
+
 def list_omitted_samples(run: ReportedRun, other: ReportedRun) -> dict[int, list[AbsentTest]]:
     """Return unknown tests for the samples that `run` lacks, or its further IDs if those are more.
 
@@ -67,22 +85,27 @@ def list_omitted_samples(run: ReportedRun, other: ReportedRun) -> dict[int, list
 def _exempt_shards(run: ReportedRun, hashes: Array) -> list[int]:
     """Return `run.sizes`, with the size of the whole suite, `hashes`, for each shard.
 
-    A shard is short, with at most half of the suite, or short workers complete it: their mean
-    number of attempts is over 0.5 higher on the tests that it lacks than on its own.
+    A shard is short, with at most half of the suite, or other workers complete it. Either one for
+    each such shard holds exactly the rest, or short ones give the rest as many attempts as its own
+    tests have, to within 0.5 on average.
     """
     suite_size, sizes = len(hashes), list(run.sizes)
-    short_counts = np.zeros(suite_size, np.int64)
+    counts = np.zeros((2, suite_size), np.int64)  # the attempts of all workers, and of short ones
     for size, tests in zip(sizes, run.test_hashes, strict=True):
-        if 2 * size <= suite_size:
-            short_counts[hashes.searchsorted(tests)] += 1
-    total = int(short_counts.sum())
+        counts[:, hashes.searchsorted(tests)] += [[1], [int(2 * size <= suite_size)]]
+    totals = counts.sum(axis=1)
+    digests = [np.bitwise_xor.reduce(tests) for tests in run.test_hashes]
+    digest_counts, suite_digest = Counter(digests), np.bitwise_xor.reduce(hashes)
+
+    def is_completed(tests: Array, digest: np.uint64) -> bool:
+        own = counts[:, hashes.searchsorted(tests)].sum(axis=1)
+        excess, short_excess = (totals - own) / (suite_size - len(tests)) - own / max(len(tests), 1)
+        is_balanced = excess > -0.5 and short_excess > 0.5
+        return bool(is_balanced) or digest_counts[digest ^ suite_digest] >= digest_counts[digest]
+
     for index, (size, tests) in enumerate(zip(run.sizes, run.test_hashes, strict=True)):
-        if 2 * size <= suite_size:
+        if 2 * size <= suite_size or (size < suite_size and is_completed(tests, digests[index])):
             sizes[index] = suite_size
-        elif total and size < suite_size:
-            own = int(short_counts[hashes.searchsorted(tests)].sum())
-            if (total - own) / (suite_size - size) - own / size > 0.5:
-                sizes[index] = suite_size
     return sizes
 
 

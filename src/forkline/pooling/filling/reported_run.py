@@ -116,6 +116,19 @@ class ReportedRun:
             return self.sizes
         return list(map(min, self.sizes, map(sum, counts)))
 
+    def select_tests(self, hashes: Array) -> "tuple[ReportedRun, list[int]]":
+        """Return the workers that hold some of `hashes`, with no other test, and their indexes."""
+        selected = set(hashes.tolist())
+        tests = [item[[value in selected for value in item.tolist()]] for item in self.test_hashes]
+        indexes, run = [index for index, item in enumerate(tests) if len(item)], ReportedRun(())
+        run.workers = [self.workers[index] for index in indexes]
+        run._columns = (
+            [tests[index] for index in indexes],
+            [self.context_hashes[index] for index in indexes],
+            [self.means[index] for index in indexes],
+        )
+        return run, indexes
+
     @cached_property
     def _shared_hashes(self) -> Array:
         hashes = np.sort(np.concatenate([*self.test_hashes, *self.context_hashes]))
