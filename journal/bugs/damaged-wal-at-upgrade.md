@@ -34,11 +34,34 @@ while C was down, and were killed. With one bit flipped in A's last transaction,
 
 **Cost.** After a kill of the earlier release, an upgraded group of three serves only once all its nodes have started, a lost one on an empty directory.
 
-**Test.** `tests/simulator/test_upgrade_after_kill.py`.
+**Test.** `tests/simulator/test_upgrade_admission.py`.
 
-**Still open.** The rollback itself is undetected, so it counts if every other disk with that change is lost too. A WAL that a clean stop leaves on a full disk is still trusted.
-The same rule could cover it, but was not tried: it would also make that node recover its open runs from peers, without space.
+**Still open.** The rollback itself is undetected, so it counts if every other disk with that change is lost too.
 
 **The narrowed test.** Accepting a torn transaction took the last transaction's pages, checksums and page numbers out of `test_flipped_bit_is_detected`. The reviewer found that justified, since a kill leaves
 a frame whose checksum fails, and flipped each bit of every frame header: only those of the last transaction pass. The test had also lost its only whole frame header, and now has all earlier ones.
 A checksum that is off by one bit could be told from a torn page. That was not built, since it covers no other damage.
+
+## A node that stopped on a full disk trusted its table
+
+**Found by** the same reviewer.
+
+**How it showed.** The same steps on real processes, but A got SIGTERM with 8 KiB free, and so kept its WAL. In 2 of 2 trials, the upgraded A and C served the run unpinned,
+and B's return did not bring the pin back. Without a free byte, 0.3.0 failed to close its log, which counted as a kill.
+
+**Cause.** A clean stop of an earlier release on this kernel still counted as continued, although it does not show that the table is current.
+
+**Fix.** That exception is deleted: only a process whose memory has the write count is continued. In 2 of 2 trials, A and C answered 503, and a recovery with B kept the pin.
+
+**Rejected.** Distrusting only a table with a WAL. The first open merges the WAL, so a start that failed before its epoch would erase the evidence. So would an operator who deletes the WAL for space.
+
+**Cost.** Every upgrade from 0.2.0 or 0.3.0 is now like a reboot. Three real nodes, upgraded from 0.3.0 with 12 sealed and 3 open runs:
+
+| Upgrade | Before | After |
+|---|---|---|
+| Plain, 3 trials | Ready in 2.7 to 3.0 s | 2.6 to 3.2 s |
+| One node is lost | The others serve | 503 until it starts on an empty directory; 3.4 s later, all records and no `lost_disks` |
+| All disks are full, and one node lacks 200 records | Lists and sealed results are served, and open runs get 507 | The same, and not all nodes pass `/readyz` |
+| Space is then freed | The same sealed bytes on all nodes within 0.3 s; all records and no `lost_disks` | The same, within 0.5 s |
+
+**Test.** `tests/simulator/test_upgrade_admission.py`. Its first test had required two cleanly stopped nodes to serve without the third, which is this bug, and now requires the refusal.

@@ -148,10 +148,7 @@ class _Start:
         last = self._apply_memory(last)
         witness = self._witness
         witness.is_admitted = previous.protocol_version < FIRST_WITNESS_PROTOCOL_VERSION
-        # A killed process of an earlier release has left a WAL, whose end can be lost undetected.
-        witness.is_continuous = self._local_checkpoint.is_continuous or (
-            last.is_final and has_ended_before_upgrade(self._host, last.process)
-        )
+        witness.is_continuous = self._local_checkpoint.is_continuous
         epoch = max(last.epoch, registry.generation.forgotten_epoch) + 1
         history = advance_history(history, last, epoch, self._classify_disk)
         trust, _ = self._classify_disk(last)
