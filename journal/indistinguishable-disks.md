@@ -62,9 +62,20 @@ is left anywhere. After rollbacks, the state is that after a power loss without 
 Empty or removed disks differ, as do successors on empty disks beside old processes: the nodes know that a majority was lost, and changes
 [wait for an operator](bugs/lost-home-majority.md). They still cannot tell whether etcd was restored, so reads are served without the change.
 
+## A snapshot with the machine's memory
+
+A and B are cut off from C and etcd. Compare two executions:
+
+1. A is paused at time t. B fails, and A resumes.
+2. A's memory and disk are saved at t. A and B acknowledge a record. B fails, and A resumes from the snapshot.
+
+A, C and etcd have the same bits in both, and in 1 they must seal. So one node suffices here, since no start makes it ask its peers. A seal that waited for all
+replicas would be safe, but would stop while any node is down. `tests/known_issues/test_memory_snapshots.py` forks the simulation to keep the state at t, and the run seals with 5 of 10 records.
+It was not run on virtual machines.
+
 ## Review
 
 An independent reviewer (a model) checked the three arguments, and found no state outside the disks that they omit. They show that no fix keeps all other promises, not that none exists: a write to etcd before each
 acknowledgement would close the rollback and the clone while etcd is intact, and would stop submissions in its outage. That was not built. The third case has no fix at all.
 `tests/known_issues/test_undetected_store_restores.py` shows its 404, second seal, lost pin and lost deletion. `test_replaced_disks.py` also shows
-a deletion and a pin that the originals of a clone miss. No test shows a clone of a process's memory.
+a deletion, a pin and a label edit that the originals of a clone miss. Its rollback also stands for false fsyncs before a power loss, which can leave the same disks.

@@ -14,6 +14,7 @@ from tests.simulator.test_recovery_faults import (
     start_machines,
     submit_records,
 )
+from tests.simulator.test_restored_sealed_runs import edit_labels
 from tests.simulator.test_rolled_back_disks import roll_back_majority
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
@@ -74,7 +75,7 @@ def test_seal_omits_no_record_that_the_originals_of_a_cloned_majority_acknowledg
 
 
 @xfail_with_trigger("the originals of a cloned majority confirm their outdated value to each other")
-@pytest.mark.parametrize("change_run", [pin_run, delete_run])
+@pytest.mark.parametrize("change_run", [pin_run, edit_labels, delete_run])
 def test_originals_of_a_cloned_majority_miss_no_confirmed_change(change_run, has_trigger):
     async def steps(cluster):
         *originals, third = cluster.machines
@@ -90,7 +91,7 @@ def test_originals_of_a_cloned_majority_miss_no_confirmed_change(change_run, has
         assert outcome.startswith(("ok", "unavailable")), outcome
         if await get_outcome(get_run(originals[0])) == "ok":
             run = await get_run(originals[0])
-            assert_correct(outcome != "ok" or run.is_pinned, run)
+            assert_correct(outcome != "ok" or run.is_pinned or run.labels, run)
 
     simulate(steps)
 

@@ -6,6 +6,7 @@ import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.test_forced_recoveries import create_open_run
+from tests.simulator.test_lost_homes import accept_losses
 from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import (
     create_run,
@@ -55,6 +56,34 @@ def test_change_is_not_lost_silently_with_the_store_and_a_majority(
             run = await get_run(outdated)
             has_change = run.is_pinned or run.labels or run.has_late_records
             assert_correct(has_change or run.lost_disks, run)
+
+    simulate(steps)
+
+
+@xfail_with_trigger("no remaining disk shows that the restored store lacks the run")
+@pytest.mark.parametrize("is_removed", [False, True], ids=["accepted", "removed"])
+def test_run_id_stays_used_after_the_store_and_a_majority_are_lost(is_removed, has_trigger):
+    async def steps(cluster):
+        outdated, *majority = cluster.machines
+        await stop_cleanly([outdated])
+        image = cluster.metadata.take_image()
+        await create_sealed_run(majority[0])
+        await stop_cleanly(majority)
+        if has_trigger:
+            cluster.replace_store(image)
+        if is_removed:
+            await start_machines([outdated, cluster.add_node(), cluster.add_node()])
+            for machine in majority:
+                await remove_node(outdated, machine.node_name)
+        else:
+            for machine in majority:
+                delete_files(machine, "")
+            await start_machines(cluster.machines)
+            await accept_losses(outdated)
+        await asyncio.sleep(10)
+        outcome = await get_outcome(get_run(outdated))
+        assert outcome.startswith(("ok", "run_not_found")), outcome
+        assert_correct(outcome == "ok", outcome)
 
     simulate(steps)
 
