@@ -33,7 +33,7 @@ list asks them too. A start with `--recover-metadata` reads the whole store, and
 a snapshot writes all of it. One damaged entry makes the nodes refuse the whole store, as in an outage of etcd. 0.1.0 kept no
 copies, so damage from before the first start of a later release is found only if the value does not decode.
 
-**Attempts for 0.1.0.** Such damage stays open (`tests/known_issues/test_unwitnessed_metadata.py`). The only redundancy is the run's records. On the archived run of the 0.1.0 fixture:
+**Attempts for 0.1.0.** Such damage stays open (`tests/known_issues/test_unwitnessed_metadata.py`). Its archives do not hold the result. On the archived run of the 0.1.0 fixture:
 
 | Check | Outcome |
 |---|---|
@@ -42,7 +42,21 @@ copies, so damage from before the first start of a later release is found only i
 | Refuse every result of 0.1.0 | Not tried: intact data must open whole |
 | Pool with 0.1.0's own code | Not built. It would find the damage, but every node would carry 3,900 lines of a retired method and compile its kernels |
 
-An operator can make the last check: `forkline pool` of 0.1.0 on the run's export.
+A result of 0.1.0 does state its interval's width twice: it is 2 z `naive.standard_error` sqrt(`record_count` / `effective_workers`). A script checked that, and the order of the figures, on 40 runs of 1 to 400 workers
+that real 0.1.0 nodes had sealed. All 40 passed. Of the single-bit flips that turn one of the first four decimals into another digit, it found:
+
+| Figure | Found |
+|---|---|
+| Bounds of `interval` | 937 of 937 |
+| `estimate` | 134 of 474 |
+| Bounds of `evidence_interval` | 281 of 960 |
+| `naive.estimate` | 0 of 464 |
+
+The margins are asymmetric, so the bounds do not determine the estimate. Nor does today's method, whose estimate differs in 34 of the 40 runs, by up to 0.036 in a pass rate.
+The nodes do not make this check: it keeps a formula of the retired method, and passes 72% of the damaged estimates.
+
+The changelog gives an operator the complete check: `forkline pool` of 0.1.0 on the run's export. One digit was changed in etcd in 20 of those 40 results, and the upgraded nodes served all 20.
+The step named the damaged figure in each of them, and none in the other 20.
 
 **Tests.** `tests/simulator/test_metadata_damage.py`, `tests/cluster/test_damaged_metadata_files.py`, and
 `test_every_flipped_bit_and_every_truncation_is_detected` in `tests/metadata/test_model.py`.

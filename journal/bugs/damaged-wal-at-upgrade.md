@@ -54,6 +54,7 @@ and B's return did not bring the pin back. Without a free byte, 0.3.0 failed to 
 **Fix.** That exception is deleted: only a process whose memory has the write count is continued. In 2 of 2 trials, A and C answered 503, and a recovery with B kept the pin.
 
 **Rejected.** Distrusting only a table with a WAL. The first open merges the WAL, so a start that failed before its epoch would erase the evidence. So would an operator who deletes the WAL for space.
+Taking any invalid commit frame for damage after a clean stop. With 0.3.0's table, the torn commit frame of an earlier kill stayed behind a shorter transaction, under the current salt, so an intact table would be discarded.
 
 **Cost.** Every upgrade from 0.2.0 or 0.3.0 is now like a reboot. Three real nodes, upgraded from 0.3.0 with 12 sealed and 3 open runs:
 

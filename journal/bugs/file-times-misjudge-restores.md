@@ -33,4 +33,14 @@ A tool that walks the directory of a busy node can report a vanished marker. The
 **Tests.** `tests/replication/test_restore_markers.py`, `tests/cluster/test_restored_files.py` and `tests/cluster/test_changed_attributes.py`.
 
 **Open: no inode generations.** There, `chmod` after a power loss still counts as a restore (`tests/known_issues/test_attributes_without_inode_generations.py`), which is a false refusal and loses no record.
-An independent reviewer (a model) found neither an attempt nor a proof. A marker's birth time or file handle could stand in for the generation where the file system has one; that was not tried.
+An independent reviewer (a model) suggested a marker's birth time or file handle in place of the generation. A prototype took the birth time from `statx`, on overlayfs over ext4,
+where 1,000 of 1,000 recreated files got their inode number back:
+
+| Change after a power loss | ctimes | Birth time | Birth time cut to whole seconds |
+|---|--:|--:|--:|
+| `chmod`, `chown` or hard links: falsely refused, of 9 | 9 | 0 | 0 |
+| The restores of `test_restore_markers.py`: missed, of 48 | 0 | 0 | 0 |
+| Old markers copied onto their inode numbers, within a second of their creation: missed, of 10 | 0 | 0 | 10 |
+| Old markers restored as hard links, and the other files with `cp -a`: missed, of 10 | 0 | 10 | 10 |
+
+It ends the false refusal, but passes a rollback that the ctimes detect, so it was not adopted. A hard link keeps a generation and a file handle too. NFS was not measured.
