@@ -50,41 +50,13 @@ def test_shorter_lists_with_equally_many_other_ids_are_compared():
     assert compare(build_side(38, 44), build_side(10, 45)).verdict == "a_higher"
 
 
-def test_flat_means_with_unequal_tests_and_observations_are_compared():
-    def build_side(pass_count, last_size, last_observations):
-        shapes = [(40, []), *[(45, ["log"])] * 18, (last_size, last_observations)]
-        return [
-            Record.from_scores(
-                [offset < pass_count for offset in range(size)],
-                [*(f"t{(index * 10 + offset) % 200}" for offset in range(size)), *observations],
-                worker_id=f"w{index}",
-            )
-            for index, (size, observations) in enumerate(shapes)
-        ]
+def test_omissions_of_large_shards_beside_small_replicates_are_refused():
+    def build_side(omits_failures):
+        for index in range(100):
+            size, suite = (100 + 12 * index, index) if index < 20 else (20, "shared")
+            scores = [1, 1, 1] if omits_failures and index < 20 else [1, 1, 1, 0]
+            ids = [f"{prefix}-{n}" for prefix in (f"t{suite}", f"log{index}") for n in range(size)]
+            yield Record.from_scores(scores * (size // 4), ids, worker_id=f"w{index}")
 
-    assert compare(build_side(38, 44, ["log"]), build_side(10, 45, [])).verdict == "a_higher"
-
-
-@pytest.mark.parametrize("omitted_count", [2, 15])
-def test_omissions_beside_unequal_lists_are_filled_in_or_refused(run_command, omitted_count):
-    for name, count in ("a.json", omitted_count), ("b.json", 0):
-        records = [
-            Record.from_scores(
-                np.sort(row[index:])[count:].tolist(),
-                [
-                    *(f"t{index}-{n}" for n in range(index, 50)),
-                    *map("o{}".format, range(index * 9)),
-                ],
-                worker_id=f"w{index}",
-            )
-            for index, row in enumerate(SCORES)
-        ]
-        Path(name).write_text(json.dumps([item.to_dict() for item in records]))
-    gate = ["compare", "a.json", "b.json", "--at-least=0"]
-
-    if omitted_count == 15:
-        assert "name more IDs" in run_command(*gate, exit_code=4).stderr
-    else:
-        missing = json.loads(run_command(*gate, "--json", exit_code=3).stdout)["missing"]
-        assert "lacks 40 attempts" in missing["parts"][0]["description"]
-        assert missing["lower_shift"] < -0.02
+    comparison = compare(list(build_side(True)), list(build_side(False)))
+    assert comparison.verdict == "inconclusive"

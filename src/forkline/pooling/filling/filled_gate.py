@@ -68,19 +68,24 @@ def _may_omit_suite_attempts(run: GateInput, other: GateInput) -> bool:
     )
 
 
-def _may_omit_samples(run: GateInput, other: GateInput) -> bool:
-    """Return whether means have fewer samples than `other`, in a design that is otherwise equal.
+def _check_sample_counts(run: GateInput, other: GateInput) -> None:
+    """Refuse means that have fewer samples than `other`, in a design that is otherwise equal.
 
-    A flat list's IDs beyond its `sample_count` may be observations, but here some may be tests.
+    A flat list's IDs beyond its `sample_count` may be observations, but here some are tests.
     """
     own, expected = run.survey, other.survey
-    return (
+    if (
         own.has_unscored_ids
         and run.result.worker_count == other.result.worker_count
         and own.min_worker_test_count == expected.min_worker_test_count
         and own.total_sample_count < expected.total_sample_count
         and own.unscored_id_count > expected.unscored_id_count
-    )
+    ):
+        raise RunIncompleteError(
+            f"the means of {run.name} name more IDs than their {own.total_sample_count:,} samples, "
+            f"and as many workers of {other.name} have {expected.total_sample_count:,} samples; "
+            "pass --expected-worker-tests, or --allow-different-tests if that is by design"
+        )
 
 
 @dataclass
@@ -106,10 +111,7 @@ class FilledGate:
     @cached_property
     def _omitted_attempts(self) -> "list[dict[int, list[AbsentTest]]]":
         try:
-            return [
-                self._add_omitted_samples(side, self._list_omitted_attempts(side))
-                for side in range(len(self.inputs))
-            ]
+            return list(map(self._list_omitted_attempts, range(len(self.inputs))))
         except LimitExceededError as error:
             raise RunIncompleteError(
                 f"workers omit attempts, which cannot be filled in ({error}); pass "
@@ -127,6 +129,8 @@ class FilledGate:
             survey = run.survey
             may_omit = survey.min_worker_test_count < expected_count or survey.has_unscored_ids
         else:
+            if not (assumptions.allow_different_tests or assumptions.allow_incomplete):
+                _check_sample_counts(run, other)
             may_omit = self.has_one_sliced_input or _may_omit_suite_attempts(run, other)
             may_omit &= not assumptions.allow_different_tests
         if assumptions.allow_incomplete or not may_omit:
@@ -150,26 +154,6 @@ class FilledGate:
             self._runs[-1 - side],
             self.options,
             _has_same_worker_count(run, other),
-        )
-
-    def _add_omitted_samples(
-        self, side: int, omitted: "dict[int, list[AbsentTest]]"
-    ) -> "dict[int, list[AbsentTest]]":
-        """Return `omitted` with the samples that flat means may omit, or refuse those means."""
-        run, other, assumptions = self.inputs[side], self.inputs[-1 - side], self.assumptions
-        is_waived = assumptions.allow_different_tests or assumptions.allow_incomplete
-        if is_waived or assumptions.expected_worker_tests or not _may_omit_samples(run, other):
-            return omitted
-        from forkline.pooling.filling.omitted_attempts import list_omitted_samples
-
-        runs = self._runs[side], self._runs[-1 - side]
-        if not omitted and (samples := list_omitted_samples(*runs)):
-            return samples
-        raise RunIncompleteError(
-            f"the means of {run.name} name more IDs than their {run.survey.total_sample_count:,} "
-            f"samples, and as many workers of {other.name} have "
-            f"{other.survey.total_sample_count:,} samples; pass --expected-worker-tests, or "
-            "--allow-different-tests if that is by design"
         )
 
     def _list_attempt_parts(self) -> list[MissingPart]:

@@ -180,9 +180,8 @@ class IncompleteRun:
         return attempts
 
     def _has_unscored_ids(self, worker_index: int) -> bool:
-        """Return whether the worker's ratio of samples to IDs understates an omitted attempt."""
-        tests = self._omitted_attempts.get(worker_index, ())
-        if not (self._expected_worker_tests or any(test.is_unknown for test in tests)):
+        """Return whether the worker's ratio of samples to IDs understates a declared attempt."""
+        if not self._expected_worker_tests:
             return False
         return self._run.scored_sizes[worker_index] < self._run.sizes[worker_index]
 

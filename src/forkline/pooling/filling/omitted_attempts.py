@@ -4,7 +4,6 @@ One run's records cannot show them, because a design that samples or shards its 
 records. Only a declaration does, or the other side of a comparison.
 """
 
-import heapq
 from collections import Counter
 
 import numpy as np
@@ -16,7 +15,6 @@ from forkline.pooling.index.arrays import Array
 from forkline.schema import PoolingOptions
 
 _MAX_SHARDS_PER_TEST = 1.5  # two workers with less overlap are shards, not replicates
-_MAX_CHANCE_Z_SCORE = 3.0
 
 
 def list_suite_omissions(
@@ -59,27 +57,6 @@ def list_slice_omissions(
         return {}
     omitted = list_suite_omissions(own, baseline, options, len(indexes) == len(baseline.workers))
     return {indexes[index]: tests for index, tests in omitted.items()}
-
-
-def list_omitted_samples(run: ReportedRun, other: ReportedRun) -> dict[int, list[AbsentTest]]:
-    """Return unknown tests for the samples that `run` lacks, or its further IDs if those are more.
-
-    The result is empty unless the spread of the workers of `other` explains both differences.
-    """
-    id_counts, other_id_counts = (np.subtract(n.sizes, n.scored_sizes) for n in (run, other))
-    omitted_count = 0
-    for counts, expected in (run.scored_sizes, other.scored_sizes), (id_counts, other_id_counts):
-        difference = abs(int(np.sum(counts) - np.sum(expected)))
-        if difference > _MAX_CHANCE_Z_SCORE * np.sqrt(2 * len(expected) * np.var(expected)):
-            return {}
-        omitted_count = max(omitted_count, difference)
-    # A worker's mean saturates, so the tests move the estimate most if they are spread evenly.
-    slots = ((n, run.scored_sizes[i], i) for i, count in enumerate(id_counts) for n in range(count))
-    omitted: dict[int, list[AbsentTest]] = {}
-    for number, _, index in heapq.nsmallest(omitted_count, slots):
-        test = AbsentTest(f"missing test of worker {index}: {number}", {}, is_unknown=True)
-        omitted.setdefault(index, []).append(test)
-    return omitted
 
 
 def _exempt_shards(run: ReportedRun, hashes: Array) -> list[int]:
