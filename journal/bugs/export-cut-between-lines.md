@@ -51,3 +51,6 @@ readers. Strict parsers may refuse mixed line ends.
 one row or of an earlier release. A file with only an end cancels another file's start.
 
 **Test.** `tests/cli/test_cut_table_exports.py`.
+
+**Check of the quotes.** An independent tester (a model) got unchanged results from exports that pandas, Polars, DuckDB and PyArrow had saved again, in three styles of quoting, and from sorted and concatenated ones.
+It found two costs: a whole export without its last line break is refused, and DuckDB failed to read `repeat` in 30,000 rows whose first a filter of lines had dropped.

@@ -40,3 +40,6 @@ complete run's interval. So it did in 240 further trials with σ = 0.06 or 0.15,
 
 **Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
 rejected rules. The argument holds. The test's gate then had the interval 0 to 1, and so decided nothing. It now lacks 8 of 108 workers, and has the lower bound 0.52, where the complete run has 0.64.
+
+**Review of these attempts.** An independent reviewer (a model) found them sound, without repeating their figures. They show that a strict rule refuses sound runs, not that no fix exists.
+If new forks are allowed, some completion had the warning in 20 of 20 runs that lacked only 2 of 100 workers.

@@ -43,3 +43,8 @@ falls from 0.58 to 0.16, and that for 200 with one absent row from 0.73 to 0.33.
 Importing a quarter of 200,000 rows takes 2.9 s, not 2.0 s.
 
 **Test.** `tests/importers/test_table_slice_repeats.py`.
+
+**A regression.** An independent tester (a model) found that equal test IDs of two other benchmarks counted as repeats, so a complete slice of 15 tests lacked half of its scores.
+The columns of `--where` now separate the other tests (`test_equal_ids_of_two_other_slices_are_no_repeats`). Duplicate rows outside a small slice still widen it.
+
+**Open.** Tests of another file do not count, nor those of another task if IDs are by task: 932 missing scores, against 1,312 for one table with unique IDs. No fix was tried. `tests/known_issues/test_table_slices.py` shows it.

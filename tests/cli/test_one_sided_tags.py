@@ -12,7 +12,8 @@ def test_every_changed_slice_of_an_untagged_baseline_is_shown(run_command):
     Path("b.json").write_text(json.dumps(build_record(0, name_scores([1] * 600))))
     command = ["compare", "a.json", "b.json"]
 
-    assert run_command(*command).stdout.count("repo=") == 12
+    rows = [line for line in run_command(*command).stdout.splitlines() if "repo=" in line]
+    assert [row.split()[-1] for row in rows] == ["inconclusive"] * 12
     for options, verdict in ([], "inconclusive"), (["--allow-different-tests"], "b_higher"):
         document = json.loads(run_command(*command, "--json", *options).stdout)
         assert {item["verdict"] for item in document["slices"]} == {verdict}

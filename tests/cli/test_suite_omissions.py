@@ -84,3 +84,26 @@ def test_slice_of_a_table_and_a_run_omits_as_much_as_that_of_two_tables(
     run_on_cluster("runs", "submit", run_id, sides[1 - table_side], "--create", "--seal")
     sides[1 - table_side] = run_id
     assert list_missing_counts() == expected
+
+
+@pytest.mark.parametrize(("kept_count", "candidate"), [(4, "run"), (6, "table")])
+def test_table_export_keeps_the_tests_outside_a_slice(
+    run_on_cluster, run_id, kept_count, candidate
+):
+    records = [
+        {
+            "worker_id": f"s{seed}",
+            "scores": {
+                f"t{n}": 1 for n in range(400) if n % 2 or (n // 2 + seed) % 10 < kept_count
+            },
+        }
+        for seed in range(10)
+    ]
+    sides = {"table": write_table("a.csv", records), "run": run_id}
+    baseline = write_table("b.csv", build_replicates(4))
+    for name, path in (run_id, sides["table"]), (f"{run_id}-b", baseline):
+        run_on_cluster("runs", "submit", name, path, "--create", "--seal")
+    run_on_cluster("runs", "export", f"{run_id}-b", "-o", "export.csv")
+    options = ["--at-least=0", "--where=lang=go"]
+    outcome = run_on_cluster("compare", sides[candidate], "export.csv", *options, exit_code=3)
+    assert "attempts" in outcome.stdout

@@ -84,3 +84,9 @@ def test_other_rows_may_be_invalid_and_skipped_ones_are_no_attempts(pool_tables)
     rows = build_rows("go", [2] * 5) + build_rows("c", [3], score="text", test_id=None)
     rows += build_rows("rust", [4], score="skip")
     assert pool_tables([rows], where=WHERE, score_values={"skip": None}).missing_scores.count == 5
+
+
+def test_equal_ids_of_two_other_slices_are_no_repeats(pool_tables):
+    rows = build_rows("go", [1] * 15)
+    rows += build_rows("c", [1], test_id="q0") + build_rows("rust", [1], test_id="q0")
+    assert pool_tables([rows], where=WHERE).missing_scores is None

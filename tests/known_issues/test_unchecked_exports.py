@@ -1,6 +1,9 @@
 """An export that ends between two records does not count as whole."""
 
+import pandas as pd
+
 import forkline
+from tests.cli.test_cut_table_exports import list_gaps, write_export
 from tests.cli.test_gate_rule import BETTER, WORSE
 from tests.cli.test_interrupted_restore import create_run
 from tests.cluster.helpers import send_request
@@ -26,3 +29,12 @@ def test_cut_export_fills_no_run_that_wins_a_comparison(
             client.seal(run_id)
             verdict = client.compare(run_id, baseline_id).verdict
             assert_correct(verdict == "inconclusive", verdict)
+
+
+@xfail_with_trigger("a cut table that was saved again equals one that was filtered on purpose")
+def test_cut_table_has_a_gap(tmp_path, has_trigger):
+    path = tmp_path / "export.csv"
+    path.write_bytes(b"".join(write_export(path)[:31]))
+    if has_trigger:
+        pd.read_csv(path).to_csv(path, index=False)
+    assert_correct(list_gaps(path), "no gap")

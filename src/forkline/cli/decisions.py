@@ -200,7 +200,12 @@ def _build_filled_gate(
                 runs[side], roster=source.client.get_roster(source.name)
             )
     options = build_local_options(sources, arguments)
-    has_tables = {not isinstance(n, RunSource) and "table" in n.files.kinds for n in sources}
+    # A table export keeps the rows outside `where`, as its run does.
+    has_tables = {
+        not isinstance(source, RunSource)
+        and any(log.rows and not log.rows.is_export for log in source.files.logs)
+        for source in sources
+    }
     return FilledGate(
         runs,
         options,

@@ -419,7 +419,9 @@ def _render_differences(
         numbers = NumberFormat(item.interval)
         difference = numbers.format_value(item.difference, "+")
         interval = numbers.format_interval(item.interval, "+")
-        rows.append((name, f"{item.test_count:,}", difference, interval, VERDICTS[item.verdict]))
+        is_withheld = item.verdict == "inconclusive" and _excludes_zero(item)
+        verdict = "inconclusive" if is_withheld else VERDICTS[item.verdict]
+        rows.append((name, f"{item.test_count:,}", difference, interval, verdict))
     return build_table([header, "Tests>", "A - B>", "Interval", "Verdict"], rows, title)
 
 

@@ -253,7 +253,10 @@ class _TableImport:
             return cells or [()] * len(rows.positions)
 
         row_metrics = read_row_keys(table, columns.metric) or [(None,)] * len(table.positions)
-        row_keys = read_workers(table), read_row_keys(table, *columns.tests), row_metrics
+        # Two other slices may number their tests alike, which makes no repeats.
+        where_columns = self._header.find_columns(list(self._options.where))
+        tests = read_row_keys(table, *columns.tests, *where_columns)
+        row_keys = read_workers(table), tests, row_metrics
         counts: dict[object, dict[str, Counter[object]]] = defaultdict(lambda: defaultdict(Counter))
         for index in columns.scores:
             for worker, test, (metric,), cell in zip(
