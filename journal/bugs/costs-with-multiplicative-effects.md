@@ -32,8 +32,20 @@ wide.
 ## Open: misses on one side
 
 The upper bound should miss in 2.5% of runs. For 100 costs with σ = 1.5 in one record, it misses in 5.3% of 2,000, and in 6.3% for their mean. The
-mean of 80 costs with σ = 1 has 7.0%. The lower bound misses in under 0.5%. A larger extension could reach the level, at the widths that [light
-tails](long-tail-margin-on-light-tails.md) would pay too. It was not tried.
+mean of 80 costs with σ = 1 has 7.0%. The lower bound misses in under 0.5%.
+
+**Failed attempt.** It multiplied the ratio in `compute_long_tail_extension` by a factor. Each cell has the percentage of upper misses in 2,000 runs,
+for means and for per-test scores.
+
+| Factor | 100 costs, σ = 1.5 | 80 costs, σ = 1 | 8 forks, σ = 0.8 | Width of the five shards |
+|---|--:|--:|--:|--:|
+| 1 | 7.7, 5.8 | 8.3, 4.2 | 7.1, 6.7 | 1.51 |
+| 1.25 | 5.6, 3.9 | 8.0, 3.5 | 7.1, 5.9 | 1.63 |
+| 1.5 | 4.2, 2.6 | 7.8, 2.9 | 7.1, 5.3 | 1.81 |
+
+At 1.5 the five shards are 30% wider than in 0.3.0, beyond the limit of a quarter, and most designs still miss too often. At 1.25 they are within it,
+but that factor was not kept either. `lognormal_32_tests`, which covers 95.1%, went from a width of 1.32 to 1.69, against 1.00 in 0.3.0, and
+failed its test's width bound. Thirty exponential costs, whose upper bound misses in 1.8%, became 20% wider.
 
 ## A copy could narrow the interval
 

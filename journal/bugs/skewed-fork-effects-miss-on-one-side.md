@@ -1,32 +1,58 @@
-# Near the end of the range, a gate passes too often
+# Near the end of the range, a gate passed too often
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed in part.
 
-**Symptom.** Each fork has 200 tests and a normal effect on the latent score. The table has the percentage of 2,000 runs whose lower bound
-exceeds the true pass rate, which should be 2.5. Means and per-test scores agree. The upper bound misses in under 1.4%.
-
-| Pass rate, and the effects' standard deviation | 0.7, 0.4 | 0.9, 0.2 | 0.9, 0.4 | 0.9, 0.8 | 0.97, 0.4 |
-|---|--:|--:|--:|--:|--:|
-| 8 forks | 2.9 | 3.7 | 4.6 | 8.5 | 6.2 |
-| 16 forks | 3.6 | 3.7 | 4.8 | 7.2 | 5.9 |
+**Symptom.** Each of eight forks has 200 tests and a normal effect on the latent score. At a pass rate of 0.9, the lower bound of either method exceeded
+the true rate in 4.6% of the runs, and in 8.5% with strong effects. It should in 2.5%.
 
 **Cause.** The forks' failure rates are skewed. A run without a bad fork has both a high estimate and a small spread. The bounded interval
-lets the variance grow in proportion to the failure rate, as that of tests does. That of forks grows about with its square.
+let the variance grow in proportion to the failure rate, as that of tests does. That of forks grows about with its square.
 
-**Attempt.** A prototype outside the method let the forks' variance grow with a power of the failure rate. Each cell has the percentage of misses
-in 20,000 runs of 8 forks, and the median width over that for the power 1.
+**Fix.** Both methods call `compute_skewed_margins`, in which the effects' share of the variance grows with that square. It applies to forks, workers,
+shared settings and clusters. Only the margin toward the middle of the range grows, and only if the groups differ more than their tests explain.
 
-| Power | 0.9, 0.4 | 0.9, 0.8 | 0.97, 0.4 |
-|---|--:|--:|--:|
-| 1 | 4.2, 1 | 7.7, 1 | 5.6, 1 |
-| 1.5 | 3.3, 1.07 | 4.9, 1.16 | 4.4, 1.15 |
-| 2 | 2.3, 1.21 | 2.3, 1.49 | 3.4, 1.53 |
+Per-test scores in 2,000 runs, with other seeds than the tester's. Means are within 0.4 points.
 
-Only the square comes near the level, at up to half more width. The power 1.5 removes about half of the excess. Neither was built in: it would change every bounded
-interval with fork effects in both methods, the first stage of gates, and the calibration.
+| Forks, pass rate, the effects' standard deviation | Lower misses before | Now | Median width before | Now |
+|---|--:|--:|--:|--:|
+| 8, 0.7, 0.4 | 2.8% | 1.8% | 0.222 | 0.232 |
+| 8, 0.9, 0.4 | 4.2% | 2.3% | 0.115 | 0.136 |
+| 8, 0.9, 0.8 | 8.0% | 3.3% | 0.197 | 0.272 |
+| 8, 0.97, 0.4 | 5.5% | 3.0% | 0.046 | 0.065 |
+| 8, 0.97, 0.8 | 13.1% | 4.5% | 0.072 | 0.137 |
+| 16, 0.9, 0.8 | 6.7% | 3.0% | 0.139 | 0.170 |
+| 4, 0.9, 0.4 | 4.0% | 2.9% | 0.205 | 0.293 |
+| 8, 0.9, 0 | 1.1% | 1.1% | 0.034 | 0.034 |
+| 2, 0.97, 0 | 0.0% | 0.0% | 0.212 | 0.212 |
 
-**Test.** `tests/known_issues/test_skewed_fork_effects.py`.
+In 1,000 runs like those of the third row, the misses fell from 8.3% to 3.3% for clusters, from 7.0% to 2.9% for forks on the same tests, and from
+8.3% to 4.0% for continuous per-test grades.
 
-**Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
-rejected rules. The test shows 59 misses in 600 runs for either method. The attempt has not failed by the measure of the other entries: its widths are
-those of runs with effects, and its cost in sound runs is unmeasured. A fix is possible, and was not made.
+**Cost.** The limit was a quarter more median width than 0.3.0 has in 55 reference designs. Three of them grew by over 3% with this fix: eight forks at 0.97 from
+1.13 to 1.37 times the oracle's width, which exceeds the bound of 1.3 set for that design; 25 clusters at 0.97 from 1.15 to 1.38; and five
+clusters that rarely fail from 1.40 to 1.54. Without effects the median width stays, but groups that differ by chance pay: the mean width in the
+last row rose from 0.29 to 0.36. A comparison of means whose runs are both like the second row is 23% wider, though it covered before.
+
+In 3,000 random designs, no estimate changed and no bound moved inward. Two gained the warning `possible_worker_effects`, and one lost
+`informative_branch_size`, which compares a bias with the margin. A copy of one record narrowed the interval by over 5% in 40 of the 1,500 with per-test scores, where it
+did in 37. The digests of both methods, which are unreleased, changed.
+
+**Rejected.**
+
+- A prototype with the power 1.5 left 4.9% of misses in the third row.
+- In another prototype, the effects' measured share of the variance left 3.9% and 5.7% in the rows at 0.97, since the runs that miss also understate that
+  share. So a half counts as all. Counting Student's allowance for few forks as an effect made two forks without any twice as wide.
+- Widening before the floor of means was distributed moved the other bound inward in 8 of the 3,000 designs.
+- Adding the extension to the margins of means of discrete grades put a 99% bound inside the 95% interval in 6 of them.
+
+**Test.** `tests/pooling/test_skewed_effects.py`. For what is open, `tests/known_issues/test_skewed_fork_effects.py`.
+
+## Open
+
+- **Strong effects** still miss too often, as the table shows. The reference design at 0.97 leaves only 3% of width for a stronger rule.
+- **A comparison of per-test scores** has no such allowance. A run like the third row beats an equal baseline without effects in 11.7% of 1,000 comparisons.
+  For means, the fix took that from 6.0% to 2.5%. A built attempt applied the rule to the difference at each run's own pass rate, and reached 2.2%. But the
+  differences do not show which run has the effects. Two runs like the second row, whose skewness cancels and which miss in 1.4% and 1.7%, went from a width of 0.157 to 0.326.
+  That is the more common design, so the attempt was not kept. Attributing the effects by each run's own fit was not tried.
+- **Means of continuous grades** without `score_range` do not show where their range ends, and miss in 9.1% of runs like the third row. With the range they miss in 3.9%.
+  No rule was tried.

@@ -1,31 +1,32 @@
-"""Near a bound of the range, the interval of forks with effects misses mostly on one side."""
+"""With skewed effects or scores, some intervals miss mostly on one side."""
 
 import numpy as np
 import pytest
 from scipy import stats
 
-from forkline import Record, pool
+from forkline import compare, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-
-TRIAL_COUNT, FORK_COUNT, TEST_COUNT, EFFECT_STDDEV = 600, 8, 200, 0.8
-
-
-def build_record(index, scores, has_scores):
-    test_ids = [f"t{index}-{offset}" for offset in range(len(scores))]
-    arguments = [dict(zip(test_ids, scores, strict=True))] if has_scores else [scores, test_ids]
-    return Record.from_scores(*arguments, worker_id=f"w{index}", lineage=["s", f"f{index}"])
+from tests.pooling.test_skewed_effects import TRIAL_COUNT, build_forks, build_record, draw_passes
 
 
-@pytest.mark.parametrize("has_scores", [False, True])
-@xfail_with_trigger("forks with a high pass rate also have a small spread")
-def test_lower_bound_exceeds_the_pass_rate_in_a_fortieth_of_the_runs(has_trigger, has_scores):
+@xfail_with_trigger("a difference of per-test scores does not allow for skewed effects")
+def test_run_with_fork_effects_beats_an_equal_baseline_in_a_fortieth_of_the_runs(has_trigger):
     pass_rate, rng, miss_count = 0.9 if has_trigger else 0.5, np.random.default_rng(0), 0
-    center = stats.norm.ppf(pass_rate) * np.hypot(1, EFFECT_STDDEV)
     for _ in range(TRIAL_COUNT):
-        effects = rng.normal(center, EFFECT_STDDEV, (FORK_COUNT, 1))
-        rows = (rng.normal(effects, 1, (FORK_COUNT, TEST_COUNT)) > 0).tolist()
-        records = [build_record(index, row, has_scores) for index, row in enumerate(rows)]
-        miss_count += pool(records).interval.lower > pass_rate
+        runs = (draw_passes(rng, pass_rate, effect_stddev) for effect_stddev in (0.8, 0.0))
+        comparison = compare(*(build_forks(rows, has_scores=True) for rows in runs))
+        miss_count += comparison.interval.lower > 0
+    assert_correct(miss_count <= stats.binom.ppf(0.999, TRIAL_COUNT, 0.025), miss_count)
+
+
+@xfail_with_trigger("means of continuous grades do not show their range")
+def test_lower_bound_exceeds_the_mean_grade_in_a_fortieth_of_the_runs(has_trigger):
+    score_range, rng, miss_count = None if has_trigger else (0, 1), np.random.default_rng(0), 0
+    for _ in range(TRIAL_COUNT):
+        effects = rng.normal(stats.norm.ppf(0.9) * np.hypot(1, 0.8), 0.8, (8, 1))
+        rows = stats.norm.cdf(rng.normal(effects, 0.8, (8, 100)) / 0.6)
+        result = pool(build_forks(rows, has_scores=False), score_range=score_range)
+        miss_count += result.interval.lower > 0.9
     assert_correct(miss_count <= stats.binom.ppf(0.999, TRIAL_COUNT, 0.025), miss_count)
 
 

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "3db7cb46d48852398077a74e500c638ee178667d627f1b86a59a6d3f61fadc71"
+    "forkline/4": "602faf65f7e56740e9622b13c5ceb0c3c1e63e453a50fac91b7f8b5ea113c79c"
 }
 
 

@@ -11,7 +11,11 @@ from forkline.pooling.means.arithmetic import (
     compute_long_tail_extension,
     sum_ordered,
 )
-from forkline.pooling.means.bounded_interval import compute_bounded_interval
+from forkline.pooling.means.bounded_interval import (
+    EffectSize,
+    compute_bounded_interval,
+    compute_skewed_margins,
+)
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.scores.fork_sizes import SiblingFit
 from forkline.results import Interval
@@ -137,6 +141,7 @@ def _compute_margins(
     fit: Fit, confidence: float, mean: float, variance: float, effect_term: float | None = None
 ) -> Margins:
     """Return the margins of the evidence alone if `effect_term` is None."""
+    effects = [] if effect_term is None else _list_effect_sizes(fit, variance)
     has_branches, effect_term = effect_term is not None and fit.branch_effect, effect_term or 0.0
     value = compute_critical_value(confidence, fit.degrees_of_freedom)
     floor = compute_critical_value(confidence) * fit.floor_error
@@ -154,7 +159,9 @@ def _compute_margins(
         # The rest of the floor goes where the range has room for it.
         shortfall = max(0.0, 2 * floor - below - above)
         share = lower / (lower + 1 - upper) if lower + 1 - upper > 0 else rate
-        return Margins(below + shortfall * share, above + shortfall * (1 - share))
+        below, above = below + shortfall * share, above + shortfall * (1 - share)
+        skewed = compute_skewed_margins(rate, variance / width / width, count, confidence, effects)
+        return Margins(max(below, skewed[0] * width), max(above, skewed[1] * width))
     margin = max(floor, value * math.sqrt(variance))
     # As in Wilson's interval, a bound uses the variance that scores would have there:
     # distance^2 = reach^2 * (1 + slope * distance). The skewness is limited to sqrt(sample count).
@@ -181,10 +188,28 @@ def _compute_margins(
         if fit.scale.is_graded:  # Allow for an unseen 1.
             reach = compute_bounded_interval(mean, variance, count, confidence)[1] - mean
             above = max(above, math.sqrt(reach * reach + effect_term))
+            # As the effects grow, the margins rise to those of the range from 0 to 1.
+            variance += effect_term / (value * value) if value else 0.0
+            skewed = compute_skewed_margins(mean, variance, count, confidence, effects)
+            share = max((effect.share for effect in effects), default=0.0)
+            below += share * max(0.0, skewed[0] - below)
+            above += share * max(0.0, skewed[1] - above)
         elif not _has_negative_scores(fit, mean, variance):
             extension = _compute_tail_margin(fit, value * math.sqrt(variance), mean, count)
             above = max(above, margin + extension)
     return Margins(below, above)
+
+
+def _list_effect_sizes(fit: Fit, variance: float) -> list[EffectSize]:
+    """Return the effects of the branches and the settings, for the evidence's `variance`."""
+    factors = (effect for kind in fit.kind_effects.values() for effect in kind.factors)
+    return [
+        EffectSize(
+            (effect.observed - effect.expected - effect.repeated) / variance,
+            effect.degrees_of_freedom,
+        )
+        for effect in filter(None, [fit.branch_effect, *factors])
+    ]
 
 
 def _compute_tail_margin(fit: Fit, margin: float, mean: float, count: float) -> float:

@@ -6,7 +6,7 @@ in multiples of the square of a fit's `unit`, so that none underflows.
 
 import math
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import combinations, pairwise
 from typing import Any
 
@@ -19,6 +19,7 @@ from forkline.pooling.means.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
+from forkline.pooling.means.bounded_interval import EffectSize
 from forkline.pooling.means.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores import score_queries as queries
@@ -90,6 +91,7 @@ class FactorTerm:
     effects: GroupEffects
     square: float
     group_size: float = 1.0  # in tests, of a test's group; 1 if no group can hide a rare failure
+    effect_size: EffectSize = field(default_factory=EffectSize)
 
     @property
     def factor(self) -> Factor:
@@ -116,6 +118,7 @@ class SampleFit:
     min_pseudo_weights: tuple[float, float] = (1.0, 1.0)
     undeclared_cluster_tag: str | None = None  # see `cover_clusters`
     readings: tuple["SampleFit", ...] = ()  # the fits without copies, each with its own skewness
+    cluster_effects: tuple[EffectSize, ...] = ()
 
     @property
     def mean(self) -> float:
@@ -412,9 +415,17 @@ def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
     relevance = compute_relevance(float(rows[0].max()), _count_clusters(sums.totals))
     cluster_square = square + relevance * relevance * max(0.0, cluster_square - square)
     mean_size = 1 + relevance * relevance * (test_count * weight_squares - 1)
-    return SampleFit(
+    fit = SampleFit(
         sums, confidence, variance, square, cluster_square, degrees_of_freedom, mean_size
     )
+    excess = relevance * relevance * (spread.variance * weight_squares - variance)
+    return replace(fit, cluster_effects=(_build_effect_size(fit, excess, degrees_of_freedom),))
+
+
+def _build_effect_size(fit: SampleFit, variance: float, degrees_of_freedom: float) -> EffectSize:
+    """Return the size of effects that add `variance` to that of independent tests."""
+    ratio = variance / (fit.test_variance or variance) if variance > 0 else 0.0
+    return EffectSize(ratio, degrees_of_freedom)
 
 
 def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
@@ -463,7 +474,11 @@ def _build_term(fit: SampleFit, effects: GroupEffects, exposures: Floats) -> Fac
     # The effects of the other groups sum to minus a group's own, so their copies cancel a part.
     copied_share = (sum_ordered(effects.exposures) - 1) / (effects.replicate_count - 1)
     retained_share = 1 - min(0.5, copied_share)
-    return replace(term, square=square / (retained_share * retained_share))
+    unit_ratio = effects.sums.query.unit / fit.unit
+    variance = sum_ordered(np.square(exposures)) * (effects.variance - effects.noise_variance)
+    variance *= relevance * unit_ratio * unit_ratio
+    size = _build_effect_size(fit, variance, effects.degrees_of_freedom)
+    return replace(term, square=square / (retained_share * retained_share), effect_size=size)
 
 
 def _compute_squares(

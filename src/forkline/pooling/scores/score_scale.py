@@ -12,7 +12,7 @@ from forkline.pooling.means.arithmetic import (
     compute_long_tail_extension,
     round_quantile,
 )
-from forkline.pooling.means.bounded_interval import compute_bounded_interval
+from forkline.pooling.means.bounded_interval import compute_bounded_interval, compute_skewed_margins
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit
@@ -184,8 +184,11 @@ def _compute_bounded_margins(
         math.sqrt(square) * (fit.unit / width) / critical_value if square * critical_value else 0.0
     )
     variance = error * error * degrees_of_freedom / max(2, test_count)
+    effects = [term.effect_size for term in terms]
+    effects += fit.cluster_effects if cluster_size > 1 else ()
     if fit.sums.query.sample.other_grouping:  # `min_pseudo_weights` allows for unseen workers
         terms = [term for term in terms if not term.factor.is_flat]
+        effects = []  # A difference's position in its range does not show their skewness.
     pseudo_weight = _compute_pseudo_weight(test_count, mean * (1 - mean), cluster_size, terms)
     weights = [max(pseudo_weight, weight) for weight in fit.min_pseudo_weights]
     intervals = {
@@ -193,7 +196,8 @@ def _compute_bounded_margins(
         for weight in set(weights)
     }
     lower, upper = intervals[weights[0]][0], intervals[weights[1]][1]
-    return (mean - lower) * width, (upper - mean) * width
+    below, above = compute_skewed_margins(mean, variance, test_count, fit.confidence, effects)
+    return max(below, mean - lower) * width, max(above, upper - mean) * width
 
 
 def _compute_pseudo_weight(

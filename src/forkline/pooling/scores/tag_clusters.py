@@ -109,6 +109,7 @@ def cover_clusters(
         fit,
         cluster_square=fit.cluster_square + excess,
         mean_cluster_size=coarsest.mean_cluster_size,
+        cluster_effects=tuple(size for item in differing_fits for size in item.cluster_effects),
         # Without an excess, the clusters' size alone can widen the interval.
         undeclared_cluster_tag=(widest if excess else coarsest).sums.query.sample.cluster_by,
         readings=tuple(reading for item in (fit, *differing_fits) for reading in item.readings),

@@ -1,0 +1,98 @@
+"""Near an end of the range, effects widen the margin toward the middle, in both methods."""
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from forkline import Record, pool
+from forkline.pooling.means.bounded_interval import (
+    EffectSize,
+    compute_bounded_interval,
+    compute_skewed_margins,
+)
+
+TRIAL_COUNT, FORK_COUNT, TEST_COUNT, EFFECT_STDDEV = 600, 8, 200, 0.8
+# The scores of eight groups, with a pass rate of 0.95.
+ROWS = (np.arange(TEST_COUNT) >= np.c_[[0, 1, 2, 5, 8, 12, 20, 32]]).astype(float)
+
+
+def build_record(index, scores, has_scores):
+    test_ids = [f"t{index}-{offset}" for offset in range(len(scores))]
+    arguments = [dict(zip(test_ids, scores, strict=True))] if has_scores else [scores, test_ids]
+    return Record.from_scores(*arguments, worker_id=f"w{index}", lineage=["s", f"f{index}"])
+
+
+def build_forks(rows, has_scores):
+    return [build_record(index, row, has_scores) for index, row in enumerate(rows.tolist())]
+
+
+def draw_passes(rng, pass_rate, effect_stddev):
+    center = stats.norm.ppf(pass_rate) * np.hypot(1, effect_stddev)
+    effects = rng.normal(center, effect_stddev, (FORK_COUNT, 1))
+    return rng.normal(effects, 1, (FORK_COUNT, TEST_COUNT)) > 0
+
+
+@pytest.mark.parametrize("has_scores", [False, True])
+def test_lower_bound_exceeds_the_pass_rate_in_a_fortieth_of_the_runs(has_scores):
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(TRIAL_COUNT):
+        records = build_forks(draw_passes(rng, 0.9, EFFECT_STDDEV), has_scores)
+        miss_count += pool(records).interval.lower > 0.9
+
+    assert miss_count <= stats.binom.ppf(0.999, TRIAL_COUNT, 0.025)
+
+
+@pytest.mark.parametrize("has_scores", [False, True])
+def test_upper_bound_of_failures_mirrors_the_lower_bound_of_passes(has_scores):
+    passes, failures = (pool(build_forks(rows, has_scores)).interval for rows in (ROWS, 1 - ROWS))
+
+    assert passes.lower < 0.86  # 0.889 if the variance is in proportion to the failure rate
+    assert failures.upper == pytest.approx(1 - passes.lower)
+
+
+@pytest.mark.parametrize("has_scores", [False, True])
+def test_lower_bound_moves_with_the_score_range(has_scores):
+    expected = pool(build_forks(ROWS, has_scores)).interval.lower
+
+    result = pool(build_forks(1 + 4 * ROWS, has_scores), score_range=(1, 5))
+
+    assert result.interval.lower == pytest.approx(1 + 4 * expected, abs=0.01)
+
+
+@pytest.mark.parametrize("has_scores", [False, True])
+def test_partial_credit_without_a_score_range_keeps_the_lower_margin(has_scores):
+    rows = ROWS.copy()
+    rows[-1, -1] = 0.5
+
+    assert pool(build_forks(rows, has_scores)).interval.lower < 0.86
+
+
+@pytest.mark.parametrize("cluster_by", [None, "repo"])
+def test_clusters_have_the_lower_bound_of_forks(cluster_by):
+    scores = {f"t{index}": score for index, score in enumerate(ROWS.ravel().tolist())}
+    tags = {test: {"repo": f"r{index // TEST_COUNT}"} for index, test in enumerate(scores)}
+
+    result = pool([{"worker_id": "w", "scores": scores, "tags": tags}], cluster_by=cluster_by)
+
+    expected = pool(build_forks(ROWS, has_scores=True)).interval.lower
+    assert result.interval.lower == pytest.approx(expected, abs=0.002)
+    assert result.interval.lower < 0.86
+
+
+@pytest.mark.parametrize("has_scores", [False, True])
+def test_fork_that_fails_whole_has_about_the_bound_of_one_failed_test(has_scores):
+    rows = np.ones((100, 20))
+    rows[0] = 0
+
+    lower = pool(build_forks(rows, has_scores)).interval.lower
+
+    assert lower == pytest.approx(stats.binomtest(99, 100).proportion_ci().low, abs=0.003)
+
+
+def test_margin_is_continuous_as_an_effect_appears():
+    arguments = 0.9, 0.0001, 1000, 0.95
+
+    assert compute_skewed_margins(*arguments, [EffectSize(-0.5, 7)]) == (0, 0)
+    assert compute_skewed_margins(*arguments, [EffectSize(1e-9, 7)]) == pytest.approx(
+        (0.9 - compute_bounded_interval(*arguments)[0], 0)
+    )
