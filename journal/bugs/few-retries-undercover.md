@@ -73,6 +73,11 @@ over five. The interval covers what it finds, and the estimate does not depend o
 Seven sound designs whose seeds tie by chance kept their mean width, and none warned. A first version lacked the prediction of new scores: three seeds of scores
 0 or 5, with 97% at 5, in shards of ten, then warned in 99% of runs and were twice as wide. A run of up to 1,000 records of unequal sizes with shared tests takes one more pass over its scores.
 
+**Regression.** An independent tester (a model) found that the seeds of a deterministic task are certain copies beside a sampled one, and that omitting them looks like
+retries. Five seeds of three tasks of each kind went from a width of 0.068 to 0.99. The search now skips seeds of disjoint shards, and runs only if the omission leaves under half of the tests with several
+attempts, and at most doubles the variance of their attempt counts. That run has 0.068 again, and the first four rows above keep their narrowed runs and coverage.
+Of 1,200 random sound designs with deterministic tasks, 31 were over a quarter wider than before the search and the rule for [reruns](reruns-of-worst-shards.md), and none is now. With one preempted worker, 24 were and 4 still are, all with unequal seeds by design.
+
 **Open.** Shorter copies still hide retries, as the last two rows show. Omitting them would leave equal one-test attempts with one record and flaky ones
 with several, which looks like retries. Runs of over 1,000 records are not searched, to save ranking them.
 

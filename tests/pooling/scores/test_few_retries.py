@@ -100,3 +100,18 @@ def test_graded_seeds_that_tie_by_chance_have_no_retries():
     records = [build_record(n, name_scores(row, 10 * (n % 40))) for n, row in enumerate(scores)]
 
     assert "unequal_repeats" not in pool(records).warnings
+
+
+@pytest.mark.parametrize("deterministic_count", [3, 4])
+def test_seeds_of_deterministic_and_sampled_tasks_have_no_retries(deterministic_count):
+    passes = np.random.default_rng(0).random((6, 5, 100)) < 0.5
+    passes[:deterministic_count] = np.arange(100) < 75
+    records = [
+        build_record(task, name_scores(passes[task, seed].tolist(), 100 * task), "root", str(seed))
+        for task, seed in np.ndindex(6, 5)
+    ]
+
+    result = pool(records)
+
+    assert "unequal_repeats" not in result.warnings
+    assert get_width(result.interval) < 0.1

@@ -17,10 +17,12 @@ from forkline.pooling.queries import Integers, Rounds
 from forkline.pooling.scores.attempt_counts import SIGNIFICANCE, analyze_attempt_counts
 from forkline.pooling.scores.attempt_groups import find_attempt_groups
 from forkline.pooling.scores.factors import RecordSet
+from forkline.pooling.scores.sample_fit import compute_unit
 from forkline.pooling.scores.score_queries import (
     NO_HOLDER_COUNT,
     AttemptRule,
     AttemptsQuery,
+    AttemptSumsQuery,
     ReexecutionRule,
     RetryRule,
     Sample,
@@ -51,7 +53,7 @@ def list_attempt_rules(
     rules = yield from _list_retry_rules(run, metric, totals, attempts)
     if None not in rules:
         return rules
-    if originals:
+    if originals and (yield from _can_hide_retries(run, originals, metric, totals, attempts)):
         # A copy adds attempts that do not depend on a score, and so hides those that do.
         [totals] = yield [TotalsQuery(Sample(metric, originals.tree_factors[0].grouping, {}, None))]
         if any(hidden_rules := (yield from _list_retry_rules(originals, metric, totals, attempts))):
@@ -62,6 +64,31 @@ def list_attempt_rules(
         factor = replace(run, positions=positions).build_factor("branches", attempts[positions])
         rules += [ReexecutionRule(factor.grouping, is_highest) for is_highest in (False, True)]
     return rules
+
+
+def _can_hide_retries(
+    run: RecordSet, originals: RecordSet, metric: str, totals: Totals, attempts: Integers
+) -> Rounds[bool]:
+    """Return whether `originals` repeats few tests, and `run` has uneven attempt counts too.
+
+    Otherwise the omission itself looks like retries, as for the seeds of a deterministic task.
+    """
+    column = originals.select_column(metric)
+    _, rows = np.unique(run.columns.test_set_indexes[column.positions], return_index=True)
+    if column.test_counts[rows].sum() == totals.test_count:
+        return False  # The records are seeds of disjoint shards.
+    whole, subset = (run.group_attempts(attempts, item.positions) for item in (run, originals))
+    unit = compute_unit(*run.select_column(metric).observed_range)
+    [answer] = yield [AttemptSumsQuery(metric, whole, subset, totals.compute_mean(), unit, 1.0)]
+    original_counts, attempt_counts = np.divmod(answer.keys, 1 << 32)
+    test_counts = answer.sums[:, 0]
+
+    def compute_scaled_variance(counts: Integers) -> int:
+        return totals.test_count * int(test_counts @ counts**2) - int(test_counts @ counts) ** 2
+
+    if 2 * test_counts[original_counts > 1].sum() >= totals.test_count:
+        return False
+    return compute_scaled_variance(original_counts) <= 2 * compute_scaled_variance(attempt_counts)
 
 
 def _list_retry_rules(
