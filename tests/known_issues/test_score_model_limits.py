@@ -10,7 +10,6 @@ from tests.pooling.scores.score_builders import build_record, get_width, name_sc
 from tests.pooling.scores.test_carried_scores import build_shard_records, draw_carried_scores
 from tests.pooling.scores.test_few_retries import draw_few_retries, split_into_copies
 from tests.pooling.scores.test_retries_with_private_tests import build_retries
-from tests.pooling.scores.test_shard_reruns import draw_shard_reruns
 from tests.pooling.scores.test_single_attempt_workers import build_single_attempts
 
 
@@ -114,12 +113,16 @@ def test_copy_in_short_records_does_not_narrow_a_run_with_few_retries(has_trigge
     assert_correct(widths[1] >= 0.95 * widths[0], widths)
 
 
-@xfail_with_trigger("two random shards of eight often have the worst records")
-def test_reruns_of_the_worst_of_few_shards_do_not_bias_the_estimate(has_trigger):
-    rng = np.random.default_rng(0)
-    runs = (draw_shard_reruns(rng, 8, 2, sign=int(has_trigger)) for _ in range(200))
-
-    errors = [pool(records).estimate - first_mean for records, first_mean in runs]
+@xfail_with_trigger("a rerun of a low shard regresses to the mean, and counts like its first run")
+def test_reruns_of_the_worst_shards_do_not_bias_the_estimate(has_trigger):
+    rng, errors = np.random.default_rng(0), []
+    for _ in range(200):
+        difficulties = rng.normal(size=(20, 20))
+        passes = rng.normal(difficulties + rng.normal(0, 0.3, (2, 20, 1))) > 0
+        shards = np.argsort(passes[0].sum(axis=1), kind="stable") if has_trigger else range(20)
+        attempts = [(0, n) for n in range(20)] + [(1, int(n)) for n in shards[:5]]
+        records = [build_record(n, name_scores(passes[k, n].tolist(), 20 * n)) for k, n in attempts]
+        errors.append(pool(records).estimate - 0.5)
 
     assert_correct(abs(np.mean(errors)) < 3 * stats.sem(errors), np.mean(errors))
 

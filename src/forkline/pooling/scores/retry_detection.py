@@ -11,7 +11,6 @@ from typing import Literal
 import numpy as np
 from scipy import special
 
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.arithmetic import has_ties, round_quantile
 from forkline.pooling.queries import Integers, Rounds
 from forkline.pooling.scores.attempt_counts import SIGNIFICANCE, analyze_attempt_counts
@@ -33,8 +32,6 @@ from forkline.pooling.scores.score_queries import (
 # A few passed tests may have run again for another reason, such as a speculative re-execution.
 _MAX_UNFAILING_RATIO = 0.5
 _MAX_PASS_COUNT = 4  # tests with more passes were not repeated for a failure
-# Reruns of random shards exceed this with a probability below exp(-3) on each side (Markov).
-_MIN_RERUN_LOG_RATIO = 3
 
 # How firmly pass/fail scores show that each test's lowest score is that of its first attempt.
 _Certainty = Literal["none", "possible", "likely", "certain"]
@@ -105,56 +102,7 @@ def _list_retry_rules(
     first, extremes = yield from analyze_attempt_counts(
         run, metric, totals, attempts, has_retries=certainty != "none"
     )
-    if not (first or rules):
-        first = _detect_shard_reruns(run, metric, totals, attempts)
     return [*([first] if first else rules), None, *extremes]
-
-
-def _detect_shard_reruns(
-    run: RecordSet, metric: str, totals: Totals, attempts: Integers
-) -> RetryRule | None:
-    """Return the rule of the possible first runs, if exactly the worst or best shards ran again.
-
-    A first run then scores below every shard with one record. Each record that does is equally
-    likely to be the first, so their mean is unbiased.
-    """
-    column = run.select_column(metric)
-    sets = run.columns.test_set_indexes[column.positions]
-    _, shards, record_counts = np.unique(sets, return_inverse=True, return_counts=True)
-    test_counts = np.zeros_like(record_counts)
-    np.maximum.at(test_counts, shards, column.test_counts)
-    is_rerun = record_counts > 1
-    if not 1 < np.count_nonzero(is_rerun) < len(is_rerun) or test_counts.sum() > totals.test_count:
-        return None
-    # If equal reruns may have merged, the shards with one record can be those without a failure.
-    if 2 * len(np.unique(attempts[column.positions])) < len(shards) + len(record_counts):
-        return None
-    for means in (estimates := column.compute_estimates()), -estimates:
-        threshold = means[~is_rerun[shards]].min()
-        is_tied = np.bincount(shards, means < threshold) == 0
-        is_first = np.where(is_tied[shards], means == threshold, means < threshold)
-        first_counts = np.bincount(shards, is_first)
-        is_first |= ~is_rerun[shards]
-        if is_first.all() or not first_counts[is_rerun].all():
-            continue
-        # The likelihood ratio of a selection by score, with random tie breaks, to a random one.
-        log_ratio = math.fsum(np.log(first_counts[is_rerun] / record_counts[is_rerun]))
-        log_ratio += _compute_log_binomial(is_rerun)
-        log_ratio -= _compute_log_binomial(is_rerun[is_tied & (first_counts > 0)])
-        if round_quantile(log_ratio) > _MIN_RERUN_LOG_RATIO:
-            indexes = np.arange(len(run.columns.estimates))
-            return RetryRule(run.group_attempts(indexes, column.positions[is_first]), 1)
-    return None
-
-
-def _compute_log_binomial(is_selected: Array) -> float:
-    """Return the logarithm of the number of permutations of the booleans `is_selected`."""
-    count, selected_count = len(is_selected), int(np.count_nonzero(is_selected))
-    return (
-        math.lgamma(count + 1)
-        - math.lgamma(selected_count + 1)
-        - math.lgamma(count - selected_count + 1)
-    )
 
 
 def _detect_retried_failures(
