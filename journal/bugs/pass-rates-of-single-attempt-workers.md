@@ -9,7 +9,7 @@
 half of the tests have both outcomes, which selects runs by their scores.
 
 **Fix.** A record that a reading omits still counts toward k if the reading has another on the same tests, and it has under the variance of 8 fair coins.
-Each reading must keep one test with k attempts, so copies of single attempts still give no rates. If half of a reading's tests lack k attempts, the reading is
+Each reading must keep one test with k attempts, so copies of single attempts still give no rates, except under `branch_depth=0`. If half of a reading's tests lack k attempts, the reading is
 not fitted, because only its flaky tests remain. The interval instead reaches the rates of independent attempts, which bound it by Jensen's inequality.
 
 From 200 trials, for pass^2:
@@ -32,5 +32,10 @@ it is for copies of long records. Its interval covered in all 200 trials.
 
 Two seeds of an almost deterministic agent also tie on shards of 20 tests at a pass rate of 0.5. With five such shards, 110 of 200 runs have rates, before
 and after the fix. Their pass^2 was too low by 0.010, about two standard errors of the simulation, and all of its intervals covered.
+
+## Open: copies that count as attempts
+
+An independent tester (a model) added a copy of every record. With two attempts in five-test records, the interval of pass^4 covered in 0 of 80 runs. Under `branch_depth=0`, single
+attempts have a pass^2, which covered in 0 of 30. Both figures are the same before and after the fix. No fix was attempted.
 
 **Test.** `tests/pooling/scores/test_single_attempt_workers.py`, and `tests/known_issues/test_score_model_limits.py` for what is open.

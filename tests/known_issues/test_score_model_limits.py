@@ -150,3 +150,14 @@ def test_seeds_with_few_flaky_tests_have_pass_rates(has_trigger):
 
     rates = pool(build_single_attempts(passes)).repeated_pass_rates
     assert_correct(len(rates) == 1, rates)
+
+
+@xfail_with_trigger("copies of short records count as attempts of pass^k")
+def test_pass_rates_of_copied_short_records_are_covered(has_trigger):
+    passes = np.random.default_rng(0).random((80, 4, 5)) < 0.5
+    if has_trigger:
+        passes[:, 2:] = passes[:, :2]
+
+    for rate in pool(build_single_attempts(passes)).repeated_pass_rates:
+        interval = rate.pass_hat_k.interval
+        assert_correct(interval.lower <= 0.5**rate.k <= interval.upper, rate)
