@@ -76,7 +76,8 @@ Seven sound designs whose seeds tie by chance kept their mean width, and none wa
 **Regression.** An independent tester (a model) found that the seeds of a deterministic task are certain copies beside a sampled one, and that omitting them looks like
 retries. Five seeds of three tasks of each kind went from a width of 0.068 to 0.99. The search now skips seeds of disjoint shards, and runs only if the omission leaves under half of the tests with several
 attempts, and at most doubles the variance of their attempt counts. That run has 0.068 again, and the first four rows above keep their narrowed runs and coverage.
-Of 1,200 random sound designs with deterministic tasks, 31 were over a quarter wider than before the search and the rule for [reruns](reruns-of-worst-shards.md), and none is now. With one preempted worker, 24 were and 4 still are, all with unequal seeds by design.
+Of 1,200 random sound designs with deterministic tasks, 31 were over a quarter wider than before the search and the rule for [reruns](reruns-of-worst-shards.md), and none is now. With one preempted worker, 24 were and 4 still are, all among the 400 with unequal seeds by design, and by 3 to 34 times (`tests/known_issues/test_wide_sound_runs.py`).
+Of 150 such designs with deterministic tasks at 0.75 and sampled ones at 0.5, 13 warn, against 5 without the search. The search stays, since a narrow interval is worse than a wide one with a warning.
 
 **Open.** Shorter copies still hide retries, as the last two rows show. Omitting them would leave equal one-test attempts with one record and flaky ones
 with several, which looks like retries. Runs of over 1,000 records are not searched, to save ranking them.
