@@ -50,9 +50,20 @@ did in 37. The digests of both methods, which are unreleased, changed.
 ## Open
 
 - **Strong effects** still miss too often, as the table shows. The reference design at 0.97 leaves only 3% of width for a stronger rule.
+- **Scattered failures** weaken the rule, which takes the skewness from the distance to the end of the range. An independent tester (a model) turned 3% of the passes
+  of the fifth row into failures at random. In 1,000 runs, the lower bound then missed in 13.0%, and in 15.3% before the fix. Those failures raised the
+  lower bound by over 0.02 in 51% of the runs, and in 2% before the fix. Limiting the margin to 1.5 times Gaffke's took that to 10%, but left 7.5% of misses in the fifth row.
+- **`plan`** takes the clusters' design effect from the width of `evidence_interval`, which now has this allowance, though a comparison has none. Its median test count
+  grew by 32% for 12 clusters at 0.9, and by 66% for 8 at 0.97.
 - **A comparison of per-test scores** has no such allowance. A run like the third row beats an equal baseline without effects in 11.7% of 1,000 comparisons.
   For means, the fix took that from 6.0% to 2.5%. A built attempt applied the rule to the difference at each run's own pass rate, and reached 2.2%. But the
   differences do not show which run has the effects. Two runs like the second row, whose skewness cancels and which miss in 1.4% and 1.7%, went from a width of 0.157 to 0.326.
   That is the more common design, so the attempt was not kept. Attributing the effects by each run's own fit was not tried.
 - **Means of continuous grades** without `score_range` do not show where their range ends, and miss in 9.1% of runs like the third row. With the range they miss in 3.9%.
   No rule was tried.
+
+## Review of the fix
+
+An independent tester (a model) confirmed the gains, and found no changed estimate or inward bound in 1,101 random designs. A wider interval can lose more to a copy:
+cloning all 16 forks of means on one suite narrowed it by 32%, and by 15% before. That tester found that no open case has a failed attempt by the limit of a quarter more width.
+For costs, the factor 1.25 is within it for the reference designs. The attempt for comparisons was not measured on them, and none was built for strong effects or undeclared ranges.
