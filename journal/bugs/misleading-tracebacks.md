@@ -5,6 +5,8 @@ Recorded by a model in [release-audit.md](../release-audit.md) and [fault-tests.
 **Fixed.** With `forkline-client` alone, `forkline.pool` raised "No module named 'numpy'", which suggests the wrong remedy. The error
 now names the full package. `tests/client/test_client_hangs.py` has the test.
 
-**Left.** A stopping node can log `Executor shutdown has been called` or `Session is closed` for a peer's request, and uvloop can log a
-TLS handshake that a hedge has cancelled. Neither breaks a promise: the peer fails over as from any stopped node, and the hedged call
-has its reply from another connection.
+A node logged `Fatal error on SSL protocol` if a hedged request to etcd was cancelled in the loop iteration that ended its TLS handshake: uvloop closed the socket,
+and then wrote the last handshake message. The node now omits that report. `tests/node/test_cancelled_handshakes.py` has the test.
+
+**Left.** A stopping node can log `Executor shutdown has been called` or `Session is closed` for a peer's request. That breaks no promise:
+the peer fails over as from any stopped node.

@@ -3,9 +3,11 @@
 Modules log through `logging.getLogger(__name__)`. The keys of `extra` become JSON members.
 """
 
+import asyncio
 import json
 import logging
 from datetime import UTC, datetime
+from typing import Any
 
 _STANDARD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
@@ -41,3 +43,10 @@ def configure_logging(level: str, **context: str) -> None:
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
     logging.getLogger("forkline").setLevel(level.upper())
     logging.captureWarnings(True)
+
+
+def log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Omit uvloop's failure to finish the TLS handshake of a cancelled connection attempt."""
+    is_closed = str(context.get("exception")).endswith("the handler is closed")
+    if not (is_closed and context.get("message") == "Fatal error on SSL protocol"):
+        loop.default_exception_handler(context)

@@ -14,7 +14,7 @@ import uvloop
 from forkline.concurrency import wait_unless_stopped
 from forkline.context import NodeContext, open_context
 from forkline.errors import ConfigurationError
-from forkline.logs import configure_logging
+from forkline.logs import configure_logging, log_loop_exception
 from forkline.metadata.model import NodeRestartError
 from forkline.node.children import STOP_SIGNAL, Child
 from forkline.node.linux_host import LinuxHost
@@ -104,6 +104,7 @@ def _run_role(
 async def _serve_role(
     opening: AbstractAsyncContextManager[NodeContext], listener: socket.socket, main: Main
 ) -> None:
+    asyncio.get_running_loop().set_exception_handler(log_loop_exception)
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(STOP_SIGNAL, stop.set)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, {STOP_SIGNAL})
