@@ -13,7 +13,7 @@ A node can only be contradicted by state outside its disk. These are all such pl
 |---|---|
 | The checkpoint in etcd | A rollback past a checkpoint or a clean stop |
 | The peers | Any rollback of a minority, since a rebooted node asks them before it serves or votes |
-| [The machine's memory](bugs/file-copy-passes-for-restart.md) | Any rollback without a reboot, also of a block device |
+| [The machine's memory](bugs/file-copy-passes-for-restart.md) | Any rollback of the disk alone without a reboot, also of a block device |
 | Inodes, ctimes and [markers](bugs/file-times-misjudge-restores.md), which only a copy of the block device keeps | File copies of a running or crashed node, on any machine; those from a clean stop [in a recovery](bugs/old-backups-clear-lost-disks.md) |
 
 ## A rollback across a reboot

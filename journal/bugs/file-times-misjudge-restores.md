@@ -44,3 +44,5 @@ where 1,000 of 1,000 recreated files got their inode number back:
 | Old markers restored as hard links, and the other files with `cp -a`: missed, of 10 | 0 | 10 | 10 |
 
 It ends the false refusal, but passes a rollback that the ctimes detect, so it was not adopted. A hard link keeps a generation and a file handle too. NFS was not measured.
+An independent reviewer (a model) confirmed that the adopted code misses that restore on ext4, in 5 of 5 trials at the level of `LocalCheckpoint`, and none with copied markers. So birth times would only
+have matched ext4. That miss is open, and no fix was tried: `test_restore_with_hard_linked_markers_is_detected`.

@@ -7,9 +7,9 @@ import pytest
 
 from forkline.errors import CorruptDataError
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.simulator.test_recovery_faults import delete_files, start_machines
+from tests.simulator.test_recovery_faults import delete_files, recover_store, start_machines
 from tests.simulator.test_upgrade_admission import imitate_earlier_release, roll_back_pin
-from tests.simulator.unchecked_steps import get_outcome, get_run, simulate
+from tests.simulator.unchecked_steps import get_outcome, get_run, simulate, stop_cleanly
 from tests.storage.test_sqlite_wal import build_files, scan_files
 
 
@@ -36,7 +36,11 @@ def test_upgrade_on_a_rolled_back_table_and_an_empty_disk_loses_no_pin(
         monkeypatch.undo()
         await start_machines(cluster.machines)
         await asyncio.sleep(3)
-        if outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
+        if not has_trigger:  # The nodes have noticed the restored store.
+            await stop_cleanly(cluster.machines)
+            await recover_store(cluster, cluster.metadata.take_image())
+            assert (await get_run(outdated)).is_pinned
+        elif outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
             run = await get_run(outdated)
             assert_correct(run.is_pinned or run.lost_disks, run)
 
