@@ -31,6 +31,8 @@ class ForkedNode:
     def poll(self) -> int | None:
         return self._process.exitcode
 
+    returncode = property(poll)
+
     def wait(self, timeout: float | None = None) -> int:
         self._process.join(timeout)
         if (exit_code := self.poll()) is None:

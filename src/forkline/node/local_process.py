@@ -72,7 +72,13 @@ class LocalProcess:
 
     def is_running(self) -> bool:
         """Return whether the process runs, and reap it if it has exited."""
-        return self._process is not None and self._process.poll() is None
+        if self._process is None or self._process.returncode is not None:
+            return False
+        # An exception from a signal handler can leak the lock that `poll` takes, so peek first.
+        with suppress(ChildProcessError):
+            if not os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                return True
+        return self._process.poll() is None
 
     def start(self, arguments: Sequence[str] = ()) -> None:
         """Start the process, with further `arguments` this time, without waiting for it."""
