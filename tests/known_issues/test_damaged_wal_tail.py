@@ -36,13 +36,13 @@ def test_upgrade_on_a_rolled_back_table_and_an_empty_disk_loses_no_pin(
         monkeypatch.undo()
         await start_machines(cluster.machines)
         await asyncio.sleep(3)
+        if outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
+            run = await get_run(outdated)
+            assert_correct(run.is_pinned or run.lost_disks, run)
         if not has_trigger:  # The nodes have noticed the restored store.
             await stop_cleanly(cluster.machines)
             await recover_store(cluster, cluster.metadata.take_image())
             assert (await get_run(outdated)).is_pinned
-        elif outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
-            run = await get_run(outdated)
-            assert_correct(run.is_pinned or run.lost_disks, run)
 
     imitate_earlier_release(monkeypatch)
     simulate(steps)
