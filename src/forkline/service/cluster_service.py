@@ -138,8 +138,9 @@ class ClusterService:
                 f"the metadata store is behind the nodes' disks; {RECOVERY_HINT}"
             )
         if not (status.has_metadata_copy or status.damaged_run_count):
-            await self._require_no_lost_home()
-            raise UnavailableError(f"the node {NO_VOTE_MESSAGE}; or {FORMING_CLUSTER_MESSAGE}")
+            layout = await self._require_no_lost_home()
+            hint = f"; or {FORMING_CLUSTER_MESSAGE}" if layout and not layout.version else ""
+            raise UnavailableError(f"the node {NO_VOTE_MESSAGE}{hint}")
         if count := status.recovering_run_count:
             # The message is served without a token, so it names no run.
             hint = "; see `forkline cluster status`" if status.blocked_run_count else ""
@@ -200,17 +201,19 @@ class ClusterService:
                 ):
                     await asyncio.sleep(ADOPTION_POLL_SECONDS)
 
-    async def _require_no_lost_home(self) -> None:
-        layout = Layout()
+    async def _require_no_lost_home(self) -> Layout | None:
+        """Return the layout, or None if the metadata store is unavailable."""
+        layout = None
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
                 await self._context.directory.refresh()
                 layout, _ = await self._context.registry.read_layout()
-        if self._describe_lost_homes(layout):
+        if self._describe_lost_homes(layout or Layout()):
             raise UnavailableError(
                 "a home group has lost a majority of its disks; see `forkline cluster status`",
                 needs_operator=True,
             )
+        return layout
 
     def _describe_lost_homes(self, layout: Layout) -> list[str]:
         nodes = self._context.directory.nodes
