@@ -5,7 +5,7 @@ import pytest
 from scipy import stats
 
 from forkline import Record, pool
-from forkline.pooling.means.bounded_interval import (
+from forkline.pooling.numerics.bounded_interval import (
     EffectSize,
     compute_bounded_interval,
     compute_skewed_margins,

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import compute_mean
+from forkline.pooling.numerics.arithmetic import compute_mean
 from forkline.pooling.queries import Floats
 from forkline.pooling.scores.fork_sizes import correlate_sizes, is_correlation_significant
 

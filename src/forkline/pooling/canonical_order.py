@@ -12,7 +12,7 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel, mix_word
 from forkline.compiled.kernel_helpers import compile_helper
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.arithmetic import hash_integers
+from forkline.pooling.numerics.arithmetic import hash_integers
 from forkline.pooling.queries import Integers
 
 # Rows of a partition. A cell is a range of indexes in _VERTICES, and is named by its start.

@@ -7,13 +7,13 @@ from typing import TYPE_CHECKING
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.fit import Fit
+from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     normalize_weights,
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.means.fit import Fit
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 from forkline.pooling.scores import score_queries
 from forkline.records.record_layout import KIND_MASKS

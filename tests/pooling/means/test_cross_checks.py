@@ -7,9 +7,9 @@ from statsmodels.api import OLS
 from statsmodels.stats.meta_analysis import combine_effects
 
 import forkline
-from forkline.pooling.means.cluster_design import compute_cluster_design
 from forkline.pooling.means.fit import fit_records
 from forkline.pooling.means.moments import compute_moments
+from forkline.pooling.numerics.cluster_design import compute_cluster_design
 from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.schema import PoolingOptions
 from tests.pooling.means.builders import build_record, build_tree, get_half_width

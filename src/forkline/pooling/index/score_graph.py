@@ -7,7 +7,7 @@ import numpy as np
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_table import SelectedScores
 from forkline.pooling.index.score_kernels import add_edge_hashes
-from forkline.pooling.means.arithmetic import hash_keys
+from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.scores.score_queries import NeighborHashesQuery, ScoreEdgesQuery
 
 _TAG_LABEL = -1  # no score or kind has it

@@ -4,13 +4,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import normalize_weights, sum_ordered
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.interval import (
     compute_effect_terms,
     compute_evidence_margins,
     compute_margins,
 )
+from forkline.pooling.numerics.arithmetic import normalize_weights, sum_ordered
 from forkline.results import LimitingFactor, VarianceShares
 
 # With fewer degrees of freedom, t is over 1.4 times z at 95%, which doubles the squared width.

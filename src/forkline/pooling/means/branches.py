@@ -4,7 +4,7 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.arithmetic import sum_by_group, sum_ordered
+from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers
 
 # A subtree dominates a named fork of several workers if it is this many times as large.

@@ -12,18 +12,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.branches import find_branch_nodes
+from forkline.pooling.means.covariance import View, build_view
+from forkline.pooling.means.flat_lists import group_flat_lists
+from forkline.pooling.means.tie_breaks import TieBreaker
+from forkline.pooling.means.units import Units, build_units, select_one_row
+from forkline.pooling.numerics.arithmetic import (
     are_discrete,
     compute_mean,
     is_multiple,
     normalize_weights,
     sum_ordered,
 )
-from forkline.pooling.means.branches import find_branch_nodes
-from forkline.pooling.means.covariance import View, build_view
-from forkline.pooling.means.flat_lists import group_flat_lists
-from forkline.pooling.means.tie_breaks import TieBreaker
-from forkline.pooling.means.units import Units, build_units, select_one_row
 from forkline.pooling.queries import (
     Floats,
     Integers,

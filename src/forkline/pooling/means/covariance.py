@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.numerics.arithmetic import (
     compute_fixed_point_scale,
     hash_integers,
     sum_by_group,

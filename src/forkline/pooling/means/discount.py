@@ -4,8 +4,8 @@ The discounts x minimize x'Ox / (k'x)^2, where O counts shared IDs and k is its 
 variance if all IDs were equally noisy. Optimizing on reported precisions would select their noise.
 """
 
-from forkline.pooling.means.arithmetic import sum_ordered
 from forkline.pooling.means.covariance import View
+from forkline.pooling.numerics.arithmetic import sum_ordered
 from forkline.pooling.queries import Floats, Rounds
 
 _LINE_SEARCH_COUNT = 2

@@ -9,7 +9,11 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.branches import is_stray_count
+from forkline.pooling.means.covariance import View, build_view
+from forkline.pooling.means.moments import Design, Moments, compute_moments
+from forkline.pooling.means.setting_factors import find_setting_factors
+from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_inflation,
     compute_mean,
@@ -18,11 +22,7 @@ from forkline.pooling.means.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.means.branches import is_stray_count
-from forkline.pooling.means.cluster_design import DOMINANT_WEIGHT, compute_cluster_design
-from forkline.pooling.means.covariance import View, build_view
-from forkline.pooling.means.moments import Design, Moments, compute_moments
-from forkline.pooling.means.setting_factors import find_setting_factors
+from forkline.pooling.numerics.cluster_design import DOMINANT_WEIGHT, compute_cluster_design
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import UNSPECIFIED_KIND_MASK
 

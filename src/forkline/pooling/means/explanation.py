@@ -4,12 +4,12 @@ import math
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import compute_critical_value
 from forkline.pooling.means.attribution import compute_attempt_share, compute_variance_shares
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.interval import Margins, build_interval
 from forkline.pooling.means.recommendations import list_recommendations
 from forkline.pooling.means.statistics import pool_means
+from forkline.pooling.numerics.arithmetic import compute_critical_value
 from forkline.pooling.queries import DistinctQuery, Floats, RecordColumns, Rounds
 from forkline.results import Branch, Explanation, InfluentialRecord
 from forkline.schema import MethodOptions

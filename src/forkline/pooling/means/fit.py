@@ -7,12 +7,6 @@ from typing import Any
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
-    compute_fixed_point_scale,
-    compute_mean,
-    sum_by_group,
-    sum_ordered,
-)
 from forkline.pooling.means.branches import (
     compute_sample_relevance,
     is_declared_fork,
@@ -46,6 +40,12 @@ from forkline.pooling.means.units import Units, find_batches, list_worker_identi
 from forkline.pooling.means.views import FLAT_KIND, GROUPING_KINDS, list_sample_masks, select_views
 from forkline.pooling.means.weighting import choose_weights
 from forkline.pooling.means.worker_sizes import EqualWorkers, fit_equal_workers
+from forkline.pooling.numerics.arithmetic import (
+    compute_fixed_point_scale,
+    compute_mean,
+    sum_by_group,
+    sum_ordered,
+)
 from forkline.pooling.queries import (
     DistinctQuery,
     Floats,

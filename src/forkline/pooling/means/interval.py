@@ -5,18 +5,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.fit import Fit
+from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_inflation,
     compute_long_tail_extension,
     sum_ordered,
 )
-from forkline.pooling.means.bounded_interval import (
+from forkline.pooling.numerics.bounded_interval import (
     EffectSize,
     compute_bounded_interval,
     compute_skewed_margins,
 )
-from forkline.pooling.means.fit import Fit
 from forkline.pooling.scores.fork_sizes import SiblingFit
 from forkline.results import Interval
 

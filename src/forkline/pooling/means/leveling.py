@@ -8,13 +8,13 @@ import math
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.moments import Design, Moments, compute_moments
+from forkline.pooling.numerics.arithmetic import (
     compute_inflation,
     normalize_weights,
     sum_ordered,
 )
-from forkline.pooling.means.cluster_design import compute_cluster_design
-from forkline.pooling.means.moments import Design, Moments, compute_moments
+from forkline.pooling.numerics.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats, Rounds
 
 # The weight of the branch at each of these ranks is tried as a cap.

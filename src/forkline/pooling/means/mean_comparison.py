@@ -6,13 +6,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forkline.pooling.differences import combine_margins, get_verdict
-from forkline.pooling.means.arithmetic import (
-    compute_critical_value,
-    has_ties,
-    hash_keys,
-    round_levels,
-    sum_ordered,
-)
 from forkline.pooling.means.fit import Fit, fit_estimate
 from forkline.pooling.means.interval import Margins, build_interval, compute_margins
 from forkline.pooling.means.pairing import Side, compute_covariance
@@ -21,6 +14,13 @@ from forkline.pooling.means.tie_breaks import (
     ComparedEvidenceOverlaps,
     rank_compared_records,
     rank_records,
+)
+from forkline.pooling.numerics.arithmetic import (
+    compute_critical_value,
+    has_ties,
+    hash_keys,
+    round_levels,
+    sum_ordered,
 )
 from forkline.pooling.queries import (
     DistinctQuery,

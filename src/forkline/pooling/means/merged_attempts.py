@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import are_discrete, find_group_extremes, sum_by_group
 from forkline.pooling.means.retries import compute_extreme_shifts
 from forkline.pooling.means.units import Units
+from forkline.pooling.numerics.arithmetic import are_discrete, find_group_extremes, sum_by_group
 from forkline.pooling.queries import Floats, RecordColumns
 
 

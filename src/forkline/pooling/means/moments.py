@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import compute_mean, sum_by_group, sum_ordered
 from forkline.pooling.means.covariance import View
+from forkline.pooling.numerics.arithmetic import compute_mean, sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 
 

@@ -10,13 +10,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.covariance import View, build_view
+from forkline.pooling.means.fit import Fit
+from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
     generate_signs,
     sum_ordered,
 )
-from forkline.pooling.means.covariance import View, build_view
-from forkline.pooling.means.fit import Fit
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import KIND_MASKS
 

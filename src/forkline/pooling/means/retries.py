@@ -6,14 +6,14 @@ first attempt is not, but the records do not show which one that is.
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.units import Units
+from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_mean,
     find_group_extremes,
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.means.units import Units
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 
 _CONFIDENCE = 0.999

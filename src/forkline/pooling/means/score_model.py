@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from forkline.pooling.means.arithmetic import SCORE_STEP, compute_mean, is_multiple, sum_ordered
 from forkline.pooling.means.units import Units
+from forkline.pooling.numerics.arithmetic import SCORE_STEP, compute_mean, is_multiple, sum_ordered
 from forkline.pooling.queries import Floats, RecordColumns
 from forkline.results import ScoreModel
 

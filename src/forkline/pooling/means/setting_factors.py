@@ -10,7 +10,6 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.arithmetic import has_ties, hash_keys, round_levels
 from forkline.pooling.means.holder_queries import (
     MAX_SET_COUNT,
     SET_HASH_BITS,
@@ -19,6 +18,7 @@ from forkline.pooling.means.holder_queries import (
 )
 from forkline.pooling.means.tie_breaks import TieBreaker
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
+from forkline.pooling.numerics.arithmetic import has_ties, hash_keys, round_levels
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.pooling.scores.input_sets import (
     classify_holder_sets,

@@ -4,12 +4,6 @@ import msgspec
 import numpy as np
 
 from forkline.pooling.branch_sizes import is_size_informative
-from forkline.pooling.means.arithmetic import (
-    compute_critical_value,
-    compute_mean,
-    normalize_weights,
-    sum_ordered,
-)
 from forkline.pooling.means.attribution import (
     compute_attempt_share,
     compute_variance_shares,
@@ -23,6 +17,12 @@ from forkline.pooling.means.interval import (
 )
 from forkline.pooling.means.recommendations import describe_kind_change
 from forkline.pooling.means.views import FLAT_KIND
+from forkline.pooling.numerics.arithmetic import (
+    compute_critical_value,
+    compute_mean,
+    normalize_weights,
+    sum_ordered,
+)
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.worker_layout import describe_mean_workers
 from forkline.records.set_digest import hash_sorted_ids

@@ -8,15 +8,15 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.moments import Design, Moments
+from forkline.pooling.means.tie_breaks import EvidenceOverlaps, rank_records
+from forkline.pooling.means.units import Units
+from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
     generate_signs,
     round_levels,
     sum_ordered,
 )
-from forkline.pooling.means.moments import Design, Moments
-from forkline.pooling.means.tie_breaks import EvidenceOverlaps, rank_records
-from forkline.pooling.means.units import Units
 from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_rounds
 
 _TEST_LEVEL = 0.001

@@ -4,10 +4,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import are_discrete, has_ties, sum_by_group
 from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.tie_breaks import TieBreaker
+from forkline.pooling.numerics.arithmetic import are_discrete, has_ties, sum_by_group
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import ALL_KINDS_MASK
 

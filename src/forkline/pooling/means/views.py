@@ -8,9 +8,9 @@ import dataclasses
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import sum_ordered
 from forkline.pooling.means.covariance import View, build_view
 from forkline.pooling.means.units import Units
+from forkline.pooling.numerics.arithmetic import sum_ordered
 from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFIED_KIND_MASK
 

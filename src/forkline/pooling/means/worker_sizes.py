@@ -5,14 +5,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.units import Units
+from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_mean,
     normalize_weights,
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.means.units import Units
 from forkline.pooling.queries import Floats, Integers
 from forkline.pooling.scores.fork_sizes import (
     WEAK_TREND_CONFIDENCE,

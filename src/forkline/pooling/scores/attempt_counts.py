@@ -7,7 +7,7 @@ import numpy as np
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.score_index import SQUARED_DEVIATIONS
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
     compute_critical_value,
     compute_mean,

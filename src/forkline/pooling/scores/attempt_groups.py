@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.arithmetic import compute_chi_squared_ratio, sum_ordered
+from forkline.pooling.numerics.arithmetic import compute_chi_squared_ratio, sum_ordered
 from forkline.pooling.queries import Integers, Rounds, gather_rounds
 from forkline.pooling.scores.attempt_counts import SIGNIFICANCE
 from forkline.pooling.scores.carried_scores import find_carrying_records

@@ -10,7 +10,7 @@ import numpy as np
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.score_index import HIGHEST, LOWEST, SQUARED_DEVIATIONS
-from forkline.pooling.means.arithmetic import has_ties, round_levels
+from forkline.pooling.numerics.arithmetic import has_ties, round_levels
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores.factors import Factor, RecordSet
 from forkline.pooling.scores.score_queries import ReferenceScoresQuery

@@ -8,8 +8,8 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.arithmetic import has_ties
 from forkline.pooling.means.setting_factors import arrange_factors
+from forkline.pooling.numerics.arithmetic import has_ties
 from forkline.pooling.queries import Integers, Rounds, gather_rounds
 from forkline.pooling.scores.factors import Factor, RecordSet, rate_minority
 from forkline.pooling.scores.input_sets import (

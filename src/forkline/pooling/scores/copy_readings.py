@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import has_ties, sum_ordered
+from forkline.pooling.numerics.arithmetic import has_ties, sum_ordered
 from forkline.pooling.queries import Floats, Rounds
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT

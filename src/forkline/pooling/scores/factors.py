@@ -13,7 +13,6 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.arithmetic import sum_ordered
 from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.tie_breaks import (
     Ranking,
@@ -21,6 +20,7 @@ from forkline.pooling.means.tie_breaks import (
     link_paths,
     rank_compared_records,
 )
+from forkline.pooling.numerics.arithmetic import sum_ordered
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
 from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_mean,
     sum_by_group,

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import compute_critical_value, sum_ordered
-from forkline.pooling.means.cluster_design import compute_cluster_design
+from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_ordered
+from forkline.pooling.numerics.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats
 
 # Beyond this, more degrees of freedom narrow a 95% interval by less than 4%.

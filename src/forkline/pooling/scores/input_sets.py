@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import compute_chi_squared_ratio, sum_ordered
+from forkline.pooling.numerics.arithmetic import compute_chi_squared_ratio, sum_ordered
 from forkline.pooling.queries import Floats, Integers
 from forkline.pooling.scores.score_queries import KeyedSums
 

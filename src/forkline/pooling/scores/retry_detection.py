@@ -11,7 +11,7 @@ from typing import Literal
 import numpy as np
 from scipy import special
 
-from forkline.pooling.means.arithmetic import has_ties, round_quantile
+from forkline.pooling.numerics.arithmetic import has_ties, round_quantile
 from forkline.pooling.queries import Integers, Rounds
 from forkline.pooling.scores.attempt_counts import SIGNIFICANCE, analyze_attempt_counts
 from forkline.pooling.scores.attempt_groups import find_attempt_groups

@@ -13,14 +13,14 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     normalize_weights,
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.means.bounded_interval import EffectSize
-from forkline.pooling.means.cluster_design import compute_cluster_design
+from forkline.pooling.numerics.bounded_interval import EffectSize
+from forkline.pooling.numerics.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import Factor

@@ -7,12 +7,12 @@ from itertools import chain
 import msgspec
 import numpy as np
 
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.means.explanation import get_path
+from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
     compute_critical_value,
     sum_ordered,
 )
-from forkline.pooling.means.explanation import get_path
 from forkline.pooling.queries import DistinctQuery, Floats, Integers, Rounds
 from forkline.pooling.scores.sample_fit import GroupEffects, estimate_effects, sum_sample
 from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery

@@ -6,13 +6,16 @@ from dataclasses import dataclass, replace
 
 from forkline.errors import InvalidRequestError
 from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
-from forkline.pooling.means.arithmetic import (
+from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_inflation,
     compute_long_tail_extension,
     round_quantile,
 )
-from forkline.pooling.means.bounded_interval import compute_bounded_interval, compute_skewed_margins
+from forkline.pooling.numerics.bounded_interval import (
+    compute_bounded_interval,
+    compute_skewed_margins,
+)
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit

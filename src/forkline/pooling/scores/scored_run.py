@@ -11,8 +11,8 @@ import numpy as np
 
 from forkline.errors import InvalidRequestError
 from forkline.pooling.branch_sizes import is_size_informative
-from forkline.pooling.means.arithmetic import compute_critical_value
 from forkline.pooling.means.statistics import build_empty_result
+from forkline.pooling.numerics.arithmetic import compute_critical_value
 from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.attempt_counts import cover_attempt_rules

@@ -6,7 +6,7 @@ import sys
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
 
-from forkline.pooling.means.arithmetic import compute_chi_squared_ratio
+from forkline.pooling.numerics.arithmetic import compute_chi_squared_ratio
 from forkline.pooling.queries import Rounds
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.sample_fit import SampleFit, compute_square

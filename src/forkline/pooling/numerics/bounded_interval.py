@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from scipy import special
 
-from forkline.pooling.means.arithmetic import round_quantile
+from forkline.pooling.numerics.arithmetic import round_quantile
 
 # The beta quantile loses its accuracy for shape parameters near 1e16.
 _MAX_COUNT = 1e12

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import sum_ordered
+from forkline.pooling.numerics.arithmetic import sum_ordered
 from forkline.pooling.queries import Floats
 
 # A cluster with this weight leaves 1 degree of freedom, and the terms of the formula cancel.

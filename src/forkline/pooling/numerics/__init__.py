@@ -1,0 +1,1 @@
+"""Arithmetic and interval formulas that the methods for scores and for means share."""

@@ -1,0 +1,75 @@
+"""The estimate and the intervals of one sample. Callers combine fits by hull and shift only."""
+
+from dataclasses import dataclass, replace
+
+from forkline.pooling.scores.sample_fit import SampleFit
+from forkline.pooling.scores.score_queries import Sample, Totals
+from forkline.pooling.scores.score_scale import ScoreScale
+from forkline.results import Interval, ScoreSummary
+
+
+@dataclass(frozen=True)
+class ScoreFit:
+    """Each interval contains the previous one. Only `fit_statistics.py` reads `details`."""
+
+    sample: Sample
+    scale: ScoreScale
+    totals: Totals
+    estimate: float
+    floor_interval: Interval  # for independent tests
+    evidence_interval: Interval  # adds clusters and shared IDs
+    interval: Interval  # adds forks
+    distribution_free_interval: Interval  # assumes nothing about the distribution of effects
+    details: SampleFit
+
+    @property
+    def test_count(self) -> int:
+        return self.totals.test_count
+
+    @property
+    def width(self) -> float:
+        return self.interval.upper - self.interval.lower
+
+    def cover_fits(self, *others: "ScoreFit | None") -> "ScoreFit":
+        """Return this fit with the hull of each interval but the floor. The estimate stays."""
+        fits = [self, *filter(None, others)]
+        return replace(
+            self,
+            evidence_interval=compute_hull(*(fit.evidence_interval for fit in fits)),
+            interval=compute_hull(*(fit.interval for fit in fits)),
+            distribution_free_interval=compute_hull(
+                *(fit.distribution_free_interval for fit in fits)
+            ),
+        )
+
+    def shift_estimate(self, distance: float) -> "ScoreFit":
+        """Return this fit with `distance` added to its estimate and bounds, within the range."""
+
+        def shift_interval(interval: Interval) -> Interval:
+            lower, upper = (self.scale.clip(x + distance) for x in (interval.lower, interval.upper))
+            return Interval(lower=lower, upper=upper, confidence=interval.confidence)
+
+        return replace(
+            self,
+            estimate=self.scale.clip(self.estimate + distance),
+            floor_interval=shift_interval(self.floor_interval),
+            evidence_interval=shift_interval(self.evidence_interval),
+            interval=shift_interval(self.interval),
+            distribution_free_interval=shift_interval(self.distribution_free_interval),
+        )
+
+    def build_summary(self) -> ScoreSummary:
+        """Return the estimate, the default interval and the test count."""
+        return ScoreSummary(
+            estimate=self.estimate, interval=self.interval, test_count=self.test_count
+        )
+
+
+def compute_hull(first: Interval, *others: Interval) -> Interval:
+    """Return the smallest interval that contains all arguments."""
+    intervals = first, *others
+    return Interval(
+        lower=min(interval.lower for interval in intervals),
+        upper=max(interval.upper for interval in intervals),
+        confidence=first.confidence,
+    )
