@@ -454,7 +454,7 @@ def test_damaged_log_is_refused(tmp_path):
 
 
 def test_missing_extra_is_named(tmp_path, monkeypatch):
-    monkeypatch.delitem(sys.modules, "forkline.importers.inspect_log", raising=False)
+    monkeypatch.delitem(sys.modules, "forkline.importers.inspect.log_reader", raising=False)
     monkeypatch.setitem(sys.modules, "inspect_ai.log", None)
     (tmp_path / "run.eval").write_bytes(b"PK\x03\x04")
     with pytest.raises(InvalidRecordError, match=r"forkline\[inspect\]"):

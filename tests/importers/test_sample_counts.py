@@ -14,7 +14,7 @@ from inspect_ai.scorer import mean, scorer
 import forkline
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import FileSet, ImportOptions
-from forkline.importers.table_repeats import TableRows
+from forkline.importers.tables.repeats import TableRows
 from forkline.records import Record
 from tests.importers.harness_files import NO_METRICS, write_harness_output
 from tests.importers.inspect_logs import ERROR, make_sample, make_samples, read_score

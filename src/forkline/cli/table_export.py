@@ -11,12 +11,12 @@ import msgspec
 
 from forkline.errors import ConflictError, InvalidRequestError
 from forkline.importers.definition_checks import check_pooled_scores
-from forkline.importers.export_details import DETAILS_COLUMN, ExportDetails
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.score_definition import ImportedRecords, read_import_description
-from forkline.importers.table_cells import FORMULA_PATTERN
-from forkline.importers.table_columns import EXPORT_COLUMNS, has_conventional_role
-from forkline.importers.table_delimiters import write_delimited_rows
+from forkline.importers.tables.cells import FORMULA_PATTERN
+from forkline.importers.tables.columns import EXPORT_COLUMNS, has_conventional_role
+from forkline.importers.tables.delimiters import write_delimited_rows
+from forkline.importers.tables.export_details import DETAILS_COLUMN, ExportDetails
 from forkline.records.export_mark import (
     EXPORT_FIELDS,
     INCOMPLETE_EXPORT_FIELD,

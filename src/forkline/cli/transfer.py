@@ -120,7 +120,7 @@ def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | 
 
 def _name_worker(source: "FileSource", worker_id: str | None, run: "RunInfo | None") -> None:
     """Give `worker_id` to the logs and tables, whose own IDs differ in each execution."""
-    from forkline.importers.table_attempts import distinguish_equal_attempts
+    from forkline.importers.tables.attempts import distinguish_equal_attempts
 
     logs = [log for log in source.files.logs if not log.has_worker_column]
     if worker_id is not None:

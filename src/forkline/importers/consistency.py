@@ -5,7 +5,7 @@ from collections.abc import Hashable, Sequence
 from forkline.errors import ConflictError
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import ImportedLog
-from forkline.importers.table_repeats import TableRows, check_aliases, check_numbered_tests
+from forkline.importers.tables.repeats import TableRows, check_aliases, check_numbered_tests
 
 
 def list_tables(logs: Sequence[ImportedLog]) -> list[TableRows]:

@@ -16,11 +16,11 @@ from typing import IO, BinaryIO, Literal, cast
 from forkline.errors import InvalidRecordError, RunIncompleteError
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import ImportedLog
-from forkline.importers.lm_eval import import_samples
-from forkline.importers.lm_eval_results import find_task_results
-from forkline.importers.score_table import import_table
-from forkline.importers.table_cells import PARQUET_MAGIC, read_parquet_table, read_text_table
-from forkline.importers.table_columns import count_known_columns
+from forkline.importers.lm_eval.results_file import find_task_results
+from forkline.importers.lm_eval.samples_file import import_samples
+from forkline.importers.tables.cells import PARQUET_MAGIC, read_parquet_table, read_text_table
+from forkline.importers.tables.columns import count_known_columns
+from forkline.importers.tables.score_table import import_table
 from forkline.records import record_files
 from forkline.records.export_delimiters import DelimiterCounter
 from forkline.records.formats.partial_format import PARTIAL_MAGIC
@@ -70,7 +70,7 @@ def _import_inspect_log(
 ) -> ImportedLog:
     options.check_score_options("Inspect AI log")
     try:
-        from forkline.importers.inspect_log import import_log
+        from forkline.importers.inspect.log_reader import import_log
     except ImportError as error:
         raise InvalidRecordError(
             f"reading an Inspect AI log needs `pip install 'forkline[inspect]'` ({error})"

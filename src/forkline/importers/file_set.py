@@ -33,7 +33,7 @@ from forkline.importers.imported_log import (
     compute_mean,
     list_present_scores,
 )
-from forkline.importers.lm_eval_results import find_unsampled_tasks
+from forkline.importers.lm_eval.results_file import find_unsampled_tasks
 from forkline.importers.sample_counts import add_missing_samples
 from forkline.importers.score_definition import (
     IMPORT_FIELD,
@@ -44,8 +44,8 @@ from forkline.importers.score_definition import (
     hash_shard,
 )
 from forkline.importers.slice_repeats import add_missing_repeats
-from forkline.importers.table_attempts import align_attempts
-from forkline.importers.table_repeats import check_repeats
+from forkline.importers.tables.attempts import align_attempts
+from forkline.importers.tables.repeats import check_repeats
 from forkline.importers.tag_selection import assign_tags
 from forkline.records import record_limits
 from forkline.records.canonical import encode_fields

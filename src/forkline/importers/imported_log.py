@@ -15,7 +15,7 @@ from forkline.records import record_limits
 
 if TYPE_CHECKING:
     from forkline.importers.score_definition import ImportDescription
-    from forkline.importers.table_repeats import TableRows
+    from forkline.importers.tables.repeats import TableRows
 
 DiagnosticHandler: TypeAlias = Callable[[str], None]
 RepeatsByTest: TypeAlias = dict[str, list[float | None]]  # None is an attempt that errored

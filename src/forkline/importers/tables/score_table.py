@@ -12,7 +12,6 @@ from types import NoneType
 from typing import TypeAlias
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.export_details import DetailedExport
 from forkline.importers.import_options import ImportOptions, format_names, select_choice
 from forkline.importers.imported_log import (
     AttemptRank,
@@ -24,10 +23,11 @@ from forkline.importers.imported_log import (
     is_skipped,
     shorten_name,
 )
-from forkline.importers.table_cells import Table, UnreadableCell, format_cell, normalize_cell
-from forkline.importers.table_columns import FILE_COLUMN, TableHeader, find_columns, read_row_keys
-from forkline.importers.table_repeats import NUMBERED_ID, TableRows, check_unnumbered_attempts
-from forkline.importers.table_scores import (
+from forkline.importers.tables.cells import Table, UnreadableCell, format_cell, normalize_cell
+from forkline.importers.tables.columns import FILE_COLUMN, TableHeader, find_columns, read_row_keys
+from forkline.importers.tables.export_details import DetailedExport
+from forkline.importers.tables.repeats import NUMBERED_ID, TableRows, check_unnumbered_attempts
+from forkline.importers.tables.scores import (
     SUMMARY_LABEL,
     check_decimal_marks,
     find_score_scale,
@@ -35,7 +35,7 @@ from forkline.importers.table_scores import (
     is_score,
     parse_score,
 )
-from forkline.importers.table_selection import RowSelection, select_rows
+from forkline.importers.tables.selection import RowSelection, select_rows
 from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from forkline.errors import ConflictError
 from forkline.importers.imported_log import AttemptRank, ImportedLog, RepeatsByTest, hash_content
-from forkline.importers.table_columns import FILE_COLUMN
+from forkline.importers.tables.columns import FILE_COLUMN
 
 
 def _remove_copies(logs: Sequence[ImportedLog]) -> list[ImportedLog]:

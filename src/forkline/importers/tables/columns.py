@@ -10,9 +10,9 @@ from dataclasses import dataclass
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions, format_names, format_options
-from forkline.importers.table_cells import Table, normalize_cell, normalize_column_name
-from forkline.importers.table_delimiters import EXPORT_COLUMNS as EXPORT_COLUMNS
-from forkline.importers.table_scores import is_score
+from forkline.importers.tables.cells import Table, normalize_cell, normalize_column_name
+from forkline.importers.tables.delimiters import EXPORT_COLUMNS as EXPORT_COLUMNS
+from forkline.importers.tables.scores import is_score
 from forkline.records.export_mark import EXPORT_FIELDS
 from forkline.records.record_layout import DEFAULT_METRIC
 

@@ -21,7 +21,7 @@ from forkline.importers.imported_log import (
     describe_samples,
     hash_content,
 )
-from forkline.importers.inspect_scores import LogScores, list_declared_metrics
+from forkline.importers.inspect.log_scores import LogScores, list_declared_metrics
 
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
 _MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags

@@ -26,7 +26,7 @@ from forkline.importers.imported_log import (
     is_skipped,
     list_present_scores,
 )
-from forkline.importers.lm_eval_results import TaskResults
+from forkline.importers.lm_eval.results_file import TaskResults
 from forkline.records.validation import build_field_error, prefix_error
 
 DOCUMENT_TAG = "document"

@@ -10,7 +10,7 @@ from itertools import chain, groupby
 
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers.import_options import format_names, format_options
-from forkline.importers.table_columns import FILE_COLUMN
+from forkline.importers.tables.columns import FILE_COLUMN
 
 NUMBERED_ID = re.compile(r"(\D*)(\d+)")
 # The probability that so many tests repeat their varying scores by chance is below 2**-20.

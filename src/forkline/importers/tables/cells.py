@@ -13,7 +13,7 @@ from operator import itemgetter
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import format_tag_value
-from forkline.importers.table_delimiters import count_opened_exports, has_export_header
+from forkline.importers.tables.delimiters import count_opened_exports, has_export_header
 
 PARQUET_MAGIC = b"PAR1"
 MAX_TITLE_ROWS = 100

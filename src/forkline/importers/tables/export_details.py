@@ -9,8 +9,8 @@ from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.score_definition import ImportDescription
-from forkline.importers.table_cells import Table, format_cell
-from forkline.importers.table_columns import EXPORT_COLUMNS, TableHeader, has_conventional_role
+from forkline.importers.tables.cells import Table, format_cell
+from forkline.importers.tables.columns import EXPORT_COLUMNS, TableHeader, has_conventional_role
 
 DETAILS_COLUMN = "forkline_details"  # JSON, in the first row of each record
 Evidence = dict[str, list[str]] | list[str]

@@ -8,9 +8,9 @@ from urllib.parse import unquote
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions, format_options
-from forkline.importers.table_cells import Table, normalize_cell
-from forkline.importers.table_columns import FILE_COLUMN, TableHeader, find_columns, read_row_keys
-from forkline.importers.table_scores import is_missing_score
+from forkline.importers.tables.cells import Table, normalize_cell
+from forkline.importers.tables.columns import FILE_COLUMN, TableHeader, find_columns, read_row_keys
+from forkline.importers.tables.scores import is_missing_score
 
 _PARTITION_DIRECTORY = re.compile(r"([^=]+)=(.*)")
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"

@@ -1,0 +1,1 @@
+"""Inspect AI logs. Reading one needs the optional extra `forkline[inspect]`."""

@@ -1,0 +1,1 @@
+"""The samples files and results files of lm-evaluation-harness."""

@@ -1,0 +1,1 @@
+"""Score tables in CSV, TSV and Parquet."""
