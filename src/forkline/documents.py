@@ -8,14 +8,17 @@ import re
 import reprlib
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime
-from typing import TypeVar
+from itertools import chain
+from typing import Any, TypeVar
 
 import msgspec
 
 from forkline.errors import InvalidRequestError, LimitExceededError
 from forkline.records.validation import validate_tag_value
 from forkline.schema import (
+    DESIGN_OPTION_NAMES,
     MAX_ROSTER_LENGTH,
+    SIDE_OPTION_NAMES,
     MethodOptions,
     PoolingOptions,
     RestoredRunRequest,
@@ -29,8 +32,17 @@ from forkline.schema import (
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
 MAX_DOCUMENT_VALUES = MAX_ROSTER_LENGTH + 1000
-_MAX_FIELD_DEPTH = 2  # a bound in `score_range` by metric
-_NAMING_FIELDS = ("metric", "cluster_by", "score_range", "where")
+_MAX_FIELD_DEPTH = 3  # a value of `missing_score` by metric, in `sides`
+_NAMING_FIELDS = (
+    "metric",
+    "cluster_by",
+    "score_range",
+    "where",
+    "missing_score",
+    "stratify_by",
+    "stratum_weights",
+    "weight_by",
+)
 _TIME_FIELDS = ("created_after", "created_before")
 _ERROR_LOCATION = re.compile(r"(?P<reason>.*) - at (?:`key` in )?`\$\.(?P<field>\w+)\S*`")
 
@@ -142,34 +154,39 @@ def resolve_pooling_options(
 ) -> PoolingOptions:
     """Return `overrides`, with the value that `runs` declare for each option that is None in it.
 
-    Each of two `runs` keeps its own `branch_depth`.
+    Each of two `runs` keeps its own SIDE_OPTION_NAMES.
 
     Raises:
         InvalidRequestError: An override is invalid, or the runs differ in an option without one.
     """
-    fields, names = dict(overrides), list(MethodOptions.__struct_fields__)
-    if len(runs) > 1 and fields.get("branch_depth") is None:
-        names.remove("branch_depth")
-    declarations = list(map(get_method_fields, runs))
-    for name in names:
-        values = [item[name] for item in declarations if item[name] is not None]
-        if fields.get(name) is not None or not values:
-            continue
-        if values.count(values[0]) < len(values):
+    given = {name: value for name, value in overrides.items() if value is not None}
+    declarations = [apply_overrides(get_method_fields(run), given) for run in runs]
+    fields: dict[str, object] = {}
+    for name, value in chain.from_iterable(item.items() for item in declarations):
+        first = fields.setdefault(name, value)
+        if first != value and name not in (*given, *DESIGN_OPTION_NAMES):
             raise InvalidRequestError(
-                f"the runs were created with {name}={' and '.join(map(repr, values))}; "
+                f"the runs were created with {name}={first!r} and {value!r}; "
                 f"choose a value for {name}",
                 field=name,
             )
-        fields[name] = values[0]
-    if "branch_depth" not in names:
-        options = build_pooling_options(**fields)
-        sides = tuple(
-            MethodOptions(branch_depth=run.branch_depth, fixed_kinds=options.fixed_kinds)
-            for run in runs
-        )
-        return msgspec.structs.replace(options, sides=sides)
+    if len(runs) > 1:
+        build_pooling_options(**declarations[0])  # so that an error names the option, not `sides`
+        fields = {name: fields[name] for name in fields if name not in SIDE_OPTION_NAMES} | given
+        fields["fixed_kinds"] = declarations[0]["fixed_kinds"]  # a union of the runs needs them
+        fields["sides"] = [
+            {name: item[name] for name in SIDE_OPTION_NAMES if name in item}
+            for item in declarations
+        ]
     return build_pooling_options(**fields)
+
+
+def apply_overrides(declared: Mapping[str, Any], given: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the `given` options of the method, and the others that are `declared` as not None."""
+    fields = {name: value for name, value in declared.items() if value is not None}
+    if given.get("stratify_by") not in (None, declared.get("stratify_by")):
+        fields.pop("stratum_weights", None)  # they are for the values of another tag
+    return {**fields, **given}
 
 
 def build_run_filter(**fields: object) -> RunFilter:

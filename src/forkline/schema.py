@@ -1,7 +1,9 @@
 """Run and cluster documents of the HTTP API, shared by the server and the client."""
 
+import reprlib
 import unicodedata
-from typing import Annotated, Any, Literal
+from collections.abc import Mapping, Sequence
+from typing import Annotated, Any, Literal, TypedDict
 
 import msgspec
 from msgspec import Meta
@@ -18,12 +20,16 @@ RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._:@+=-]{0,199}"
 MAX_PARTITION_COUNT = 64
 MAX_ROSTER_LENGTH = 1_000_000
 DEFAULT_CONFIDENCE = 0.95
+DEFAULT_MAX_MISSING_SHARE = 0.1
+MAX_STRATUM_WEIGHT_COUNT = 256
 GAP_LABEL = "incomplete_import"  # marks a run that holds a partial log; its value says why
 NDJSON_TYPE = "application/x-ndjson"
 REQUEST_ID_HEADER = "Forkline-Request-Id"
 CLUSTER_ID_HEADER = "Forkline-Cluster-Id"
 # These options describe the workers of one run, so they never apply to the run it is compared with.
-SIDE_OPTION_NAMES = ("branch_depth", "fixed_kinds")
+SIDE_OPTION_NAMES = ("branch_depth", "fixed_kinds", "missing_score", "max_missing_share", "repeats")
+# Those of them that do not change what is estimated, so two compared runs may declare other values.
+DESIGN_OPTION_NAMES = ("branch_depth", "max_missing_share", "repeats")
 
 _Name = Annotated[str, Meta(min_length=1, max_length=1024)]
 _Labels = Annotated[
@@ -34,6 +40,12 @@ _ScoreBound = Annotated[float, Meta(ge=-1e30, le=1e30)]
 # The lowest and the highest possible score. msgspec 0.23 reads invalid memory for a union of a
 # fixed-length tuple and a constrained dict, so the length is a constraint.
 ScoreRange = Annotated[tuple[_ScoreBound, ...], Meta(min_length=2, max_length=2)]
+# What a null score means: any score in the range, an error that is independent of it, or a number.
+MissingScore = Literal["unknown", "random"] | _ScoreBound
+_StratumWeights = Annotated[
+    dict[_Name, Annotated[float, Meta(ge=1e-30, le=1e30)]],
+    Meta(min_length=1, max_length=MAX_STRATUM_WEIGHT_COUNT),
+]
 
 
 class MethodOptions(
@@ -53,21 +65,71 @@ class MethodOptions(
     # The lineage depth whose subtrees are replicates. None: the first fork.
     branch_depth: Annotated[int, Meta(ge=0, le=256)] | None = None
     metric: _Name | None = None  # the metric of `estimate` and `interval`
+    # In the next three, None means undeclared. The methods below supply the defaults.
+    missing_score: (
+        MissingScore | Annotated[dict[_Name, MissingScore], Meta(max_length=64)] | None
+    ) = None
+    max_missing_share: Annotated[float, Meta(ge=0, le=1)] | None = None
+    repeats: Literal["unknown", "planned"] | None = None
+    stratify_by: _Name | None = None  # the tag whose values are fixed strata
+    stratum_weights: _StratumWeights | None = None  # by value of that tag. None: equal weights
+    weight_by: _Name | None = None  # the tag that holds each test's positive weight
 
     def __post_init__(self) -> None:
         force_setattr(self, "fixed_kinds", tuple(sorted(set(self.fixed_kinds))))
-        by_metric = self.score_range if isinstance(self.score_range, dict) else {}
-        for bounds in by_metric.values() or [self.score_range]:
-            if isinstance(bounds, tuple) and not bounds[0] < bounds[1]:
+        if self.stratum_weights and self.stratify_by is None:
+            raise ValueError(
+                f"stratum_weights={reprlib.repr(self.stratum_weights)} requires stratify_by"
+            )
+        mappings = [x for x in (self.score_range, self.missing_score) if isinstance(x, dict)]
+        # No metric is named "", so that name selects the values that apply to every metric.
+        for metric in sorted({""}.union(*mappings)):
+            if (bounds := self.get_score_range(metric)) is None:
+                continue
+            if not bounds[0] < bounds[1]:
                 raise ValueError(
                     f"score_range must be [lowest, highest] with lowest < highest, "
                     f"got {list(bounds)}"
+                )
+            score = self.get_missing_score(metric)
+            if not (isinstance(score, str) or bounds[0] <= score <= bounds[1]):
+                raise ValueError(
+                    f"missing_score must lie within score_range={list(bounds)}, got {score}"
                 )
 
     def get_score_range(self, metric: str) -> ScoreRange | None:
         """Return the range that is declared for `metric`, if any."""
         ranges = self.score_range
         return ranges.get(metric) if isinstance(ranges, dict) else ranges
+
+    def get_missing_score(self, metric: str) -> MissingScore:
+        """Return what a null score of `metric` means."""
+        scores = self.missing_score
+        score = scores.get(metric) if isinstance(scores, dict) else scores
+        return "unknown" if score is None else score
+
+    def get_max_missing_share(self) -> float:
+        """Return the largest share of missing scores that a gate accepts as random."""
+        share = self.max_missing_share
+        return DEFAULT_MAX_MISSING_SHARE if share is None else share
+
+
+class OptionArguments(TypedDict, total=False):
+    """`MethodOptions` as keyword arguments, without the two that `pool` takes by position.
+
+    None selects the default, or in a read of a run the run's own value.
+    """
+
+    score_range: Sequence[float] | Mapping[str, Sequence[float]] | None
+    cluster_by: str | None
+    branch_depth: int | None
+    metric: str | None
+    missing_score: str | float | Mapping[str, str | float] | None
+    max_missing_share: float | None
+    repeats: str | None
+    stratify_by: str | None
+    stratum_weights: Mapping[str, float] | None
+    weight_by: str | None
 
 
 class PoolingOptions(MethodOptions, frozen=True, kw_only=True):
@@ -140,15 +202,15 @@ class RunConfig(RunOptions, frozen=True, kw_only=True):
         return msgspec.structs.replace(self, **get_method_fields(self) | {"score_range": ranges})
 
 
-class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
+class RunInfo(
+    MethodOptions, frozen=True, kw_only=True, forbid_unknown_fields=False, omit_defaults=False
+):
     """A run's configuration and progress. Producing it needs no reduce."""
 
     run_id: str
     state: RunState
-    confidence: float
     expected_workers: int | None
     auto_seal: bool
-    fixed_kinds: tuple[EvidenceKind, ...]
     labels: dict[str, str]
     partition_count: int | None
     created_at: float  # Unix seconds
@@ -172,10 +234,6 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     may_lack_pin: bool = False  # only given-up disks may know of a pin, so retention keeps it too
     roster_digest: str | None = None  # None without a roster
     lost_disks: list[str] = []  # as in a result, but for the late records too
-    score_range: ScoreRange | dict[str, ScoreRange] | None = None
-    cluster_by: str | None = None
-    branch_depth: int | None = None
-    metric: str | None = None
     require_scores: bool = False
     initial_labels: dict[str, str] | None = None  # those of the creation, if `labels` differ
     is_restoring: bool = False  # then it serves only its restore, its description and a deletion

@@ -9,7 +9,7 @@ from rich.filesize import decimal as format_size
 
 from forkline.cli.result_views import NumberFormat
 from forkline.cli.terminal import Cell, build_table, build_text
-from forkline.schema import ClusterStatus, NodeStatus, RunInfo
+from forkline.schema import ClusterStatus, NodeStatus, OptionArguments, RunInfo
 
 
 def format_progress(run: RunInfo) -> str:
@@ -47,10 +47,13 @@ def render_run(run: RunInfo) -> RenderableType:
         "Pinned": "yes" if run.is_pinned else "",
         "Roster": "yes" if run.roster_digest else "",
         "Fixed kinds": ", ".join(run.fixed_kinds),
-        "Metric": run.metric,
-        "Score range": run.score_range and json.dumps(run.score_range, ensure_ascii=False),
-        "Cluster by": run.cluster_by,
-        "Branch depth": "" if run.branch_depth is None else str(run.branch_depth),
+        **{
+            name.replace("_", " ").capitalize(): (
+                value if isinstance(value, str) else json.dumps(value, ensure_ascii=False)
+            )
+            for name in OptionArguments.__annotations__
+            if (value := getattr(run, name)) is not None
+        },
         "Require scores": "yes" if run.require_scores else "",
         "Labels": format_labels(run),
         "Created": f"{_format_time(run.created_at)} UTC",

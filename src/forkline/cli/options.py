@@ -6,6 +6,7 @@ Command modules are loaded for `--help`, so they import the client, Rich and Num
 import dataclasses
 import functools
 import inspect
+import json
 import math
 import re
 import shlex
@@ -178,6 +179,38 @@ class MethodSelection:
         int | None,
         typer.Option(min=0, help="Lineage depth of the replicates. Default: the first fork."),
     ] = None
+    missing_score: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="[METRIC=]VALUE",
+            help="What a null score means: unknown (default), random, or a number such as 0. "
+            "Repeatable by metric.",
+        ),
+    ] = None
+    max_missing_share: Annotated[
+        float | None,
+        typer.Option(help="The largest share of nulls that counts as random. Default: 0.1."),
+    ] = None
+    repeats: Annotated[
+        str | None,
+        typer.Option(
+            metavar="unknown|planned",
+            help="planned: unequal numbers of repeats were decided in advance.",
+        ),
+    ] = None
+    stratify_by: Annotated[
+        str | None, typer.Option(metavar="TAG", help="Weigh the values of this tag equally.")
+    ] = None
+    stratum_weights: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="VALUE=WEIGHT",
+            help="The weight of a value of --stratify-by. Repeatable, or comma-separated.",
+        ),
+    ] = None
+    weight_by: Annotated[
+        str | None, typer.Option(metavar="TAG", help="The tag or column with each test's weight.")
+    ] = None
 
     def build_arguments(self, where: list[str] | None = None) -> dict[str, Any]:
         """Return the options that were given, as validated keyword arguments of `pool`."""
@@ -185,18 +218,43 @@ class MethodSelection:
 
         arguments = dataclasses.asdict(self) | {
             "fixed_kinds": self.fixed_kinds and tuple(sorted(set(map(str, self.fixed_kinds)))),
-            "score_range": self._parse_score_range(),
+            "score_range": _parse_by_name("--score-range", self.score_range, _parse_bounds),
+            "missing_score": _parse_by_name(
+                "--missing-score", _split_assignments(self.missing_score), _parse_number
+            ),
+            "stratum_weights": _parse_by_name(
+                "--stratum-weights", _split_assignments(self.stratum_weights), _parse_number
+            ),
             "where": parse_assignments("--where", where) or None,
         }
         build_pooling_options(**arguments)
         return {name: value for name, value in arguments.items() if value not in (None, [])}
 
-    def _parse_score_range(self) -> object:
-        texts = self.score_range or []
-        if len(texts) == 1 and "=" not in texts[0]:
-            return _parse_bounds(texts[0])
-        texts_by_metric = parse_assignments("--score-range", texts)
-        return {metric: _parse_bounds(text) for metric, text in texts_by_metric.items()} or None
+
+def _parse_by_name(option: str, texts: list[str] | None, parse: Callable[[str], object]) -> object:
+    """Return the one value of `option`, or its values of the form NAME=VALUE as a dict."""
+    if texts and len(texts) == 1 and "=" not in texts[0]:
+        return parse(texts[0])
+    return {name: parse(text) for name, text in parse_assignments(option, texts).items()} or None
+
+
+def _split_assignments(texts: list[str] | None) -> list[str]:
+    """Return `a=1,b=2` and its JSON form as `a=1` and `b=2`. A name may hold a comma."""
+    assignments = []
+    for text in texts or ():
+        try:
+            assignments += [f"{name}={value}" for name, value in json.loads(text).items()]
+        except (ValueError, AttributeError):  # not a JSON object
+            assignments += re.findall(r"([^=]*=[^,]*|[^=]+),?\s*", text) or [text]
+    return assignments
+
+
+def _parse_number(text: str) -> float | str:
+    """Return `text` itself if it is no number, so that validation names the field."""
+    try:
+        return float(text)
+    except ValueError:
+        return text
 
 
 def format_method_options(arguments: dict[str, Any]) -> list[str]:
@@ -211,6 +269,8 @@ def format_method_options(arguments: dict[str, Any]) -> list[str]:
         elif name == "score_range":
             ranges = value.items() if isinstance(value, dict) else [(None, value)]
             texts = [f"{f'{key}=' if key else ''}{low!r},{high!r}" for key, (low, high) in ranges]
+        elif isinstance(value, dict):
+            texts = [f"{key}={item}" for key, item in value.items()]
         options += [f"--{name.replace('_', '-')} {shlex.quote(text)}" for text in texts]
     return options
 

@@ -19,7 +19,7 @@ from forkline.cli.options import ConnectionOptions, ImportSelection, format_meth
 from forkline.cli.progress_bar import show_progress
 from forkline.cli.text import print_diagnostic
 from forkline.client import Client
-from forkline.documents import build_pooling_options
+from forkline.documents import apply_overrides, build_pooling_options
 from forkline.errors import (
     ConflictError,
     InvalidRecordError,
@@ -51,6 +51,7 @@ from forkline.results import (
 )
 from forkline.run_gaps import describe_gap, get_run_arguments, list_uncounted_gaps
 from forkline.schema import (
+    DESIGN_OPTION_NAMES,
     RUN_ID_PATTERN,
     SIDE_OPTION_NAMES,
     MethodOptions,
@@ -366,20 +367,21 @@ def resolve_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[
     declared: dict[str, Any] = {}
     for declaration in chain.from_iterable(item.list_declarations() for item in sources):
         for name, value in declaration.items():
-            if name == "branch_depth" and len(sources) > 1:
+            if name in DESIGN_OPTION_NAMES and len(sources) > 1:
                 continue  # Each side of a comparison keeps its own.
             first = declared.setdefault(name, value)
-            if isinstance(first, dict) and isinstance(value, dict):  # ranges by metric
+            if name == "score_range" and isinstance(first, dict) and isinstance(value, dict):
                 value, first = first | value, value | first
                 declared[name] = value
             if first != value and name not in given:
-                option = "--" + name.replace("_", "-").removesuffix("s")
+                option = "--" + name.replace("_", "-").replace("kinds", "kind")
                 raise InvalidRequestError(
                     f"the inputs have the {name} {first!r} and {value!r}; choose with {option}"
                 )
     # --metric may give a log's metric by another name, such as that of its scorer.
     log_metrics = {log.metric for log in _list_logs(sources)}
-    return declared | given | ({"metric": log_metrics.pop()} if len(log_metrics) == 1 else {})
+    arguments = apply_overrides(declared, given)
+    return arguments | ({"metric": log_metrics.pop()} if len(log_metrics) == 1 else {})
 
 
 def resolve_local_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[str, Any]:

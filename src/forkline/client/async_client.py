@@ -6,7 +6,7 @@ import functools
 import time
 from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
 from datetime import date
-from typing import Self, TypedDict, TypeVar, Unpack
+from typing import Self, TypeVar, Unpack
 from urllib.parse import quote
 
 import msgspec
@@ -38,6 +38,7 @@ from forkline.schema import (
     ClusterStatus,
     LossAcceptance,
     MissingWorkers,
+    OptionArguments,
     RestoreCompletion,
     RestoredRunRequest,
     Roster,
@@ -56,15 +57,11 @@ T = TypeVar("T")
 RUNS_PER_PAGE = 500
 
 
-class MethodArguments(TypedDict, total=False):
+class MethodArguments(OptionArguments, total=False):
     """The options of the method. None selects the default, or in a read the run's own value."""
 
     confidence: float | None
     fixed_kinds: Sequence[str] | None
-    score_range: Sequence[float] | Mapping[str, Sequence[float]] | None
-    cluster_by: str | None
-    branch_depth: int | None
-    metric: str | None
 
 
 class PoolingArguments(MethodArguments, total=False):

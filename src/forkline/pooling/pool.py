@@ -3,7 +3,7 @@
 import itertools
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Protocol, TypedDict, TypeVar, Unpack
+from typing import Any, Protocol, TypeVar, Unpack
 
 import msgspec
 
@@ -20,19 +20,15 @@ from forkline.records.encoding import Buffer
 from forkline.records.ingest import RecordLike
 from forkline.records.score_policy import ScorePolicy
 from forkline.results import Explanation, Result
-from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
+from forkline.schema import DEFAULT_CONFIDENCE, OptionArguments, PoolingOptions
 
 T = TypeVar("T")
 DEFAULT_OPTIONS = PoolingOptions()
 
 
-class ScoreArguments(TypedDict, total=False):
+class ScoreArguments(OptionArguments, total=False):
     """The keyword arguments of `pool`, `explain` and `compare`. None selects the default."""
 
-    score_range: Sequence[float] | Mapping[str, Sequence[float]] | None
-    cluster_by: str | None
-    branch_depth: int | None
-    metric: str | None
     where: Mapping[str, str] | None
 
 
@@ -62,6 +58,13 @@ def pool(
         branch_depth: The lineage depth whose subtrees are replicates; by default the first fork.
         metric: The metric of the estimate; by default `score`, or else the first by name
             of those that most tests have.
+        missing_score: What a null score means: "unknown" (the default), "random" or a number; or a
+            mapping of those by metric.
+        max_missing_share: The largest share of nulls that a gate accepts as random; by default 0.1.
+        repeats: "planned" if unequal numbers of repeats were decided in advance, so that all count.
+        stratify_by: The tag whose values are fixed strata, such as `domain`.
+        stratum_weights: The weight of each value of `stratify_by`; by default they are equal.
+        weight_by: The tag that holds each test's positive weight.
         where: The tag values of the tests to pool, such as `{"language": "go"}`.
 
     Raises:

@@ -20,6 +20,12 @@ class PoolingQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cluster_by: str | None = None
     branch_depth: int | None = None
     metric: str | None = None
+    missing_score: str | None = None  # unknown, random, a number, or a JSON object by metric
+    max_missing_share: float | None = None
+    repeats: str | None = None
+    stratify_by: str | None = None
+    stratum_weights: str | None = None  # JSON
+    weight_by: str | None = None
     where: tuple[str, ...] = ()  # each is NAME=VALUE or a JSON object
 
     def parse_overrides(self) -> dict[str, object]:
@@ -30,8 +36,11 @@ class PoolingQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             overrides["fixed_kinds"] = (
                 _parse_json("fixed_kinds", kinds) if is_json else kinds.split(",")
             )
-        if self.score_range:
-            overrides["score_range"] = _parse_json("score_range", self.score_range)
+        for name in "score_range", "stratum_weights":
+            if text := getattr(self, name):
+                overrides[name] = _parse_json(name, text)
+        if self.missing_score and not self.missing_score.isalpha():
+            overrides["missing_score"] = _parse_json("missing_score", self.missing_score)
         return overrides | {"where": _parse_assignments("where", self.where)}
 
 
