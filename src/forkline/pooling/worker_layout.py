@@ -15,7 +15,7 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.queries import Floats, Integers, RecordColumns
-from forkline.pooling.scores import score_queries
+from forkline.pooling.scores import moment_queries
 from forkline.records.record_layout import KIND_MASKS
 from forkline.results import WorkerLayout
 from forkline.schema import MethodOptions
@@ -85,9 +85,9 @@ def _add_private_tests(layout: WorkerLayout, pooled: "PooledRun") -> WorkerLayou
     sums = pooled.fit.sums
     if not 0 < (count := sums.test_count - sums.totals.shared_count) < sums.test_count:
         return layout
-    shift = -sums.get_test_sum(score_queries.SHARED_SUM) / count
-    all_squares = sums.get_test_sum(score_queries.SQUARES)
-    squares = all_squares - sums.get_test_sum(score_queries.SHARED_SQUARES)
+    shift = -sums.get_test_sum(moment_queries.SHARED_SUM) / count
+    all_squares = sums.get_test_sum(moment_queries.SQUARES)
+    squares = all_squares - sums.get_test_sum(moment_queries.SHARED_SQUARES)
     variance = max(squares / count - shift * shift, all_squares / sums.test_count)
     return replace(
         layout,

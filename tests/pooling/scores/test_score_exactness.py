@@ -10,12 +10,12 @@ import pytest
 
 import forkline
 from forkline.pooling.comparison import compare_stored
+from forkline.pooling.index.moment_kernels import sum_tests
 from forkline.pooling.index.run_index import RunIndex
-from forkline.pooling.index.score_kernels import sum_tests
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
-from forkline.pooling.scores.score_queries import MANTISSA_SPLIT_BITS
+from forkline.pooling.scores.moment_queries import MANTISSA_SPLIT_BITS
 from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch
 from forkline.results import SCORE_METHOD_VERSION, Comparison, Explanation
 from forkline.schema import PoolingOptions
@@ -23,7 +23,7 @@ from tests.pooling.scores.score_builders import build_record, draw_run
 
 # A change of any bit needs a new method version.
 EXPECTED_DIGESTS = {
-    "forkline-scores/3": "b9eb4f44f112d92cff2b0d1e69ddfd8729caaabd62f765a95c31ea432d903928"
+    "forkline-scores/4": "47806d5cbc9b8b19cb27604d8cc9b8b6613c8c7558993d88df8d40f57704094c"
 }
 OPTIONS = [
     PoolingOptions(),

@@ -10,6 +10,7 @@ import numpy as np
 
 from forkline.pooling.index import score_kernels as kernels
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
+from forkline.pooling.index.cell_access import GROUP_COUNT, WORKER_COUNT
 from forkline.pooling.index.score_index import (
     CONTEXT,
     KEY_COUNT,
@@ -108,7 +109,7 @@ class CellTable:
     @cached_property
     def is_held(self) -> Array:
         """Whether any record has a score for each key."""
-        is_held: Array = self.holders[:, kernels.GROUP_COUNT] > 0
+        is_held: Array = self.holders[:, GROUP_COUNT] > 0
         return is_held
 
     @cached_property
@@ -132,7 +133,7 @@ class CellTable:
         """The group of each key that only one group holds, else -1."""
         groups = np.empty(len(self.means), np.int32)
         kernels.label_keys(self.cells.get_arguments(), groups)
-        return np.where(self.holders[:, kernels.GROUP_COUNT] == 1, groups, -1)
+        return np.where(self.holders[:, GROUP_COUNT] == 1, groups, -1)
 
 
 class SelectedScores:
@@ -389,9 +390,9 @@ class SelectedScores:
         kernels.find_extremes(log_arrays, segments, sign, buffer, extremes)
         firsts = self.build_table(metric, rule.records, log_arrays[-1])
         if (limit := rule.score_limit) is not None:
-            shares = firsts.holders[:, kernels.WORKER_COUNT] / rule.min_worker_count
+            shares = firsts.holders[:, WORKER_COUNT] / rule.min_worker_count
             extremes = sign * (limit + shares * (firsts.means - limit))
-        has_firsts = firsts.holders[:, kernels.WORKER_COUNT] >= rule.min_worker_count
+        has_firsts = firsts.holders[:, WORKER_COUNT] >= rule.min_worker_count
         means = np.where(table.is_held, np.where(has_firsts, firsts.means, sign * extremes), 0) + 0
         cells = table.cells.allocate_subset(count := int(table.cells.count_by_group().sum()))
         output = cells.keys, cells.values, cells.bounds

@@ -11,137 +11,37 @@ import numpy as np
 from forkline.compiled import intrinsics
 from forkline.compiled.intrinsics import compile_kernel, multiply_fold
 from forkline.compiled.kernel_helpers import compile_inline_helper
+from forkline.pooling.index.cell_access import (
+    GROUP_COUNT,
+    WORKER_COUNT,
+    copy_values,
+    get_known_keys,
+    get_new_keys,
+    have_same_known_keys,
+    is_at_mean,
+    load_group,
+    load_means,
+    prefetch_new_keys,
+    prefetch_segments,
+)
 from forkline.pooling.index.score_index import (
     CONTEXT,
     KEY_COUNT,
-    KNOWN_COUNT,
-    KNOWN_START,
-    NEW_START,
     PASSES_START,
     REPEATS_START,
     SUBJECT,
     TOTAL_COUNT,
-    VALUES_START,
     get_key,
 )
 from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.scores import score_queries as queries
 from forkline.records.record_limits import MAX_REPEATS
 
-# Columns of `holders`: the groups and the workers that hold a test.
-GROUP_COUNT, WORKER_COUNT = range(2)
 # Scores that differ only in this many last bits differ by rounding, and hash alike.
 _ROUNDED_BITS = 16
-# Means that differ by less than this fraction of their magnitude differ by rounding only.
-EQUALITY_TOLERANCE = 1e-12
 _GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)  # for Fibonacci hashing
-_PREFETCH_DISTANCE = 3  # in segments
-_MAX_PREFETCHED_COUNT = 256
-_CELL_PREFETCH_DISTANCE = np.uint64(48)
 # A record with this many IDs of a kind, and one for every other test, lists them by test.
 _MIN_PER_TEST_ID_COUNT = 4
-
-
-# A compiled function cannot return a slice without reference counting, so these are inlined
-# before they are typed.
-@intrinsics.compile_inline
-def _get_known_keys(log: Any, segment: Any) -> Any:
-    start = log[0][segment, KNOWN_START]
-    return log[1][start : start + log[0][segment, KNOWN_COUNT]]
-
-
-@intrinsics.compile_inline
-def _get_new_keys(log: Any, segment: Any) -> Any:
-    start = log[0][segment, NEW_START]
-    return log[1][start : start + log[0][segment, KEY_COUNT] - log[0][segment, KNOWN_COUNT]]
-
-
-@intrinsics.compile_inline
-def _load_means(log: Any, segment: Any, scratch: Any) -> Any:
-    """Return the mean of each key's first repeats in a metric's segment."""
-    segments, _, passes, values, repeats, repeat_limit = log
-    count, start = segments[segment, KEY_COUNT], segments[segment, VALUES_START]
-    bits, repeats_start = (
-        passes[segments[segment, PASSES_START] :],
-        segments[segment, REPEATS_START],
-    )
-    if repeats_start >= 0:
-        counts, scores, offset = repeats[repeats_start:], values[max(0, start) :], np.uint64(0)
-        for i in range(np.uint64(count)):
-            used_count, total, pass_count = np.uint64(min(counts[i], repeat_limit)), 0.0, 0
-            if start >= 0:
-                for j in range(offset, offset + used_count):
-                    total += scores[j]
-            else:
-                for j in range(offset, offset + used_count):
-                    pass_count += bits[j]
-            scratch[i], offset = (total + pass_count) / used_count, offset + np.uint64(counts[i])
-    elif start >= 0:
-        return values[start : start + count]
-    else:
-        for i in range(np.uint64(count)):
-            scratch[i] = bits[i]
-    return scratch[:count]
-
-
-@intrinsics.compile_inline
-def _load_group(cells: Any, group: Any) -> Any:
-    """Return the keys and the values of the cells of `group`. The next call overwrites them."""
-    cell_keys, cell_values, bounds, group_segments, log, key_buffer, value_buffer = cells
-    segment = group_segments[group]
-    if segment < 0:
-        start, end = bounds[group], bounds[group + 1]
-        return cell_keys[start:end], cell_values[start:end]
-    _prefetch_segments(log, group_segments, group)
-    known_keys, new_keys = _get_known_keys(log, segment), _get_new_keys(log, segment)
-    _copy_values(known_keys, key_buffer)
-    _copy_values(new_keys, key_buffer[len(known_keys) :])
-    return key_buffer[: len(known_keys) + len(new_keys)], _load_means(log, segment, value_buffer)
-
-
-@compile_inline_helper
-def _copy_values(source: Any, target: Any) -> None:
-    for i in range(len(source)):
-        target[i] = source[i]
-
-
-@compile_inline_helper
-def _prefetch_segments(log: Any, order: Any, index: Any) -> None:
-    """The segments of a group are scattered over the log, so the hardware cannot predict them."""
-    segments, keys, passes, values = log[:4]
-    if index + 3 * _PREFETCH_DISTANCE >= len(order):
-        return
-    row_start = order[index + 3 * _PREFETCH_DISTANCE] * segments.shape[1]
-    intrinsics.prefetch(segments, row_start)
-    intrinsics.prefetch(segments, row_start + segments.shape[1] - 1)
-    segment = segments[order[index + 2 * _PREFETCH_DISTANCE]]
-    count = min(segment[KEY_COUNT], _MAX_PREFETCHED_COUNT)
-    intrinsics.prefetch(keys, segment[NEW_START])
-    intrinsics.prefetch(keys, segment[NEW_START] + 16)
-    for i in range(0, count, 16):
-        intrinsics.prefetch(keys, segment[KNOWN_START] + i)
-    if segment[VALUES_START] < 0:
-        for i in range(0, count + 63, 64):
-            intrinsics.prefetch(passes, segment[PASSES_START] + i)
-    else:
-        for i in range(0, count + 7, 8):
-            intrinsics.prefetch(values, segment[VALUES_START] + i)
-
-
-@compile_inline_helper
-def _prefetch_new_keys(log: Any, order: Any, index: Any, means: Any, holders: Any) -> None:
-    """Follow `_prefetch_segments` with the rows of a segment's new keys, which are adjacent."""
-    new_keys = _get_new_keys(log, order[min(index + _PREFETCH_DISTANCE, len(order) - 1)])
-    if len(new_keys):
-        first = np.int64(new_keys[0])
-        for key in range(first, first + min(len(new_keys), _MAX_PREFETCHED_COUNT) + 7, 8):
-            intrinsics.prefetch(means, key)
-            intrinsics.prefetch(holders, key * holders.shape[1])
-
-
-@compile_inline_helper
-def _get_later_key(keys: Any, cell: Any) -> Any:
-    return np.int64(keys[min(cell + _CELL_PREFETCH_DISTANCE, np.uint64(len(keys) - 1))])
 
 
 @compile_inline_helper
@@ -200,15 +100,15 @@ def _add_single_segments(log: Any, order: Any, start: int, columns: Any, scratch
     """Add consecutive groups of one segment each, with equal known keys. Return their number."""
     segments, groups, _ = order
     sums, holders, _ = columns
-    keys, dense_sums, end = _get_known_keys(log, segments[start]), scratch[4][0], start
+    keys, dense_sums, end = get_known_keys(log, segments[start]), scratch[4][0], start
     for i in range(len(keys)):
         dense_sums[i] = sums[keys[i]]
     while True:
-        _prefetch_segments(log, segments, end)
-        _prefetch_new_keys(log, segments, end, sums, holders)
+        prefetch_segments(log, segments, end)
+        prefetch_new_keys(log, segments, end, sums, holders)
         new_keys, means = (
-            _get_new_keys(log, segments[end]),
-            _load_means(log, segments[end], scratch[1]),
+            get_new_keys(log, segments[end]),
+            load_means(log, segments[end], scratch[1]),
         )
         for i in range(len(keys)):
             dense_sums[i] += means[i]
@@ -221,7 +121,7 @@ def _add_single_segments(log: Any, order: Any, start: int, columns: Any, scratch
             end == len(segments)
             or groups[end] != groups[end - 1] + 1
             or (end + 1 < len(segments) and groups[end + 1] == groups[end])
-            or not _have_same_known_keys(log, segments[end], segments[start])
+            or not have_same_known_keys(log, segments[end], segments[start])
         ):
             break
     for i in range(len(keys)):
@@ -246,19 +146,9 @@ def _add_score(scratch: Any, summed_count: Any, key: Any, mean: float, weight: f
 def _store_dense_totals(log: Any, segment: int, scratch: Any) -> None:
     totals, dense = scratch[0], scratch[4]
     if segment >= 0:
-        keys = _get_known_keys(log, segment)
+        keys = get_known_keys(log, segment)
         for i in range(len(keys)):
             totals[keys[i], 0], totals[keys[i], 1] = dense[0, i], dense[1, i]
-
-
-@compile_inline_helper
-def _have_same_known_keys(log: Any, segment: int, other: int) -> Any:
-    rows = log[0]
-    return (
-        other >= 0
-        and rows[segment, KNOWN_START] == rows[other, KNOWN_START]
-        and rows[segment, KNOWN_COUNT] == rows[other, KNOWN_COUNT]
-    )
 
 
 @compile_inline_helper
@@ -278,17 +168,17 @@ def _add_workers(
     totals, buffer, copy_counts, _, dense, _ = scratch
     cell_count, summed_count, dense_segment = np.uint64(0), np.uint64(0), -1
     while start < end:
-        _prefetch_segments(log, segments, start)
-        _prefetch_new_keys(log, segments, start, sums, holders)
+        prefetch_segments(log, segments, start)
+        prefetch_new_keys(log, segments, start, sums, holders)
         worker_segments = segments[start : _find_run_end(workers, start, end)]
         start, segment = start + len(worker_segments), worker_segments[0]
-        if len(worker_segments) > 1 or not _have_same_known_keys(log, segment, dense_segment):
+        if len(worker_segments) > 1 or not have_same_known_keys(log, segment, dense_segment):
             _store_dense_totals(log, dense_segment, scratch)
             dense_segment = -1
         if len(worker_segments) > 1:
             for step in range(3):
                 for segment in worker_segments:
-                    means = _load_means(log, segment, buffer)
+                    means = load_means(log, segment, buffer)
                     for i in range(len(means)):
                         key = get_key(log[1], log[0][segment], i)
                         if step == 1:
@@ -299,7 +189,7 @@ def _add_workers(
                         else:
                             copy_counts[key] = copy_counts[key] + 1 if step == 0 else 0
             continue
-        keys, means = _get_known_keys(log, segment), _load_means(log, segment, buffer)
+        keys, means = get_known_keys(log, segment), load_means(log, segment, buffer)
         if dense_segment >= 0:
             dense_sums, dense_weights = dense[0], dense[1]
             for i in range(len(keys)):
@@ -307,8 +197,8 @@ def _add_workers(
                 dense_weights[i] += 1.0
         else:
             next_segment = segments[start] if start < end else -1
-            is_repeated = _have_same_known_keys(log, segment, next_segment)
-            for key in _get_known_keys(log, segment if is_repeated else next_segment):
+            is_repeated = have_same_known_keys(log, segment, next_segment)
+            for key in get_known_keys(log, segment if is_repeated else next_segment):
                 intrinsics.prefetch(totals, 2 * np.int64(key))
             for i in range(len(keys)):
                 summed_count = _add_score(scratch, summed_count, keys[i], means[i], 1.0)
@@ -316,7 +206,7 @@ def _add_workers(
                 dense_segment = segment
                 for i in range(len(keys)):
                     dense[0, i], dense[1, i] = totals[keys[i], 0], totals[keys[i], 1]
-        keys, means = _get_new_keys(log, segment), means[len(keys) :]
+        keys, means = get_new_keys(log, segment), means[len(keys) :]
         for i in range(len(keys)):
             key = keys[i]
             if is_known[key]:
@@ -338,14 +228,14 @@ def count_passes(log: Any, segments: Any, dense: Any, counts: Any) -> None:
     """
     for index in range(len(segments)):
         segment, later = segments[index], segments[min(index + 1, len(segments) - 1)]
-        keys, passes = _get_known_keys(log, segment), log[2][log[0][segment, PASSES_START] :]
+        keys, passes = get_known_keys(log, segment), log[2][log[0][segment, PASSES_START] :]
         for i in range(len(keys)):
             dense[i] += 2**32 + passes[i]
-        if later == segment or not _have_same_known_keys(log, segment, later):
+        if later == segment or not have_same_known_keys(log, segment, later):
             for i in range(len(keys)):
                 counts[keys[i]] += dense[i]
                 dense[i] = 0
-        keys, passes = _get_new_keys(log, segment), passes[len(keys) :]
+        keys, passes = get_new_keys(log, segment), passes[len(keys) :]
         for i in range(len(keys)):
             counts[keys[i]] += 2**32 + passes[i]
 
@@ -365,7 +255,7 @@ def count_attempts(log: Any, order: Any, scratch: Any, attempts: Any, choices: A
         end, worker = _find_run_end(workers, start, len(segments)), workers[start] + 1
         for step in range(min(2, end - start)):
             for index in range(start, end):
-                segment, means = log[0][segments[index]], _load_means(log, segments[index], buffer)
+                segment, means = log[0][segments[index]], load_means(log, segments[index], buffer)
                 repeats_start = segment[REPEATS_START]
                 for i in range(len(means)):
                     key = get_key(log[1], segment, i)
@@ -443,7 +333,7 @@ def _multiply_by_mean_power(polynomials: Any, exponents: Any, scale: float) -> N
     for degree in range(len(total)):
         total[degree] = 0.0
     for index in range(len(exponents)):
-        _copy_values(product, term)
+        copy_values(product, term)
         for _ in range(exponents[index]):
             for degree in range(len(term) - 1, 0, -1):
                 term[degree] += scale * term[degree - 1]
@@ -457,7 +347,7 @@ def _multiply_by_mean_power(polynomials: Any, exponents: Any, scale: float) -> N
 def find_extremes(log: Any, segments: Any, sign: float, scratch: Any, extremes: Any) -> None:
     """Raise `extremes` to the maximum of `sign` times each key's scores in `segments`."""
     for segment in segments:
-        means = _load_means(log, segment, scratch)
+        means = load_means(log, segment, scratch)
         for i in range(len(means)):
             key = get_key(log[1], log[0][segment], i)
             extremes[key] = max(extremes[key], sign * means[i])
@@ -476,7 +366,7 @@ def compare_reexecutions(log: Any, order: Any, scratch: Any, counts: Any, extrem
         end = _find_run_end(groups, start, len(segments))
         for step in range(4):
             for index in range(start, end):
-                means = _load_means(log, segments[index], buffer)
+                means = load_means(log, segments[index], buffer)
                 for i in range(len(means)):
                     mean, state = means[i], states[get_key(log[1], log[0][segments[index]], i)]
                     if step == 0:
@@ -513,12 +403,12 @@ def compare_references(log: Any, order: Any, references: Any, scratch: Any, coun
             threshold = thresholds[groups[start], column]
             if reference < 0 or threshold == np.inf:
                 continue
-            means = _load_means(log, reference, buffer)
+            means = load_means(log, reference, buffer)
             for i in range(len(means)):
                 key = get_key(log[1], log[0][reference], i)
                 states[key, 0], states[key, 1] = number, sign * means[i]
             for index in range(start, end):
-                segment, means = log[0][segments[index]], _load_means(log, segments[index], buffer)
+                segment, means = log[0][segments[index]], load_means(log, segments[index], buffer)
                 lower_count = equal_count = higher_count = 0
                 for i in range(len(means)):
                     key, score = get_key(log[1], segment, i), sign * means[i]
@@ -561,10 +451,10 @@ def mark_keys(log: Any, segments: Any, is_marked: Any) -> None:
     """Mark the keys of `segments`."""
     previous = -1
     for segment in segments:
-        if not _have_same_known_keys(log, segment, previous):
-            for key in _get_known_keys(log, segment):
+        if not have_same_known_keys(log, segment, previous):
+            for key in get_known_keys(log, segment):
                 is_marked[key] = True
-        for key in _get_new_keys(log, segment):
+        for key in get_new_keys(log, segment):
             is_marked[key] = True
         previous = segment
 
@@ -583,7 +473,7 @@ def select_cells(cells: Any, is_selected: Any, output: Any) -> None:
     """Copy the cells of the selected tests to `output`: (keys, values, bounds)."""
     count = np.uint64(0)
     for group in range(len(cells[3])):
-        keys, values = _load_group(cells, group)
+        keys, values = load_group(cells, group)
         for i in range(len(keys)):  # branch-free
             output[0][count], output[1][count] = keys[i], values[i]
             count += np.uint64(is_selected[keys[i]])
@@ -594,39 +484,8 @@ def select_cells(cells: Any, is_selected: Any, output: Any) -> None:
 def label_keys(cells: Any, groups: Any) -> None:
     """Set `groups` to the last group that holds each key."""
     for group in range(len(cells[3])):
-        for key in _load_group(cells, group)[0]:
+        for key in load_group(cells, group)[0]:
             groups[key] = group
-
-
-@compile_inline_helper
-def _widen_range(values: Any, limits: Any) -> None:
-    """Widen `limits`, a lowest and a highest value. Floats are compared as integers, in vectors."""
-    bits, limit_bits = values.view(np.int64), limits.view(np.int64)
-    lowest, highest = _flip_negative(limit_bits[0]), _flip_negative(limit_bits[1])
-    for i in range(len(bits)):
-        lowest, highest = (
-            min(lowest, _flip_negative(bits[i])),
-            max(highest, _flip_negative(bits[i])),
-        )
-    limit_bits[0], limit_bits[1] = _flip_negative(lowest), _flip_negative(highest)
-
-
-@compile_inline_helper
-def _flip_negative(bits: Any) -> Any:
-    """Map the bits of floats to integers in the same order, and back."""
-    return bits ^ ((bits >> 63) & (2**63 - 1))
-
-
-@compile_inline_helper
-def _is_at_mean(value: Any, mean: Any) -> Any:
-    return abs(value - mean) <= EQUALITY_TOLERANCE * abs(mean)
-
-
-@compile_kernel
-def widen_cell_range(cells: Any, limits: Any) -> None:
-    """Widen `limits`, a lowest and a highest value, to the range of the cells."""
-    for group in range(len(cells[3])):
-        _widen_range(_load_group(cells, group)[1], limits)
 
 
 @compile_kernel
@@ -643,17 +502,17 @@ def count_min_holders(log: Any, order: Any, columns: Any, scratch: Any, counts: 
         if holders[get_key(log[1], segment, segment[KEY_COUNT] - 1), WORKER_COUNT] == 1:
             counts[0, position] = 1
             continue
-        _prefetch_segments(log, segments, index)
+        prefetch_segments(log, segments, index)
         if lowest_count == 0:
             lowest_count = queries.NO_HOLDER_COUNT
             for count in holders[:, WORKER_COUNT]:
                 lowest_count = min(lowest_count, count if count else lowest_count)
-        values = _load_means(log, segments[index], scratch)
+        values = load_means(log, segments[index], scratch)
         matching = differing = np.int32(queries.NO_HOLDER_COUNT)
         for i in range(len(values) - 1, -1, -1):  # branch-free, but for the exit
             key = get_key(log[1], segment, i)
             count = holders[key, WORKER_COUNT]
-            is_match = (count == 1) | has_retries | _is_at_mean(values[np.uint64(i)], means[key])
+            is_match = (count == 1) | has_retries | is_at_mean(values[np.uint64(i)], means[key])
             matching = min(matching, count if is_match else matching)
             differing = min(differing, differing if is_match else count)
             if (count == 1) | (differing == lowest_count):
@@ -670,9 +529,9 @@ def count_new_scores(log: Any, order: Any, has_retries: bool, scratch: Any, coun
     segments, positions, ranks = order
     buffer, filters = scratch  # columns: the lower ranks, all so far, the latest rank
     for index in range(len(segments)):
-        _prefetch_segments(log, segments, index)
+        prefetch_segments(log, segments, index)
         segment, rank = log[0][segments[index]], ranks[index]
-        value_bits = _load_means(log, segments[index], buffer).view(np.int64)
+        value_bits = load_means(log, segments[index], buffer).view(np.int64)
         for i in range(len(value_bits)):
             row = filters[get_key(log[1], segment, i)]
             if row[2] != rank:
@@ -681,183 +540,6 @@ def count_new_scores(log: Any, order: Any, has_retries: bool, scratch: Any, coun
             bit = 1 << np.int64(np.uint64(rounded) * _GOLDEN_RATIO >> np.uint64(58))
             counts[positions[index]] += (row[0] & bit) == 0
             row[1] |= bit
-
-
-@compile_inline_helper
-def _split_float(bits: Any) -> Any:
-    """Return the signed mantissa of a float, and its exponent field, which is at least 1."""
-    exponent = (bits >> 52) & 2047
-    mantissa = bits & (2**52 - 1) | np.int64(exponent > 0) << 52
-    return -mantissa if bits < 0 else mantissa, max(1, exponent)
-
-
-@compile_kernel
-def sum_tests(
-    is_selected: Any, values: Any, holders: Any, mantissa_sums: Any, limits: Any
-) -> tuple[int, int, int, int]:
-    """Add the selected values exactly, and widen `limits` to their range.
-
-    Returns the four counts of `Totals`.
-    Values near the largest magnitude are aligned with it, so that their sums stay in registers.
-    """
-    test_count = shared_count = worker_sum = max_worker_count = 0
-    value_bits, limit_bits = values.view(np.int64), limits.view(np.int64)
-    lowest, highest = _flip_negative(limit_bits[0]), _flip_negative(limit_bits[1])
-    for test in range(len(values)):
-        is_test, ordered = is_selected[test], _flip_negative(value_bits[test])
-        worker_count = holders[test, WORKER_COUNT] * is_test
-        lowest = min(lowest, ordered if is_test else 2**63 - 1)
-        highest = max(highest, ordered if is_test else -(2**63 - 1))
-        test_count += is_test
-        shared_count += worker_count > 1
-        worker_sum += worker_count
-        max_worker_count = max(max_worker_count, worker_count)
-    limit_bits[0], limit_bits[1] = _flip_negative(lowest), _flip_negative(highest)
-    split, low_mask = queries.MANTISSA_SPLIT_BITS, (1 << queries.MANTISSA_SPLIT_BITS) - 1
-    top_row = max(_split_float(limit_bits[0])[1], _split_float(limit_bits[1])[1], split + 1)
-    high_sum = low_sum = lower_sum = other_count = 0
-    for test in range(len(values)):
-        mantissa, row = _split_float(value_bits[test] * is_selected[test])
-        is_near, shift = top_row - row <= split, min(top_row - row, split)
-        other_count += (mantissa != 0) & (not is_near)
-        mantissa = mantissa if is_near else 0
-        high_sum += mantissa >> shift >> split
-        low_sum += mantissa >> shift & low_mask
-        lower_sum += mantissa << (split - shift) & low_mask
-    mantissa_sums[top_row, 0] += high_sum
-    mantissa_sums[top_row, 1] += low_sum
-    mantissa_sums[top_row - split, 1] += lower_sum
-    for test in range(len(values) if other_count else 0):
-        mantissa, row = _split_float(value_bits[test] * is_selected[test])
-        if top_row - row > split:
-            mantissa_sums[row, 0] += mantissa >> split
-            mantissa_sums[row, 1] += mantissa & low_mask
-    return test_count, shared_count, worker_sum, max_worker_count
-
-
-@compile_kernel
-def sum_residuals(
-    is_selected: Any, columns: Any, scales: Any, sums: Any, cluster_sums: Any
-) -> None:
-    """Fill `Moments.test_sums` and `cluster_sums`. `clusters` is empty or -1 without a cluster."""
-    values, holders, clusters = columns
-    mean, inverse_unit, scale, worker_scale = scales
-    total = squares = cubes = weighted_total = shared_total = shared_squares = 0
-    for test in range(len(values)):  # the sums stay in vector registers
-        residual = ((values[test] if is_selected[test] else mean) - mean) * inverse_unit
-        square, worker_count = residual * residual, holders[test, WORKER_COUNT]
-        fixed_residual, fixed_square = int(residual * scale), int(square * scale)
-        total, squares = total + fixed_residual, squares + fixed_square
-        cubes += int(square * residual * scale)
-        weighted_total += int(residual * worker_scale) * worker_count
-        shared_total += fixed_residual if worker_count > 1 else 0
-        shared_squares += fixed_square if worker_count > 1 else 0
-    sums[queries.SQUARES], sums[queries.CUBES] = squares, cubes
-    sums[queries.WORKER_WEIGHTED_SUM] = weighted_total
-    sums[queries.SHARED_SUM], sums[queries.SHARED_SQUARES] = shared_total, shared_squares
-    for test in range(len(clusters)):
-        if is_selected[test] and clusters[test] >= 0:
-            residual = (values[test] - mean) * inverse_unit
-            cluster_sums[clusters[test]] += int(residual * scale)
-            total, squares = (
-                total - int(residual * scale),
-                squares - int(residual * residual * scale),
-            )
-    sums[queries.UNCLUSTERED_SUM], sums[queries.UNCLUSTERED_SQUARES] = total, squares
-
-
-@compile_kernel
-def sum_shifts(
-    cells: Any, columns: Any, groups: Any, scales: Any, sums: Any, scratch: Any, blocks: Any
-) -> int:
-    """Fill `Moments.group_sums`, and a row of `blocks` for each cluster of each group.
-
-    Deleting a group shifts the mean of a test that others hold too, and removes a private test. A
-    score that at most `max_copy_counts` groups have alike is private to each, because any of them
-    may be its origin. SHIFT_SQUARES has only the tests without a cluster. Returns the block count.
-    """
-    group_segments, log = cells[3], cells[4]
-    means, values, holders, clusters = columns
-    max_copy_counts, group_scales = groups
-    mean, inverse_unit, private_square_factor = scales
-    last_blocks, dense = scratch
-    block_count, min_holder_count, dense_segment, previous_segment = 0, 0, -1, -1
-    for group in range(len(group_segments)):
-        scale, first_block = group_scales[group], block_count
-        max_copy_count, segment = max_copy_counts[group], group_segments[group]
-        shift_sum = square_sum = weight_sum = private_count = start = 0
-        keys, cell_values = _load_group(cells, group)
-        if segment >= 0:
-            _prefetch_new_keys(log, group_segments, group, values, holders)
-        # Known keys that many groups list alike are gathered once, and summed in vectors.
-        if segment >= 0 and len(clusters) == 0:
-            if not _have_same_known_keys(log, segment, dense_segment) and _have_same_known_keys(
-                log, segment, previous_segment
-            ):
-                known_keys, dense_segment = _get_known_keys(log, segment), segment
-                min_holder_count = _gather_shared_tests(known_keys, means, holders, dense)
-            previous_segment = segment
-            if (
-                _have_same_known_keys(log, segment, dense_segment)
-                and min_holder_count > max_copy_count
-            ):
-                start = log[0][segment, KNOWN_COUNT]
-                for i in range(start):
-                    shift = (cell_values[i] - dense[0, i]) * inverse_unit * dense[1, i]
-                    shift_sum += int(shift * scale)
-                    square_sum += int(shift * shift * scale)
-                    weight_sum += int(dense[2, i] * scale)
-        for cell in range(np.uint64(start), np.uint64(len(keys))):
-            intrinsics.prefetch(holders, _get_later_key(keys, cell) * holders.shape[1])
-            intrinsics.prefetch(values, _get_later_key(keys, cell))
-            key = keys[cell]
-            holder_count = holders[key, GROUP_COUNT]
-            is_private = holder_count <= max_copy_count and (
-                holder_count == 1 or _is_at_mean(cell_values[cell], means[key])
-            )
-            if is_private:
-                shift = (values[key] - mean) * inverse_unit
-                square = shift * shift * private_square_factor
-                private_count += 1
-            else:
-                factor, weight = _compute_shift_factors(holder_count)
-                shift = (cell_values[cell] - means[key]) * inverse_unit * factor
-                square = shift * shift
-                weight_sum += int(weight * scale)
-            shift_sum += int(shift * scale)
-            if len(clusters) == 0 or clusters[key] < 0:
-                square_sum += int(square * scale)
-                continue
-            if last_blocks[clusters[key]] <= first_block:  # one more than the cluster's last block
-                blocks[block_count, 0] = group * len(last_blocks) + clusters[key]
-                blocks[block_count, 1] = blocks[block_count, 2] = 0
-                block_count += 1
-                last_blocks[clusters[key]] = block_count
-            blocks[last_blocks[clusters[key]] - 1, 1] += int(shift * scale)
-            blocks[last_blocks[clusters[key]] - 1, 2] += is_private
-        sums[queries.SHIFT_SUM, group], sums[queries.SHIFT_SQUARES, group] = shift_sum, square_sum
-        sums[queries.SHARED_WEIGHT, group] = weight_sum
-        sums[queries.PRIVATE_COUNT, group] = private_count
-    return block_count
-
-
-@compile_inline_helper
-def _compute_shift_factors(holder_count: Any) -> tuple[float, float]:
-    """Return a shared test's shift for each unit of a cell's deviation, and the cell's weight."""
-    other_count = holder_count - 1
-    ratio = 1 / (np.float64(holder_count) * other_count)
-    return ratio * holder_count, ratio * other_count
-
-
-@compile_inline_helper
-def _gather_shared_tests(keys: Any, means: Any, holders: Any, dense: Any) -> int:
-    """Fill `dense` with the means and the shift factors of `keys`. Return their fewest holders."""
-    min_holder_count = queries.NO_HOLDER_COUNT
-    for i in range(len(keys)):
-        holder_count, dense[0, i] = holders[keys[i], GROUP_COUNT], means[keys[i]]
-        dense[1, i], dense[2, i] = _compute_shift_factors(holder_count)
-        min_holder_count = min(min_holder_count, holder_count)
-    return min_holder_count
 
 
 @compile_kernel
@@ -892,7 +574,7 @@ def label_entries(log: Any, segments: Any, scale: Any, buffer: Any, output: Any)
         for i in range(row[KEY_COUNT]):
             keys[count + i], labels[count + i] = get_key(log[1], row, i), row[SUBJECT]
         if row[SUBJECT] >= 0:
-            means = _load_means(log, segment, buffer)
+            means = load_means(log, segment, buffer)
             for i in range(len(means)):
                 labels[count + i] = np.int64((means[i] - lowest) / unit + 0.5)
         count += row[KEY_COUNT]

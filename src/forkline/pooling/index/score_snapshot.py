@@ -1,8 +1,7 @@
 """Answers `score_queries` for one partition."""
 
-import math
 import threading
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import cached_property
 from typing import Any
 
@@ -10,35 +9,24 @@ import numpy as np
 
 from forkline.pooling.index import score_kernels as kernels
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.index.cell_table import Cells, CellTable, SelectedScores
+from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE, GROUP_COUNT, WORKER_COUNT
+from forkline.pooling.index.cell_table import CellTable, SelectedScores
 from forkline.pooling.index.filled_scores import FilledScores
 from forkline.pooling.index.key_table import find_keys
+from forkline.pooling.index.moment_answers import answer_sample_query
+from forkline.pooling.index.sample_cells import SampleCells
 from forkline.pooling.index.score_graph import hash_ids, hash_neighbors, list_edges
 from forkline.pooling.index.tag_table import TagColumn
 from forkline.pooling.queries import MergedQuery
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.fill_queries import FilledQuery, MissingCountsQuery, RecordMomentsQuery
-from forkline.pooling.scores.score_queries import KeyedSums, Sample, get_fixed_point_scale
+from forkline.pooling.scores.moment_queries import SampleQuery
+from forkline.pooling.scores.score_queries import KeyedSums, Sample
 
-_EXPONENT_COUNT = 2048
 _CHUNK_TEST_COUNT = 2**14  # bounds the memory of temporary arrays
 # Of the samples that wait for their moments. The cells of further ones are selected again.
 _MAX_CACHED_CELL_COUNT = 2**20
-_NO_CLUSTERS = np.empty(0, np.int32)
 _NO_GROUPS = np.empty(0, np.int64)
-
-
-@dataclass(frozen=True)
-class _Subset:
-    """The tests of a `Sample` in this partition, and their cells."""
-
-    tests: Array | None  # key indexes; None for all keys, which is faster if most are selected
-    is_selected: Array  # of each of `tests`
-    cells: Cells
-
-    def take_rows(self, column: Array) -> Array:
-        """Return the rows of `tests` from an array with a row for each key."""
-        return column if self.tests is None else np.take(column, self.tests, axis=0)
 
 
 class ScoreSnapshot:
@@ -60,12 +48,8 @@ class ScoreSnapshot:
         """Return this partition's answer to `query`."""
         with self._lock:
             match query:
-                case queries.TotalsQuery():
-                    return self._get_totals(query.sample)
-                case queries.MomentsQuery():
-                    return self._compute_moments(query)
-                case queries.RecordSharesQuery():
-                    return self._sum_record_shares(query.sample)
+                case SampleQuery():
+                    return answer_sample_query(self, query)
                 case queries.AttemptsQuery():
                     return self._count_attempts(query.sample)
                 case queries.AttemptSumsQuery():
@@ -87,8 +71,6 @@ class ScoreSnapshot:
                     return self.selection.count_min_holders(table, grouping.has_retries)
                 case queries.NewScoresQuery():
                     return self.selection.count_new_scores(query)
-                case queries.BranchPairsQuery():
-                    return self._count_branch_pairs(query.sample)
                 case queries.TagConflictsQuery():
                     columns = (self.selection.tags.get_column(name) for name in query.names)
                     return sum(column.conflict_count for column in columns)
@@ -138,7 +120,7 @@ class ScoreSnapshot:
         assert sample.other_grouping
         return self._other.get_table(sample.metric, sample.other_grouping)
 
-    def _get_tag(self, sample: Sample, name: str) -> TagColumn:
+    def get_tag(self, sample: Sample, name: str) -> TagColumn:
         column = self.selection.tags.get_column(name)
         if sample.other_grouping is None:
             return column
@@ -161,7 +143,7 @@ class ScoreSnapshot:
                 is_selected = is_selected & self._join_column(is_other, False)
                 other_means = self._join_column(other_table.means, 0)
                 values = values - other_means
-                values[np.abs(values) <= kernels.EQUALITY_TOLERANCE * np.abs(other_means)] = 0
+                values[np.abs(values) <= EQUALITY_TOLERANCE * np.abs(other_means)] = 0
             self._cache[key] = is_selected, values
         base: tuple[Array, Array] = self._cache[key]
         return base
@@ -169,16 +151,16 @@ class ScoreSnapshot:
     def _select_tests(self, sample: Sample) -> Array:
         table, (is_selected, _) = self._get_table(sample), self._get_base(sample)
         for name, value in sample.slice_tags.items():
-            is_selected = is_selected & self._get_tag(sample, name).find_keys(value)
+            is_selected = is_selected & self.get_tag(sample, name).find_keys(value)
         if sample.sharing:
             branches = self.selection.get_table(sample.metric, sample.branches or sample.grouping)
-            is_shared = branches.holders[:, kernels.WORKER_COUNT] > 1
+            is_shared = branches.holders[:, WORKER_COUNT] > 1
             is_selected = is_selected & (is_shared == (sample.sharing == "shared"))
         if sample.attempt_count:
             is_selected = is_selected & (table.attempts.counts[:, 0] >= sample.attempt_count)
         return is_selected
 
-    def _get_values(self, sample: Sample, subset: _Subset) -> Array:
+    def _get_values(self, sample: Sample, subset: SampleCells) -> Array:
         if not sample.attempt_count:
             return self._get_base(sample)[1]
         attempts, values = self._get_table(sample).attempts, np.zeros(self.selection.key_count)
@@ -189,119 +171,49 @@ class ScoreSnapshot:
         kernels.rate_choices(attempts.choices, attempts.counts, needs_all, polynomials, values)
         return values
 
-    def _build_subset(self, sample: Sample) -> _Subset:
+    def _build_subset(self, sample: Sample) -> SampleCells:
         table, is_selected = self._get_table(sample), self._select_tests(sample)
         test_count, cells = np.count_nonzero(is_selected), table.cells
-        subset = _Subset(None, is_selected, cells)
+        subset = SampleCells(table, None, is_selected, cells, self._get_base(sample)[1])
         if 2 * test_count < len(is_selected):
-            subset = _Subset(_list_selected(is_selected), np.ones(test_count, np.bool_), cells)
+            tests = _list_selected(is_selected)
+            subset = replace(subset, tests=tests, is_selected=np.ones(test_count, np.bool_))
         if sample.attempt_count:
             cells = replace(
                 cells.allocate_subset(0), bounds=np.zeros(1, np.int64), group_segments=_NO_GROUPS
             )
         elif test_count < np.count_nonzero(table.is_held):
-            holder_counts = subset.take_rows(table.holders)[:, kernels.GROUP_COUNT]
+            holder_counts = subset.take_rows(table.holders)[:, GROUP_COUNT]
             cells = cells.allocate_subset(int((holder_counts * subset.is_selected).sum()))
             output = cells.keys, cells.values, cells.bounds
             kernels.select_cells(table.cells.get_arguments(), is_selected, output)
-        return replace(subset, cells=cells)
+        return replace(subset, cells=cells, values=self._get_values(sample, subset))
 
-    def _get_totals(self, sample: Sample) -> queries.Totals:
-        """The search for retries asks what the first round of the fit asks next."""
+    def get_cells(self, sample: Sample) -> SampleCells:
+        """Return the tests and cells of `sample`, from a cache if they were used lately."""
         self._get_table(sample)
-        key = sample.cluster_by, sample.needs_all_attempts, *_get_cache_key(sample)
-        if self._cache.get(("totals",), [None])[0] != key:
-            self._cache["totals",] = key, self._compute_totals(sample)
-        totals: queries.Totals = self._cache["totals",][1]
-        return totals
+        if (subset := self._cache.get(key := _get_cache_key(sample))) is None:
+            subset = self._build_subset(sample)
+            cached = [item for item in self._cache.values() if isinstance(item, SampleCells)]
+            if sum(len(s.cells.keys) + len(s.is_selected) for s in cached) < _MAX_CACHED_CELL_COUNT:
+                self._cache[key] = subset
+        return subset
 
-    def _compute_totals(self, sample: Sample) -> queries.Totals:
-        subset = self._build_subset(sample)
-        cached = [item for item in self._cache.values() if isinstance(item, _Subset)]
-        if sum(len(s.cells.keys) + len(s.is_selected) for s in cached) < _MAX_CACHED_CELL_COUNT:
-            self._cache[_get_cache_key(sample)] = subset
-        is_selected, cells, table = subset.is_selected, subset.cells, self._get_table(sample)
-        values, limits = (
-            self._get_values(sample, subset),
-            np.array([[math.inf, -math.inf]] * 2),
-        )
-        bins = np.zeros((2, _EXPONENT_COUNT, 2), np.int64)
-        test_values, holders = subset.take_rows(values), subset.take_rows(table.holders)
-        counts = kernels.sum_tests(is_selected, test_values, holders, bins[0], limits[0])
-        if sample.other_grouping:
-            own_means = subset.take_rows(table.means)
-            kernels.sum_tests(is_selected, own_means, holders, bins[1], limits[0].copy())
-        cell_counts = cells.count_by_group()
-        kernels.widen_cell_range(cells.get_arguments(), limits[1])
-        cluster_sizes = _count_values(_NO_GROUPS)
-        if sample.cluster_by is not None:
-            column = self._get_tag(sample, sample.cluster_by)
-            sizes = np.bincount(
-                subset.take_rows(column.codes)[is_selected], minlength=len(column.hashes) + 1
-            )[:-1]
-            cluster_sizes = KeyedSums.from_rows(column.hashes[sizes > 0], sizes[sizes > 0, None])
-        lowest, highest, lowest_cell, highest_cell = limits.ravel().tolist()
-        return queries.Totals(
-            *counts,
-            _list_used_bins(bins[0]),
-            _list_used_bins(bins[1]),
-            lowest,
-            highest,
-            lowest_cell,
-            highest_cell,
-            cell_counts,
-            cluster_sizes,
-        )
+    def list_sole_group_pairs(self, sample: Sample) -> Array:
+        """Return g * other group count + h for each test that only groups g and h hold."""
+        assert sample.other_grouping
+        groups = self._get_table(sample).sole_groups
+        if (key := ("pairs", sample.other_grouping.cache_key)) not in self._cache:
+            other_groups = self._join_column(self._get_other_table(sample).sole_groups, -1)
+            pairs = groups.astype(np.int64) * sample.other_grouping.group_count + other_groups
+            self._cache[key] = (groups >= 0) & (other_groups >= 0), pairs
+        is_pair, pairs = self._cache[key]
+        return np.take(pairs, _list_selected(is_pair & self._select_tests(sample)))
 
-    def _compute_moments(self, query: queries.MomentsQuery) -> queries.ScoreMoments:
-        sample, table = query.sample, self._get_table(query.sample)
-        subset = self._cache.pop(_get_cache_key(sample), None) or self._build_subset(sample)
-        end_group = query.first_group + len(query.cell_counts)
-        if end_group < len(subset.cells.group_segments):  # for the query of the next groups
-            self._cache[_get_cache_key(sample)] = subset
-        values, clusters = self._get_values(sample, subset), self._number_clusters(query)
-        cluster_sums = np.zeros(len(query.cluster_hashes), np.int64)
-        test_sums = np.zeros(queries.UNCLUSTERED_SQUARES + 1, np.int64)
-        term_counts = query.test_count, query.worker_test_count
-        center = float(query.mean), 1 / query.unit
-        scales = *center, *(float(get_fixed_point_scale(count)) for count in term_counts)
-        if not query.first_group:
-            test_clusters = subset.take_rows(clusters) if len(clusters) else clusters
-            columns = subset.take_rows(values), subset.take_rows(table.holders), test_clusters
-            kernels.sum_residuals(subset.is_selected, columns, scales, test_sums, cluster_sums)
-
-        cells = subset.cells.select_groups(query.first_group, end_group)
-        group_sums = np.zeros((queries.PRIVATE_COUNT + 1, len(query.cell_counts)), np.int64)
-        max_block_count = np.minimum(cells.count_by_group(), len(cluster_sums)).sum()
-        blocks = np.empty((max_block_count, 3), np.int64)
-        square_factor = query.test_count / max(1, query.test_count - 1)
-        block_count = kernels.sum_shifts(
-            cells.get_arguments(),
-            (table.means, values, table.holders, clusters),
-            (np.array(query.max_copy_counts, np.int64), get_fixed_point_scale(query.cell_counts)),
-            (*center, square_factor),
-            group_sums,
-            (np.zeros(len(cluster_sums), np.int64), np.empty((3, cells.max_segment_size))),
-            blocks,
-        )
-        block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])
-        return queries.ScoreMoments(test_sums, group_sums, cluster_sums, block_sums)
-
-    def _number_clusters(self, query: queries.MomentsQuery) -> Array:
-        """Return each key's index in `query.cluster_hashes`, or -1."""
-        if not len(query.cluster_hashes):
-            return _NO_CLUSTERS
-        assert query.sample.cluster_by is not None
-        column = self._get_tag(query.sample, query.sample.cluster_by)
-        numbers = np.append(np.searchsorted(query.cluster_hashes, column.hashes), -1)
-        clusters: Array = numbers.astype(np.int32)[column.codes]
-        return clusters
-
-    def _sum_record_shares(self, sample: Sample) -> Array:
+    def sum_by_record(self, sample: Sample, values: Array) -> Array:
+        """Return the sum of the integer `values`, one for each key, over each record's tests."""
         table = self._get_table(sample)
-        worker_counts = np.maximum(1, table.holders[:, kernels.WORKER_COUNT], dtype=np.int64)
-        shares = self._select_tests(sample) * queries.TEST_SHARE_SCALE // worker_counts
-        return self.selection.sum_by_record(table, shares)
+        return self.selection.sum_by_record(table, self._select_tests(sample) * values)
 
     def _sum_attempts(self, query: queries.AttemptSumsQuery) -> KeyedSums:
         attempts, firsts = (
@@ -311,8 +223,8 @@ class ScoreSnapshot:
         for tests in np.array_split(
             np.flatnonzero(attempts.is_held), 1 + len(attempts.means) // _CHUNK_TEST_COUNT
         ):
-            keys = firsts.holders[tests, kernels.WORKER_COUNT].astype(np.int64) << 32
-            keys += attempts.holders[tests, kernels.WORKER_COUNT]
+            keys = firsts.holders[tests, WORKER_COUNT].astype(np.int64) << 32
+            keys += attempts.holders[tests, WORKER_COUNT]
             residuals = (attempts.means[tests] - query.center) / query.unit
             shifts = (firsts.means - attempts.means)[tests] * firsts.is_held[tests] / query.unit
             terms = residuals, np.square(residuals), shifts, np.square(shifts)
@@ -338,19 +250,6 @@ class ScoreSnapshot:
             )
         return self._filled_snapshots[fills]
 
-    def _count_branch_pairs(self, sample: Sample) -> KeyedSums:
-        assert sample.other_grouping
-        groups, key = (
-            self._get_table(sample).sole_groups,
-            ("pairs", sample.other_grouping.cache_key),
-        )
-        if key not in self._cache:
-            other_groups = self._join_column(self._get_other_table(sample).sole_groups, -1)
-            pairs = groups.astype(np.int64) * sample.other_grouping.group_count + other_groups
-            self._cache[key] = (groups >= 0) & (other_groups >= 0), pairs
-        is_pair, pairs = self._cache[key]
-        return _count_values(pairs.take(_list_selected(is_pair & self._select_tests(sample))))
-
     def _count_slice_agreement(self, query: queries.SliceAgreementQuery) -> Array:
         assert self._other
         own, other = (scores.tags.get_column(query.tag) for scores in (self.selection, self._other))
@@ -373,7 +272,7 @@ class ScoreSnapshot:
             names |= self._other.tags.list_names()
         values, sums = (self._get_base(sample)[1][is_selected] * scale).astype(np.int64), {}
         for name in sorted(names)[: queries.MAX_SLICED_TAG_COUNT]:
-            column = self._get_tag(sample, name)
+            column = self.get_tag(sample, name)
             codes, totals = column.codes[is_selected], np.zeros(len(column.hashes) + 1, np.int64)
             np.add.at(totals, codes, values)
             counts = np.bincount(codes)[: len(column.hashes)]
@@ -407,7 +306,7 @@ def _get_cache_key(sample: Sample) -> tuple[object, ...]:
     """Identify `sample` among those of one table."""
     other_key = sample.other_grouping and sample.other_grouping.cache_key
     tags = frozenset(sample.where.items()), frozenset(sample.slice_tags.items())
-    return other_key, *tags, sample.sharing, sample.attempt_count
+    return other_key, *tags, sample.sharing, sample.attempt_count, sample.needs_all_attempts
 
 
 def _filter_keys(scores: SelectedScores, is_selected: Array, sample: Sample) -> Array:
@@ -419,13 +318,3 @@ def _list_selected(is_selected: Array) -> Array:
     indexes = np.empty(np.count_nonzero(is_selected) + 1, np.int64)
     kernels.list_selected(is_selected, indexes)
     return indexes[:-1]
-
-
-def _list_used_bins(bins: Array) -> KeyedSums:
-    exponents = np.flatnonzero(bins[:, 0] | bins[:, 1])
-    return KeyedSums(exponents, bins[exponents])
-
-
-def _count_values(values: Array) -> KeyedSums:
-    distinct, counts = np.unique(values, return_counts=True)
-    return KeyedSums(distinct, counts[:, None])

@@ -15,11 +15,13 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
+from forkline.pooling.scores import moment_queries
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.moment_queries import Totals
 from forkline.pooling.scores.sample_fit import SampleFit, compute_unit, cover_alternatives
-from forkline.pooling.scores.score_queries import Grouping, RetryRule, Sample, Totals
+from forkline.pooling.scores.score_queries import Grouping, RetryRule, Sample
 
 SIGNIFICANCE = 0.001
 # A test belongs to a shared suite if most of the records with a private test hold it, within these
@@ -77,7 +79,7 @@ def analyze_attempt_counts(
     def list_hidden_retry_rules(limit: float) -> Rounds[list[RetryRule]]:
         """Read only the records with many private tests, if those with few are their retries."""
         private = Sample(metric, grouping, {}, None, sharing="private", branches=grouping)
-        [shares] = yield [queries.RecordSharesQuery(private)]
+        [shares] = yield [moment_queries.RecordSharesQuery(private)]
         is_first = _MIN_PRIVATE_TEST_RATIO * shares > shares.max()
         if not shares[~is_first].any():
             return []

@@ -13,7 +13,7 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.queries import Floats, Integers, Rounds
-from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores import moment_queries
 from forkline.pooling.scores.sample_fit import (
     GroupEffects,
     SampleFit,
@@ -76,7 +76,9 @@ def compute_statistics(fit: ScoreFit) -> FitStatistics:
         details, fit.floor_interval, fit.evidence_interval, fit.interval
     )
     standard_error = _compute_floor_error(details, fit.floor_interval)
-    residual = details.sums.get_test_sum(queries.WORKER_WEIGHTED_SUM) / totals.worker_test_count
+    residual = (
+        details.sums.get_test_sum(moment_queries.WORKER_WEIGHTED_SUM) / totals.worker_test_count
+    )
     context_square = details.evidence_square - details.cluster_square
     context_share = 0.0 if details.mean_cluster_size > 1 else 1.0
     if context_square > 0:
@@ -117,9 +119,9 @@ def describe_private_tests(fit: ScoreFit) -> tuple[float, float, float]:
     sums = fit.details.sums
     if not 0 < (count := sums.test_count - sums.totals.shared_count) < sums.test_count:
         return 0.0, 0.0, 0.0
-    shift = -sums.get_test_sum(queries.SHARED_SUM) / count
-    all_squares = sums.get_test_sum(queries.SQUARES)
-    squares = all_squares - sums.get_test_sum(queries.SHARED_SQUARES)
+    shift = -sums.get_test_sum(moment_queries.SHARED_SUM) / count
+    all_squares = sums.get_test_sum(moment_queries.SQUARES)
+    squares = all_squares - sums.get_test_sum(moment_queries.SHARED_SQUARES)
     variance = max(squares / count - shift * shift, all_squares / sums.test_count)
     return count / sums.test_count, shift * sums.unit, math.sqrt(variance / count) * sums.unit
 
@@ -194,9 +196,9 @@ def _do_shared_tests_differ(fit: SampleFit) -> bool:
     private_count = test_count - shared_count
     if min(shared_count, private_count) < 2 or has_equal_values(fit):
         return False
-    total = fit.sums.get_test_sum(queries.SHARED_SUM)  # the private residuals sum to -total
-    shared_squares = fit.sums.get_test_sum(queries.SHARED_SQUARES)
-    private_squares = fit.sums.get_test_sum(queries.SQUARES) - shared_squares
+    total = fit.sums.get_test_sum(moment_queries.SHARED_SUM)  # the private residuals sum to -total
+    shared_squares = fit.sums.get_test_sum(moment_queries.SHARED_SQUARES)
+    private_squares = fit.sums.get_test_sum(moment_queries.SQUARES) - shared_squares
     shared_squares -= total * total / shared_count
     private_squares -= total * total / private_count
     size_factor = 1 / shared_count + 1 / private_count

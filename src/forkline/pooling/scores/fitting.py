@@ -6,8 +6,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
-from forkline.pooling.scores import sample_fit
-from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores import moment_queries, sample_fit
 from forkline.pooling.scores.factors import Factor
 from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit, compute_overlap
 from forkline.pooling.scores.score_fit import ScoreFit
@@ -110,7 +109,7 @@ def _add_terms(
         return replace(a, terms=tuple(terms))
     own, other = fine.factor.grouping, coarse.factor.grouping
     sample = replace(a.sums.query.sample, grouping=own, other_grouping=other)
-    [pairs] = yield [SideQuery(0, queries.BranchPairsQuery(sample))]
+    [pairs] = yield [SideQuery(0, moment_queries.BranchPairsQuery(sample))]
     if len(pairs.keys):
         (rows, columns), shares = (
             divmod(pairs.keys, other.group_count),

@@ -18,9 +18,9 @@ from forkline.pooling.scores.fill_queries import (
     apply_fills,
 )
 from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.moment_queries import TotalsQuery
 from forkline.pooling.scores.sample_fit import compute_unit
 from forkline.pooling.scores.score_comparison import compare_scores
-from forkline.pooling.scores.score_queries import TotalsQuery
 from forkline.pooling.scores.scored_run import PooledRun, ScoredRun, pool_scores
 from forkline.pooling.worker_layout import describe_scored_workers
 from forkline.records.record_limits import MAX_REPEATS

@@ -16,6 +16,7 @@ from forkline.pooling.queries import Integers, Rounds
 from forkline.pooling.scores.attempt_counts import SIGNIFICANCE, analyze_attempt_counts
 from forkline.pooling.scores.attempt_groups import find_attempt_groups
 from forkline.pooling.scores.factors import RecordSet
+from forkline.pooling.scores.moment_queries import Totals, TotalsQuery
 from forkline.pooling.scores.sample_fit import compute_unit
 from forkline.pooling.scores.score_queries import (
     NO_HOLDER_COUNT,
@@ -25,8 +26,6 @@ from forkline.pooling.scores.score_queries import (
     ReexecutionRule,
     RetryRule,
     Sample,
-    Totals,
-    TotalsQuery,
 )
 
 # A few passed tests may have run again for another reason, such as a speculative re-execution.

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
+from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     normalize_weights,
@@ -22,6 +22,7 @@ from forkline.pooling.numerics.arithmetic import (
 from forkline.pooling.numerics.bounded_interval import EffectSize
 from forkline.pooling.numerics.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
+from forkline.pooling.scores import moment_queries
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import Factor
 from forkline.pooling.scores.fork_sizes import (
@@ -31,7 +32,8 @@ from forkline.pooling.scores.fork_sizes import (
     has_many_uneven_sizes,
 )
 from forkline.pooling.scores.group_spread import compute_relevance, estimate_group_spread
-from forkline.pooling.scores.score_queries import MomentsQuery, Sample, ScoreMoments, Totals
+from forkline.pooling.scores.moment_queries import MomentsQuery, ScoreMoments, Totals
+from forkline.pooling.scores.score_queries import Sample
 
 _MIN_UNIT = 2.0**-1000  # its inverse must be finite
 _TIE_RATIO = 1 + 1e-9  # values within this ratio may differ by rounding only
@@ -59,10 +61,12 @@ class SampleSums:
 
     def get_test_sum(self, index: int) -> float:
         """Return an element of `ScoreMoments.test_sums`."""
-        is_weighted = index == queries.WORKER_WEIGHTED_SUM
+        is_weighted = index == moment_queries.WORKER_WEIGHTED_SUM
         count = self.totals.worker_test_count if is_weighted else self.test_count
         total = float(self.moments.test_sums[index] / queries.get_fixed_point_scale(count))
-        return total * math.prod([self.query.unit / self.unit] * queries.TEST_SUM_POWERS[index])
+        return total * math.prod(
+            [self.query.unit / self.unit] * moment_queries.TEST_SUM_POWERS[index]
+        )
 
 
 @dataclass(frozen=True)
@@ -192,7 +196,7 @@ def fit_samples(
 
 def sum_record_shares(sample: Sample, branches: Factor) -> Rounds[Integers]:
     """Return the answer to `RecordSharesQuery` for the records of `branches`."""
-    [shares] = yield [queries.RecordSharesQuery(sample.regroup(branches.grouping))]
+    [shares] = yield [moment_queries.RecordSharesQuery(sample.regroup(branches.grouping))]
     return np.asarray(shares[branches.records.positions])
 
 
@@ -249,7 +253,7 @@ def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
     """Ask for the sums of `sample` by the groups of `factor`. Return None if it has no test."""
     sample, records = sample.regroup(factor.grouping), factor.records
     totals: Totals
-    [totals] = yield [queries.TotalsQuery(sample)]
+    [totals] = yield [moment_queries.TotalsQuery(sample)]
     if not totals.test_count:
         return None
     cell_unit = compute_unit(totals.lowest_cell, totals.highest_cell)
@@ -395,7 +399,7 @@ def _cover_equal_weights(fit: SampleFit, lineages: GroupEffects, weights: Floats
 def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
     test_count = sums.test_count
     degrees_of_freedom = max(1.0, test_count - 1)
-    variance = sums.get_test_sum(queries.SQUARES) / (test_count * degrees_of_freedom)
+    variance = sums.get_test_sum(moment_queries.SQUARES) / (test_count * degrees_of_freedom)
     square = compute_square(confidence, variance, degrees_of_freedom)
     if not len(sums.query.cluster_hashes):
         return SampleFit(sums, confidence, variance, square, square, degrees_of_freedom, 1.0)
@@ -404,7 +408,7 @@ def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
     rows = np.array([sizes / test_count, np.ones(len(sizes)), means, np.square(means)])
     if count := count_unclustered_tests(sums.totals):  # each is a cluster of its own
         total, squares = map(
-            sums.get_test_sum, (queries.UNCLUSTERED_SUM, queries.UNCLUSTERED_SQUARES)
+            sums.get_test_sum, (moment_queries.UNCLUSTERED_SUM, moment_queries.UNCLUSTERED_SQUARES)
         )
         rows = np.column_stack([rows, [1 / test_count, count, total / count, squares / count]])
     spread, weight_squares = estimate_group_spread(*rows), sum_ordered(rows[1] * np.square(rows[0]))
@@ -432,8 +436,8 @@ def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
     """Compare each group with the others by the delete-one jackknife."""
     query, moments, test_count = sums.query, sums.moments, sums.test_count
     scales = queries.get_fixed_point_scale(query.cell_counts)
-    shifts, squares, shared_weights = moments.group_sums[: queries.PRIVATE_COUNT] / scales
-    private_counts = moments.group_sums[queries.PRIVATE_COUNT]
+    shifts, squares, shared_weights = moments.group_sums[: moment_queries.PRIVATE_COUNT] / scales
+    private_counts = moments.group_sums[moment_queries.PRIVATE_COUNT]
     exposures = (shared_weights + private_counts) / test_count
     deviations, noise_variances = np.zeros((2, len(exposures)))
     effects = GroupEffects(factor, sums, exposures, deviations, noise_variances)

@@ -10,6 +10,7 @@ import msgspec
 
 from forkline.pooling.differences import combine_margins, get_verdict
 from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
+from forkline.pooling.scores import moment_queries
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit, compute_overlap
 from forkline.pooling.scores.score_explanation import select_slices
@@ -178,7 +179,7 @@ def _add_terms(
         return replace(a, terms=tuple(terms))
     own, other = fine.factor.grouping, coarse.factor.grouping
     sample = replace(a.sums.query.sample, grouping=own, other_grouping=other)
-    [pairs] = yield [SideQuery(0, queries.BranchPairsQuery(sample))]
+    [pairs] = yield [SideQuery(0, moment_queries.BranchPairsQuery(sample))]
     if len(pairs.keys):
         (rows, columns), shares = (
             divmod(pairs.keys, other.group_count),

@@ -2,8 +2,9 @@
 
 from dataclasses import dataclass, replace
 
+from forkline.pooling.scores.moment_queries import Totals
 from forkline.pooling.scores.sample_fit import SampleFit
-from forkline.pooling.scores.score_queries import Sample, Totals
+from forkline.pooling.scores.score_queries import Sample
 from forkline.pooling.scores.score_scale import ScoreScale
 from forkline.results import Interval, ScoreSummary
 

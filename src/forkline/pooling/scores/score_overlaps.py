@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
+from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
 from forkline.pooling.numerics.arithmetic import LEVEL_COUNT, hash_keys
 from forkline.pooling.queries import Integers, RecordColumns, Rounds, SideQuery
 from forkline.pooling.scores.score_queries import (

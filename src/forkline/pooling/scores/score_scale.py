@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from forkline.errors import InvalidRequestError
-from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
+from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_inflation,
@@ -16,7 +16,7 @@ from forkline.pooling.numerics.bounded_interval import (
     compute_bounded_interval,
     compute_skewed_margins,
 )
-from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores import moment_queries
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit
 from forkline.results import Interval, ScoreModel, ScoreSummary
@@ -230,7 +230,7 @@ def _compute_tail_margin(
     fit: SampleFit, center: float, cluster_size: float, terms: Sequence[FactorTerm]
 ) -> float:
     """Return the long-tail extension, or 0 if the scores vary little or many are highest."""
-    squares, test_count = fit.sums.get_test_sum(queries.SQUARES), fit.sums.test_count
+    squares, test_count = fit.sums.get_test_sum(moment_queries.SQUARES), fit.sums.test_count
     if squares <= 0 or test_count < 2:
         return 0.0
     deviation = (fit.sums.totals.highest - fit.mean) / fit.unit
@@ -259,7 +259,7 @@ def _compute_unbounded_margins(fit: SampleFit, square: float) -> tuple[float, fl
         return margin + step * fraction, margin + step * fraction
     # Johnson's correction for skewness.
     z = compute_critical_value(fit.confidence)
-    cubes = fit.sums.get_test_sum(queries.CUBES) / test_count**3
+    cubes = fit.sums.get_test_sum(moment_queries.CUBES) / test_count**3
     shift = (2 * z * z + 1) * cubes / (6 * fit.test_variance) * fit.unit
     long_margin = margin + _LONG_TAIL_FACTOR * abs(shift)
     short_margin = margin - _SHORT_TAIL_FACTOR * min(margin, abs(shift))

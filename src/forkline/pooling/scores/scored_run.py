@@ -14,6 +14,7 @@ from forkline.pooling.branch_sizes import is_size_informative
 from forkline.pooling.means.statistics import build_empty_result
 from forkline.pooling.numerics.arithmetic import compute_critical_value
 from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
+from forkline.pooling.scores import moment_queries
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.attempt_counts import cover_attempt_rules
 from forkline.pooling.scores.context_factors import find_context_factors
@@ -196,7 +197,7 @@ def pool_scores(
     standard_error = _compute_floor_error(fit, floor)
     reuse = totals.worker_test_count / totals.test_count
     weighted_residual = (
-        fit.sums.get_test_sum(queries.WORKER_WEIGHTED_SUM) / totals.worker_test_count
+        fit.sums.get_test_sum(moment_queries.WORKER_WEIGHTED_SUM) / totals.worker_test_count
     )
     counts = build_empty_result(columns)
     cluster_count = len(totals.cluster_sizes.keys) + count_unclustered_tests(totals)
@@ -257,7 +258,7 @@ def _find_factors(
     If `estimate` is set, its attempt rule comes first.
     """
     sample = Sample(metric, run.tree_factors[0].grouping, {}, cluster_by)
-    [totals] = yield [queries.TotalsQuery(sample)]
+    [totals] = yield [moment_queries.TotalsQuery(sample)]
     run_readings, originals = [run], None
     if totals.shared_count:
         run_readings = yield from find_readings(run, metric)
@@ -372,9 +373,9 @@ def _do_shared_tests_differ(fit: SampleFit) -> bool:
     private_count = test_count - shared_count
     if min(shared_count, private_count) < 2 or has_equal_values(fit):
         return False
-    total = fit.sums.get_test_sum(queries.SHARED_SUM)  # the private residuals sum to -total
-    shared_squares = fit.sums.get_test_sum(queries.SHARED_SQUARES)
-    private_squares = fit.sums.get_test_sum(queries.SQUARES) - shared_squares
+    total = fit.sums.get_test_sum(moment_queries.SHARED_SUM)  # the private residuals sum to -total
+    shared_squares = fit.sums.get_test_sum(moment_queries.SHARED_SQUARES)
+    private_squares = fit.sums.get_test_sum(moment_queries.SQUARES) - shared_squares
     shared_squares -= total * total / shared_count
     private_squares -= total * total / private_count
     size_factor = 1 / shared_count + 1 / private_count
