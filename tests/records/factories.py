@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 from forkline.records.encoding import encode_record
 from forkline.records.identifiers import resolve_id
 from forkline.records.record_layout import KIND_MASKS
+from forkline.records.record_limits import MAX_RETRY
 
 PROPERTY_SETTINGS = settings(derandomize=True, deadline=None, database=None, max_examples=150)
 FULL_SIZE_SHAPES = [
@@ -83,6 +84,15 @@ def make_scored_fields() -> list[dict[str, Any]]:
     ]
 
 
+def make_declared_fields() -> list[dict[str, Any]]:
+    """Return records of the versions 5, 6 and 7. The fixture files hold these."""
+    return [
+        make_fields(trial="seed-3", metadata={"a": 1}),
+        {"worker_id": "w-1", "trial": "époque 2", "retry": MAX_RETRY, "scores": {"a": 1, "b": 0}},
+        {"worker_id": "w-2", "retry": 1, "scores": {"a": [None, 0.5]}, "lineage": ["root"]},
+    ]
+
+
 def make_full_size_fields(shape: str, rng: random.Random) -> dict[str, Any]:
     """Return a record of 200 IDs. `shape` is one of `FULL_SIZE_SHAPES`."""
     generate_id = {
@@ -99,12 +109,18 @@ def make_full_size_fields(shape: str, rng: random.Random) -> dict[str, Any]:
         "graded": lambda: rng.random() * 10 ** rng.randrange(-3, 3),
         "metrics": lambda: {"ok": rng.choices([0, 1, None], k=3), "cost": round(rng.random(), 4)},
     }.get(shape)
+    declaration = {
+        "trial": rng.choice([None, "seed-3", 'é "1"' * rng.randrange(1, 100)]),
+        "retry": rng.choice([0, 0, 1, rng.randrange(MAX_RETRY)]),
+    }
+    declaration = {name: value for name, value in declaration.items() if value}
     if generate_score is None:
         values = [rng.random(), 1e-5, -7, 'line\n"é😀', None, [True, {"b": 1, "a": {}}]]
         metadata = {f"key-{rng.random()}": rng.choice(values) for _ in range(50)}
-        return make_fields(evidence={"test_case": ids}, metadata=metadata)
+        return make_fields(evidence={"test_case": ids}, metadata=metadata, **declaration)
     tags = {id_: {"repo": id_.split("-")[0], "level": rng.choice("12")} for id_ in sorted(ids)}
-    return {"worker_id": "w", "scores": {id_: generate_score() for id_ in ids}, "tags": tags}
+    scores = {id_: generate_score() for id_ in ids}
+    return {"worker_id": "w", **declaration, "scores": scores, "tags": tags}
 
 
 _names = st.text(min_size=1, max_size=8)
@@ -139,6 +155,8 @@ _unscored_fields = st.fixed_dictionaries(
     },
     optional={
         "lineage": st.lists(_ids, max_size=3),
+        "trial": st.none() | _ids,
+        "retry": st.none() | st.integers(0, 3).map(float) | st.integers(0, MAX_RETRY),
         "metadata": st.none()
         | st.dictionaries(
             st.sampled_from(["evidence", "test_case"]) | _names, _json_values, max_size=3

@@ -31,9 +31,9 @@ Integers: TypeAlias = NDArray[np.int64]
 class RecordColumns:
     """Distinct records in record ID order. No value depends on arrival order.
 
-    Workers, evidence sets and tree nodes are numbered by first appearance in that order. The fork
-    tree holds every prefix of every path (lineage plus worker ID). Node 0 is the empty path, and a
-    parent has a smaller index than its children.
+    Workers, trials, evidence sets and tree nodes are numbered by first appearance in that order.
+    The fork tree holds every prefix of every path (lineage plus worker ID). Node 0 is the empty
+    path, and a parent has a smaller index than its children.
     """
 
     record_ids: NDArray[np.uint8]  # (record_count, 32)
@@ -41,6 +41,9 @@ class RecordColumns:
     precisions: Floats
     sample_counts: Integers
     worker_indexes: Integers  # equal for equal worker IDs
+    trial_indexes: Integers  # equal for equal trials; -1 if the record declares none
+    retries: Integers  # PLACEHOLDER_RETRY for a placeholder, so that every real record precedes it
+    is_placeholder: NDArray[np.bool_]  # the nulls of a roster entry: see `forkline.records.roster`
     evidence_set_indexes: Integers  # equal for equal sets of evidence IDs
     test_set_indexes: Integers  # the same for test cases; a record without any has all its IDs
     test_set_hashes: Integers  # of those sets, in 32 bits; independent of the workers' names

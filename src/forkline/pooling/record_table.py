@@ -7,12 +7,15 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel, load_word, prefetch
 from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.fork_tree import ForkTree
-from forkline.pooling.index.key_table import KEY_WORDS, KeyTable
+from forkline.pooling.index.key_table import KEY_WORDS, KeyTable, TextTable, intern_text_inline
 from forkline.pooling.index.record_chunk import (
     HEADER_OFFSET,
     PRESENT_MASKS,
     REFERENCES_END,
     REFERENCES_START,
+    RETRY,
+    TRIAL_END,
+    TRIAL_OFFSET,
     RecordChunk,
 )
 from forkline.pooling.kinds import get_counted_kinds
@@ -22,6 +25,7 @@ from forkline.records.record_layout import (
     ALL_KINDS_MASK,
     ESTIMATE_OFFSET,
     KIND_MASKS,
+    PLACEHOLDER_RETRY,
     TEST_CASE_MASK,
     UNSPECIFIED_KIND_MASK,
 )
@@ -44,10 +48,15 @@ class RecordTable:
         self._rows = GrowingArray(np.int32, _ROW_FIELD_COUNT)
         self._tree = ForkTree()
         self._evidence_sets = KeyTable()
+        self._trials = TextTable()
+        self._trial_indexes = GrowingArray(np.int32)
+        self._retries = GrowingArray(np.int64)
 
     @property
     def size_bytes(self) -> int:
-        return self._rows.size_bytes + self._tree.size_bytes + self._evidence_sets.size_bytes
+        tables = self._tree.size_bytes + self._evidence_sets.size_bytes + self._trials.size_bytes
+        arrays = self._rows, self._trial_indexes, self._retries
+        return tables + sum(array.size_bytes for array in arrays)
 
     def add_records(self, chunk: RecordChunk, entry_hashes: Array) -> None:
         """Append a row for each record of `chunk`."""
@@ -59,10 +68,26 @@ class RecordTable:
         rows[:, _NODE + _EVIDENCE_SET], rows[:, _NODE + _TEST_SET] = set_indexes.T
         rows[:, _NODE + _NODE], rows[:, _NODE + _WORKER] = self._tree.add_paths(chunk)
         self._rows.extend(rows)
+        self._add_declarations(chunk)
+
+    def _add_declarations(self, chunk: RecordChunk) -> None:
+        records = chunk.records
+        sizes = records[:, TRIAL_END] - records[:, TRIAL_OFFSET]
+        trials = self._trials.reserve(int(np.count_nonzero(sizes)), int(sizes.sum()))
+        trial_indexes = np.full(len(records), -1, np.int32)
+        _intern_trials(chunk.data, records, trials, trial_indexes)
+        self._trials.commit()
+        self._trial_indexes.extend(trial_indexes)
+        self._retries.extend(records[:, RETRY])
+
+    def omit_placeholders(self, rows: Array) -> Array:
+        """Return those of `rows` that hold a real record."""
+        return np.compress(self._retries.values[rows] != PLACEHOLDER_RETRY, rows)
 
     def count_workers(self, rows: Array) -> int:
-        """Return the number of distinct worker IDs in `rows`."""
-        return int(np.count_nonzero(np.bincount(self._rows.values[rows, _NODE + _WORKER])))
+        """Return the number of distinct worker IDs of the real records in `rows`."""
+        workers = self._rows.values[self.omit_placeholders(rows), _NODE + _WORKER]
+        return int(np.count_nonzero(np.bincount(workers)))
 
     def build_columns(
         self, rows: Array, record_ids: Array, metrics: MetricColumns
@@ -72,7 +97,9 @@ class RecordTable:
         _gather_columns(table, table.view(np.int64), rows, columns)
         set_words = self._evidence_sets.keys.values[:, 0].view(np.int64)
         test_set_words, evidence_set_words = set_words[columns[[_TEST_SET, _EVIDENCE_SET]]]
-        for column in columns[_WORKER], columns[_EVIDENCE_SET], columns[_TEST_SET]:
+        trial_indexes = self._trial_indexes.values[rows].astype(np.int64)
+        retries = self._retries.values[rows]
+        for column in columns[_WORKER], columns[_EVIDENCE_SET], columns[_TEST_SET], trial_indexes:
             _renumber_by_first_appearance(column, np.zeros(2 * len(table), np.int32))
         node_parents, node_names = self._tree.extract_subtree(columns[_NODE])
         return RecordColumns(
@@ -81,6 +108,9 @@ class RecordTable:
             precisions=columns[_PRECISION].view(np.float64),
             sample_counts=columns[_SAMPLE_COUNT],
             worker_indexes=columns[_WORKER],
+            trial_indexes=trial_indexes,
+            retries=retries,
+            is_placeholder=retries == PLACEHOLDER_RETRY,
             evidence_set_indexes=columns[_EVIDENCE_SET],
             test_set_indexes=columns[_TEST_SET],
             test_set_hashes=test_set_words >> 32,
@@ -126,6 +156,14 @@ def _fill_rows(source: Any, fixed_mask: int, rows: Any, row_words: Any, set_hash
 
 
 @compile_kernel
+def _intern_trials(data: Any, records: Any, trials: Any, indexes: Any) -> None:
+    for row in range(len(records)):
+        start, end = records[row, TRIAL_OFFSET], records[row, TRIAL_END]
+        if start < end:
+            indexes[row] = intern_text_inline(trials, 0, data, start, end)
+
+
+@compile_kernel
 def _gather_columns(table: Any, table_words: Any, rows: Any, columns: Any) -> None:
     for position in range(len(rows)):
         prefetch(table, rows[min(position + _PREFETCH_DISTANCE, len(rows) - 1)] * _ROW_FIELD_COUNT)
@@ -138,8 +176,11 @@ def _gather_columns(table: Any, table_words: Any, rows: Any, columns: Any) -> No
 
 @compile_kernel
 def _renumber_by_first_appearance(values: Any, numbers: Any) -> None:
+    """Renumber `values` in place. A negative value, which means none, stays."""
     distinct_count = 0
     for i in range(len(values)):
+        if values[i] < 0:
+            continue
         if numbers[values[i]] == 0:
             distinct_count += 1
             numbers[values[i]] = distinct_count

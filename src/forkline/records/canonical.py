@@ -13,6 +13,8 @@ from forkline.records.record_layout import (
     ALIGNMENT,
     CANONICAL_HEADER,
     CANONICAL_OFFSET,
+    DECLARATION_TRAILER,
+    DECLARED_FLAG,
     DEFAULT_METRIC,
     ENVELOPE,
     KEY_SIZE,
@@ -51,8 +53,9 @@ class Sections(NamedTuple):
     names: bytes
     metadata: bytes
     tags: bytes = b""
-    scores: bytes = b""  # empty exactly in version 1
+    scores: bytes = b""  # empty exactly in layout 1
     has_null: bool = False
+    declaration: bytes = b""
 
 
 def _decode_digests(ids: Collection[Any]) -> list[bytes] | None:
@@ -91,6 +94,40 @@ def encode_evidence(evidence: object) -> tuple[bytes, bytes, bytes]:
     return b"".join(keys), bytes(map(masks_by_key.__getitem__, keys)), _encode_names(names)
 
 
+def encode_declaration(trial: str | None, retry: int) -> bytes:
+    """Return the declaration section of a valid `trial` and `retry`. The defaults have none."""
+    if trial is None and not retry:
+        return b""
+    text = (trial or "").encode()
+    return text + DECLARATION_TRAILER.pack(retry, len(text))
+
+
+def _encode_declared_fields(fields: Mapping[str, Any]) -> bytes:
+    trial, retry = fields.get("trial"), fields.get("retry")
+    if retry is not None:
+        retry = validation.validate_integer("retry", retry, 0, record_limits.MAX_RETRY)
+    if trial is not None:
+        trial = validation.validate_name("trial", trial)
+    return encode_declaration(trial, retry or 0)
+
+
+def decode_declaration(declaration: bytes) -> tuple[str | None, int]:
+    """Return the trial and the retry of a declaration section."""
+    if not declaration:
+        return None, 0
+    retry, trial_size = DECLARATION_TRAILER.unpack(declaration[-DECLARATION_TRAILER.size :])
+    return declaration[:trial_size].decode() or None, retry
+
+
+def _split_path(section: bytes, version: int) -> tuple[bytes, bytes]:
+    """Return the path and the declaration, which `path_size` covers together."""
+    if not version & DECLARED_FLAG:
+        return section, b""
+    trial_size = DECLARATION_TRAILER.unpack(section[-DECLARATION_TRAILER.size :])[1]
+    size = trial_size + DECLARATION_TRAILER.size
+    return section[:-size], section[-size:]
+
+
 def join_sections(
     estimate: float,
     precision: float,
@@ -103,12 +140,15 @@ def join_sections(
     tags: bytes = b"",
     scores: bytes = b"",
     has_null: bool = False,
+    declaration: bytes = b"",
 ) -> bytes:
     """Return the stored record that consists of these sections, with its record ID."""
     version, tail = UNSCORED_VERSION, names
     if scores:
         version = NULLABLE_VERSION if has_null else SCORED_VERSION
         tail = b"".join((TAIL_HEADER.pack(len(names), len(tags)), names, tags, scores))
+    if declaration:
+        version, path = version | DECLARED_FLAG, path + declaration
     header = CANONICAL_HEADER.pack(
         estimate, precision, sample_count, len(masks), len(path), len(tail), version
     )
@@ -138,8 +178,9 @@ def split_sections(stored: bytes) -> Sections:
     path_offset = masks_offset + evidence_count
     names_offset = path_offset + path_size
     tags_offset = scores_offset = metadata_offset = names_offset + tail_size
-    path = stored[path_offset:names_offset]
-    if version != UNSCORED_VERSION:
+    path, declaration = _split_path(stored[path_offset:names_offset], version)
+    layout = version & ~DECLARED_FLAG
+    if layout != UNSCORED_VERSION:
         names_size, tags_size = TAIL_HEADER.unpack_from(stored, names_offset)
         names_offset += TAIL_HEADER.size
         tags_offset = names_offset + names_size
@@ -155,7 +196,8 @@ def split_sections(stored: bytes) -> Sections:
         stored[metadata_offset : metadata_offset + metadata_size],
         stored[tags_offset:scores_offset],
         stored[scores_offset:metadata_offset],
-        version == NULLABLE_VERSION,
+        layout == NULLABLE_VERSION,
+        declaration,
     )
 
 
@@ -196,6 +238,7 @@ def _encode_scored_fields(
         _encode_sorted(list(map(tags.get, keys))) if tags else b"",
         score_columns.encode_columns(columns, masks),
         any(column.has_null for column in columns),
+        _encode_declared_fields(fields),
     )
     # An export repeats a metric's name for each test, and spells out a score of one bit.
     metrics_size = sum(len(name) * len(scores) for name, scores in table.scores_by_metric.items())
@@ -248,7 +291,8 @@ def encode_fields(
     precision = validation.validate_precision(fields["precision"])
     sample_count = validation.validate_sample_count(fields["sample_count"])
     keys, masks, names = encode_evidence(fields["evidence"])
-    stored = join_sections(estimate, precision, sample_count, keys, masks, path, names, metadata)
+    sections = estimate, precision, sample_count, keys, masks, path, names, metadata
+    stored = join_sections(*sections, declaration=_encode_declared_fields(fields))
     _check_export_size(stored)
     return stored
 
@@ -260,9 +304,11 @@ def decode_path(sections: Sections) -> list[str]:
 
 def read_path(stored: bytes | memoryview) -> list[str]:
     """Return `decode_path` of a stored record, without copying its other sections."""
-    evidence_count, path_size = CANONICAL_HEADER.unpack_from(stored, CANONICAL_OFFSET)[3:5]
+    header = CANONICAL_HEADER.unpack_from(stored, CANONICAL_OFFSET)
+    evidence_count, path_size, _, version = header[3:]
     path_offset = KEYS_OFFSET + evidence_count * (KEY_SIZE + 1)
-    return _STRINGS_DECODER.decode(stored[path_offset : path_offset + path_size])
+    path, _ = _split_path(bytes(stored[path_offset : path_offset + path_size]), version)
+    return _STRINGS_DECODER.decode(path)
 
 
 def decode_ids(sections: Sections) -> list[str]:
@@ -329,6 +375,11 @@ def decode_fields(stored: bytes) -> dict[str, Any]:
         "evidence": decode_evidence(sections),
         "lineage": lineage,
     }
+    trial, retry = decode_declaration(sections.declaration)
+    if trial is not None:
+        fields["trial"] = trial
+    if retry:
+        fields["retry"] = retry
     if sections.scores:
         fields["scores"] = decode_scores(sections)
     if sections.tags:

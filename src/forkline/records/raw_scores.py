@@ -1,6 +1,8 @@
 """The forms of scores that `Record.from_scores` accepts: mappings, pandas objects and lists."""
 
 import math
+import numbers
+import sys
 from collections.abc import Iterable, Mapping, Sequence, Sized
 from typing import Any, TypeAlias
 
@@ -56,9 +58,26 @@ def convert_raw_scores(scores: Any, evidence: Any, score_range: object) -> dict[
     return _summarize_list(scores, evidence, get_metric_range(score_range, DEFAULT_METRIC))
 
 
+def _replace_missing_values(value: Any, depth: int = 0) -> Any:
+    """Return one test's scores with None for NaN and `pandas.NA`.
+
+    Valid scores have at most two levels, metrics and repeats. Validation refuses deeper values.
+    """
+    if isinstance(value, int | float | numbers.Real):
+        return None if value != value else value  # `math.isnan` overflows on a large integer.
+    if getattr(value, "ndim", None) == 0:
+        return _replace_missing_values(value.item(), depth)
+    if depth == 0 and isinstance(value, Mapping):
+        return {metric: _replace_missing_values(item, 1) for metric, item in value.items()}
+    if depth < 2 and validation.is_list_like(value):
+        return [_replace_missing_values(item, 2) for item in value]
+    # A value can be `pandas.NA` only if the caller has imported pandas.
+    return None if value is getattr(sys.modules.get("pandas"), "NA", None) else value
+
+
 def _merge_repeats(pairs: Iterable[tuple[Any, Any]]) -> dict[str, Any]:
     """Return the scores by test case. The entries for one test case become its repeats."""
-    entries = list(pairs)
+    entries = [(test_case, _replace_missing_values(value)) for test_case, value in pairs]
     resolved = resolve_test_cases("scores", [test_case for test_case, _ in entries])
     if len(dict(resolved)) == len(entries):
         return dict(entries)

@@ -32,6 +32,10 @@ class Record:
             metric. None is the score of an attempt that errored. With `scores`, the fields
             `estimate`, `precision`, `sample_count` and `evidence` are optional.
         tags: By test case ID: text values by name, such as `{"repo": "django"}`.
+        trial: Names a replicate that was planned before any score was seen, such as an epoch or a
+            seed. A retry or a copy keeps it.
+        retry: The order in which the executions of a trial started. For each test and repeat, the
+            lowest counts.
 
     Raises:
         InvalidRecordError: A field is invalid or past a limit.
@@ -52,6 +56,8 @@ class Record:
         *,
         scores: Scores | None = None,
         tags: Tags | None = None,
+        trial: str | None = None,
+        retry: int = 0,
     ) -> None:
         self._stored = canonical.encode_fields(
             {
@@ -64,6 +70,8 @@ class Record:
                 "metadata": metadata,
                 "scores": scores,
                 "tags": tags,
+                "trial": trial,
+                "retry": retry,
             }
         )
 
@@ -83,6 +91,8 @@ class Record:
         metadata: Mapping[str, Any] | None = None,
         tags: Tags | None = None,
         score_range: ScoreRange | None = None,
+        trial: str | None = None,
+        retry: int = 0,
     ) -> Self:
         """Build a record from raw scores: numbers, or bools for pass and fail.
 
@@ -90,8 +100,9 @@ class Record:
 
         Args:
             scores: A mapping as for `Record`, a pandas Series indexed by test case ID, or a
-                DataFrame with a column for each metric; the record keeps these scores. Or a list
-                of scores, with `evidence`; the record keeps only their mean and its precision.
+                DataFrame with a column for each metric; the record keeps these scores, with NaN and
+                `pandas.NA` as None. Or a list of scores, with `evidence`; the record keeps only
+                their mean and its precision.
             evidence: With a mapping, the IDs of kinds other than test_case. With a list, all the
                 evidence; if it has one test case ID for each score, repeats are averaged.
             score_range: The lowest and highest possible score, or a mapping of those by metric.
@@ -99,10 +110,11 @@ class Record:
                 of 1 and the score's magnitude.
 
         Raises:
-            InvalidRecordError: A score is not a finite number, or another argument is invalid.
+            InvalidRecordError: A score is infinite or no number, or another argument is invalid.
         """
         fields = convert_raw_scores(scores, evidence, score_range)
         fields |= {"worker_id": worker_id, "lineage": lineage, "metadata": metadata, "tags": tags}
+        fields |= {"trial": trial, "retry": retry}
         return cls.from_stored(canonical.encode_fields(fields, score_range=score_range))
 
     @classmethod
@@ -129,6 +141,16 @@ class Record:
     def worker_id(self) -> str:
         """The name of the worker."""
         return canonical.decode_path(self._sections)[-1]
+
+    @property
+    def trial(self) -> str | None:
+        """The name of the planned replicate, or None."""
+        return canonical.decode_declaration(self._sections.declaration)[0]
+
+    @property
+    def retry(self) -> int:
+        """The position of this execution among those of its trial."""
+        return canonical.decode_declaration(self._sections.declaration)[1]
 
     @property
     def estimate(self) -> float:
@@ -196,8 +218,10 @@ class Record:
         return hash(self._stored[:RECORD_ID_SIZE])
 
     def __repr__(self) -> str:
+        trial = "" if self.trial is None else f", trial={self.trial!r}"
+        retry = f", retry={self.retry}" if self.retry else ""
         return (
             f"Record(worker_id={self.worker_id!r}, estimate={self.estimate!r}, "
             f"precision={self.precision!r}, sample_count={self.sample_count}, "
-            f"evidence=<{len(self._sections.masks)} IDs>, lineage={self.lineage!r})"
+            f"evidence=<{len(self._sections.masks)} IDs>, lineage={self.lineage!r}{trial}{retry})"
         )

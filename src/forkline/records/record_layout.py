@@ -9,12 +9,13 @@
     48      8     precision (float64)
     56      8     sample_count
     64      4     evidence_count
-    68      4     path_size
+    68      4     path_size, which includes the declaration
     72      4     tail_size
-    76      4     format version: 1 without scores, 3 if a score is null, else 2
+    76      4     format version: the layout, plus 4 if the record has a declaration
     80            evidence_count keys of 32 bytes, distinct, in ascending byte order
                   evidence_count kind masks of 1 byte
                   path: MessagePack array of strings, the lineage and then the worker ID
+                  declaration, if the record has a trial or a retry above 0
                   tail
     -- end of the canonical encoding --
                   metadata: JSON with sorted keys, if any
@@ -23,7 +24,14 @@
 The key of a SHA-256 ID is its digest. Any other ID is a name, and its key is a hash of its text.
 A record buffer is a concatenation of stored records.
 
-The tail of version 1 is a MessagePack array of the sorted names, if any. The later tail:
+The declaration ends with its fixed-size fields, so a reader finds it without reading the path:
+
+          the trial in UTF-8, if any
+    8     retry
+    2     size of the trial
+
+The layout is 1 without scores, 3 if a score is null, else 2. The tail of layout 1 is a MessagePack
+array of the sorted names, if any. The tail of the other layouts:
 
     4     names_size
     4     tags_size
@@ -48,6 +56,9 @@ import struct
 UNSCORED_VERSION = 1
 SCORED_VERSION = 2
 NULLABLE_VERSION = 3
+DECLARED_FLAG = 4  # added to one of the versions above
+# The retry of a roster's placeholder. It exceeds MAX_RETRY, so no submitted record can have it.
+PLACEHOLDER_RETRY = 2**63 - 1
 RECORD_ID_SIZE = 32
 KEY_SIZE = 32
 ALIGNMENT = 8
@@ -71,6 +82,8 @@ CANONICAL_OFFSET = ENVELOPE.size
     for end in range(1, len(CANONICAL_HEADER.format) + 1)
 )
 
+DECLARATION_TRAILER = struct.Struct("<QH")
+DECLARATION_TRAILER_SIZE = DECLARATION_TRAILER.size
 TAIL_HEADER = struct.Struct("<II")
 TAIL_HEADER_SIZE = TAIL_HEADER.size
 COLUMN_HEADER = struct.Struct("<IHHB")

@@ -6,9 +6,10 @@ MAX_RECORDS_PER_BODY = 100_000
 MAX_EMPTY_ARRAYS = 10_000  # `[]` in place of records, in one body or file
 MAX_WHITESPACE_SIZE = 2**20  # bytes between two records
 MAX_IDS_PER_RECORD = 100_000  # an ID counts once for each of its kinds
-MAX_ID_LENGTH = 1024  # characters of an evidence ID, a worker ID or a lineage element
+MAX_ID_LENGTH = 1024  # characters of an evidence ID, a worker ID, a trial or a lineage element
 MAX_COMBINING_MARKS = 30  # consecutive, in a name that must be normalized
 MAX_LINEAGE_DEPTH = 256
+MAX_RETRY = 2**53  # JSON readers that use float64 keep every integer up to this one
 MAX_METADATA_SIZE = 64 * 2**10  # bytes of compact JSON
 # The marks of an export, which are metadata keys or columns of a table.
 INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"  # a sentence on what the run lacks

@@ -13,6 +13,8 @@ from forkline.records.score_validation import get_metric_range
 
 # Scores that differ by less than this fraction of their magnitude differ by rounding only.
 _EQUALITY_TOLERANCE = 1e-12
+# The estimate, precision and sample count if every score is null. No method pools these values.
+NULL_SUMMARY = (0.0, record_limits.MIN_PRECISION, 1.0)
 
 
 def select_default_metric(metrics: Collection[str]) -> str:
@@ -73,9 +75,6 @@ def summarize_columns(columns: list[ScoreColumn], score_range: object) -> tuple[
     metric = select_default_metric(columns_by_metric)
     means = columns_by_metric[metric].drop_nulls().compute_means()
     if not means:
-        return (
-            0.0,
-            record_limits.MIN_PRECISION,
-            1,
-        )  # Every score is null. No method pools these values.
+        estimate, precision, sample_count = NULL_SUMMARY
+        return estimate, precision, int(sample_count)
     return summarize_scores(means, get_metric_range(score_range, metric))

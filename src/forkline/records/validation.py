@@ -17,7 +17,7 @@ from forkline.records import record_limits
 from forkline.records.record_layout import KIND_MASKS, UNSPECIFIED_KIND_MASK
 
 DERIVED_FIELDS = ("estimate", "precision", "sample_count", "evidence")  # optional with `scores`
-FIELDS = ("worker_id", *DERIVED_FIELDS, "lineage", "metadata", "scores", "tags")
+FIELDS = ("worker_id", *DERIVED_FIELDS, "lineage", "metadata", "scores", "tags", "trial", "retry")
 _FIELD_SET = frozenset(FIELDS)
 
 _LONG_MARK_RUN = re.compile(
@@ -146,6 +146,14 @@ def validate_sample_count(value: object) -> int:
     return int(count)
 
 
+def validate_integer(field: str, value: Any, lowest: int, highest: int) -> int:
+    """Return `value` as an int. A float with an integral value, such as 2.0, is valid."""
+    is_number = isinstance(value, int | numbers.Real) and not isinstance(value, bool)
+    if not (is_number and lowest <= value <= highest and value == int(value)):
+        raise build_field_error(field, f"an integer between {lowest} and {highest}", value)
+    return int(value)
+
+
 def _validate_text(field: str, value: str) -> str:
     try:
         # The round trip also converts a subclass of str, which msgspec does not encode.
@@ -165,7 +173,7 @@ def _normalize_text(field: str, text: str) -> str:
 
 
 def validate_name(field: str, value: object) -> str:
-    """Return a worker ID, a lineage element or an evidence ID, in Unicode form NFC."""
+    """Return a worker ID, a trial, a lineage element or an evidence ID, in Unicode form NFC."""
     if not isinstance(value, str) or not value:
         raise build_field_error(field, "a non-empty string", value)
     check_limit(field, len(value), record_limits.MAX_ID_LENGTH, "characters")

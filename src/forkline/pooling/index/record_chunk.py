@@ -48,16 +48,14 @@ from forkline.records.formats.block_format import (
     allocate_dictionary,
 )
 from forkline.records.kernels.message_pack import read_container, skip_element
-from forkline.records.kernels.score_access import locate_tail
+from forkline.records.kernels.score_access import load_layout, locate_tail, read_declaration
 from forkline.records.kernels.structure import are_columns_valid, read_record_sizes
 from forkline.records.record_layout import (
     ALL_KINDS_MASK,
     KEY_SIZE,
     KEYS_OFFSET,
-    PATH_SIZE_OFFSET,
     TAIL_SIZE_OFFSET,
     UNSCORED_VERSION,
-    VERSION_OFFSET,
 )
 
 # Indexing makes several passes over a chunk, so it should stay in the CPU's cache.
@@ -70,7 +68,9 @@ _REFERENCE_BYTES = 9  # its entry, its mask and its key index
 HEADER_OFFSET, PATH_OFFSET, PATH_END, PATH_DEPTH, SCORES_OFFSET, SCORES_END = range(6)
 # A record's keys are a range of `references`. Bit m of PRESENT_MASKS is set if a key has mask m.
 REFERENCES_START, REFERENCES_END, PRESENT_MASKS, TAGS_SIZE = range(6, 10)
-_COLUMN_COUNT = TAGS_SIZE + 1
+# The trial follows the path, and is empty if the record declares none.
+TRIAL_OFFSET, TRIAL_END, RETRY = PATH_END, 10, 11
+_COLUMN_COUNT = RETRY + 1
 _NAME_SLOT_COUNT = 2**13
 _MALFORMED = -1
 
@@ -192,7 +192,7 @@ def _measure_chunk(data: Any, cursor: Any, max_bytes: int) -> Any:
                 break
             record_count, reference_count = record_count + 1, reference_count + key_count
             entry_count += key_count
-            if load_uint32(data, offset + VERSION_OFFSET) != UNSCORED_VERSION:
+            if load_layout(data, offset) != UNSCORED_VERSION:
                 text_size += load_uint32(data, offset + TAIL_SIZE_OFFSET)
             offset += size
             continue
@@ -310,7 +310,7 @@ def _finish_record(
     for i in range(len(masks)):
         present_masks = np.uint32(present_masks | np.uint32(1 << (masks[i] & ALL_KINDS_MASK)))
         union = np.uint8(union | masks[i])
-    path_end = path_offset + load_uint32(data, header_offset + PATH_SIZE_OFFSET)
+    path_end, record[TRIAL_END], record[RETRY] = read_declaration(data, header_offset, path_offset)
     depth, path_offset = read_container(data, path_offset, path_end)
     copy_key(data, header_offset, record_ids, row * KEY_SIZE)
     record[HEADER_OFFSET], record[PRESENT_MASKS] = header_offset, present_masks
@@ -320,7 +320,7 @@ def _finish_record(
     record[TAGS_SIZE] = tags_size
     if present_masks & 1 or union > ALL_KINDS_MASK or not 0 < depth <= path_end - path_offset:
         return False
-    is_unscored = load_uint32(data, header_offset + VERSION_OFFSET) == UNSCORED_VERSION
+    is_unscored = load_layout(data, header_offset) == UNSCORED_VERSION
     return is_unscored or are_columns_valid(data, scores_offset, scores_end, masks, key_count, True)
 
 
@@ -384,7 +384,7 @@ def _read_block(
         references, masks = output[2][first : first + key_count], output[3][first:]
         if size == 0 or len(references) < key_count:
             return _MALFORMED
-        is_scored = load_uint32(data, header_offset + VERSION_OFFSET) != UNSCORED_VERSION
+        is_scored = load_layout(data, header_offset) != UNSCORED_VERSION
         tags_size = load_uint32(data, position - 8) if is_scored else 0
         path_offset, count, _ = read_tokens(
             data, (position, count, 0), BLOCK_VERSION, dictionary, final_count, references

@@ -18,7 +18,6 @@ from forkline.compiled.intrinsics import (
     compile_kernel,
     compile_subroutine,
     copy_text,
-    load_uint32,
 )
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.pooling.index.arrays import Array, GrowingArray
@@ -35,13 +34,12 @@ from forkline.pooling.index.record_chunk import (
     RecordChunk,
 )
 from forkline.records.kernels.message_pack import locate_string
-from forkline.records.kernels.score_access import expand_column, read_column
+from forkline.records.kernels.score_access import expand_column, load_layout, read_column
 from forkline.records.record_layout import (
     ALL_KINDS_MASK,
     KEY_SIZE,
     NULLABLE_VERSION,
     TEST_CASE_MASK,
-    VERSION_OFFSET,
 )
 from forkline.records.record_limits import MAX_REPEATS
 
@@ -235,7 +233,7 @@ def _measure_records(data: Any, records: Any, sizes: Any) -> None:
         sizes[_LISTED_KEY_COUNT] += key_count + tagged_count
         sizes[_OTHER_TAGS] += tagged_count
         sizes[_MAX_KEY_COUNT] = max(sizes[_MAX_KEY_COUNT], key_count)
-        has_null = load_uint32(data, record[HEADER_OFFSET] + VERSION_OFFSET) == NULLABLE_VERSION
+        has_null = load_layout(data, record[HEADER_OFFSET]) == NULLABLE_VERSION
         while offset < record[SCORES_END]:
             _, name_size, is_pass_fail, value_count, offset = read_column(data, offset, key_count)
             sizes[_MAX_VALUE_COUNT] = max(sizes[_MAX_VALUE_COUNT], value_count)
@@ -295,7 +293,7 @@ def _append_records(
         holder = first_row + index, keys, first_new_keys[index]
         if record[TAGS_SIZE]:
             _append_tags(log, holder, all_references[start:end], entry_tags)
-        has_null = load_uint32(data, record[HEADER_OFFSET] + VERSION_OFFSET) == NULLABLE_VERSION
+        has_null = load_layout(data, record[HEADER_OFFSET]) == NULLABLE_VERSION
         max_total_count, test_count = -1, 0
         for i in range(len(masks)):
             test_count += masks[i] & TEST_CASE_MASK

@@ -31,7 +31,7 @@ from forkline.records.formats.block_format import (
 )
 from forkline.records.formats.decimal_columns import unpack_columns
 from forkline.records.kernels.message_pack import NIL, read_string, skip_element, write_array_header
-from forkline.records.kernels.score_access import locate_tail
+from forkline.records.kernels.score_access import load_layout, locate_tail
 from forkline.records.kernels.sha256_kernels import (
     DIGEST_OFFSET,
     MESSAGE_OFFSET,
@@ -55,7 +55,6 @@ from forkline.records.record_layout import (
     TAIL_HEADER_SIZE,
     TAIL_SIZE_OFFSET,
     UNSCORED_VERSION,
-    VERSION_OFFSET,
 )
 
 _MAX_DECODED_SIZE = 2**30
@@ -216,7 +215,7 @@ def measure_coded_record(block: Bytes, position: int, max_size: int) -> tuple[in
         return 0, 0, 0, (0, 0, 0)
     path_size = load_uint32(block, position + PATH_SIZE_OFFSET)
     tail_size = load_uint32(block, position + TAIL_SIZE_OFFSET)
-    if load_uint32(block, position + VERSION_OFFSET) != UNSCORED_VERSION:
+    if load_layout(block, position) != UNSCORED_VERSION:
         tokens_offset += TAIL_HEADER_SIZE + COLUMNS_SIZE_FIELD
         if tokens_offset > len(block):
             return 0, 0, 0, (0, 0, 0)
@@ -283,7 +282,7 @@ def _decode_record(
     masks_offset = KEYS_OFFSET + key_count * KEY_SIZE
     path_size = load_uint32(output, PATH_SIZE_OFFSET)
     tail_offset = masks_offset + key_count + path_size
-    is_scored = load_uint32(output, VERSION_OFFSET) != UNSCORED_VERSION
+    is_scored = load_layout(output, 0) != UNSCORED_VERSION
     if is_scored:
         if version == 1 or position + TAIL_HEADER_SIZE > len(block):
             return _MALFORMED, 0, 0

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from forkline.compiled.intrinsics import Bytes, are_texts_equal
+from forkline.compiled.intrinsics import Bytes, are_texts_equal, to_int
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records import record_limits
 from forkline.records.kernels.id_entries import read_id, read_name
@@ -52,6 +52,7 @@ _KIND_MASKS = np.array(list(KIND_MASKS.values()))
 _WORKER_ID, _ESTIMATE, _EVIDENCE, _LINEAGE, _METADATA, _SCORES = map(
     FIELDS.index, ("worker_id", "estimate", "evidence", "lineage", "metadata", "scores")
 )
+_TRIAL, _RETRY = map(FIELDS.index, ("trial", "retry"))
 _LABEL_LIMITS = (record_limits.MAX_METRICS_PER_RECORD, record_limits.MAX_TAG_NAMES_PER_RECORD)
 _DIGIT_ZERO, _DIGIT_NINE = b"09"
 _ENDS_NUMBER = np.array([byte not in b"0123456789.eE" for byte in range(256)])
@@ -87,6 +88,24 @@ def _read_lineage(text: Bytes, position: int, workspace: Workspace) -> int:
         workspace.path_length += 1
         position, has_member = advance_container(text, position, CLOSE_ARRAY)
     return position
+
+
+@compile_inline_helper
+def _read_trial(text: Bytes, position: int, workspace: Workspace) -> int:
+    position, size = read_name(text, position, workspace)
+    workspace.trial[OFFSET], workspace.trial[SIZE] = workspace.text_end, size
+    workspace.text_end += size
+    return position
+
+
+@compile_inline_helper
+def _read_retry(text: Bytes, position: int, workspace: Workspace) -> int:
+    position, value = read_float(text, position)
+    # The invalid MAX_RETRY + 1 rounds to MAX_RETRY, so the general parser decides on that value.
+    if not 0 <= value < record_limits.MAX_RETRY:
+        return DECLINED
+    workspace.retry = to_int(value)
+    return position if workspace.retry == value else DECLINED
 
 
 @compile_inline_helper
@@ -297,6 +316,10 @@ def read_record(text: Bytes, workspace: Workspace) -> int:
             workspace.header[field - _ESTIMATE] = value
         elif field == _EVIDENCE:
             position = _read_evidence(text, position, workspace)
+        elif field == _TRIAL:
+            position = _read_trial(text, position, workspace)
+        elif field == _RETRY:
+            position = _read_retry(text, position, workspace)
         elif field == _METADATA:
             position = read_metadata(text, position, workspace)
         else:

@@ -45,7 +45,7 @@ from forkline.records.kernels.json_tokens import (
 )
 from forkline.records.kernels.message_pack import NIL, read_container, read_string
 from forkline.records.kernels.record_names import locate_names
-from forkline.records.kernels.score_access import locate_tail, read_column
+from forkline.records.kernels.score_access import locate_tail, read_column, read_declaration
 from forkline.records.kernels.workspace import (
     DEFAULT_METRIC_WORD,
     OFFSET,
@@ -61,7 +61,6 @@ from forkline.records.record_layout import (
     KEYS_OFFSET,
     KIND_MASKS,
     METADATA_SIZE_OFFSET,
-    PATH_SIZE_OFFSET,
     PRECISION_OFFSET,
     SAMPLE_COUNT_OFFSET,
     STORED_SIZE_OFFSET,
@@ -72,9 +71,8 @@ from forkline.records.validation import FIELDS
 
 _KEYWORDS = (*FIELDS, *KIND_MASKS)
 _KEYWORD_TABLE = build_word_table(f'"{word}":' for word in _KEYWORDS)
-_WORKER_ID, _ESTIMATE, _PRECISION, _SAMPLE_COUNT, _EVIDENCE, _LINEAGE, _METADATA, _SCORES, _TAGS = (
-    range(len(FIELDS))
-)
+_WORKER_ID, _ESTIMATE, _PRECISION, _SAMPLE_COUNT, _EVIDENCE, _LINEAGE = range(6)
+_METADATA, _SCORES, _TAGS, _TRIAL, _RETRY = range(6, len(FIELDS))
 _FIRST_KIND, _KIND_MASKS = len(FIELDS), tuple(KIND_MASKS.values())
 _LINE_FEED, _DIGIT_ZERO = b"\n0"
 _MAX_STRING_SIZE = 4 * record_limits.MAX_ID_LENGTH
@@ -271,12 +269,13 @@ def _render_record(workspace: Workspace, output: Bytes, offset: int) -> int:
     metadata_size = load_uint32(data, TEXT_MARGIN + METADATA_SIZE_OFFSET)
     sample_count = to_int(load_word(data, TEXT_MARGIN + SAMPLE_COUNT_OFFSET))
     path_offset = TEXT_MARGIN + KEYS_OFFSET + key_count * (KEY_SIZE + 1)
-    path_end = path_offset + load_uint32(data, TEXT_MARGIN + PATH_SIZE_OFFSET)
+    path_end, trial_end, retry = read_declaration(data, TEXT_MARGIN, path_offset)
     masks = data[path_offset - key_count : path_offset]
     path_length, lineage_offset = read_container(data, path_offset, path_end)
     if (
         metadata_size > record_limits.MAX_METADATA_SIZE
         or sample_count < 0
+        or retry < 0
         or not 0 < path_length <= record_limits.MAX_LINEAGE_DEPTH + 1
         or not locate_names(data, TEXT_MARGIN, workspace)
     ):
@@ -297,6 +296,12 @@ def _render_record(workspace: Workspace, output: Bytes, offset: int) -> int:
     for _ in range(path_length - 1):
         position, offset = _copy_string(data, position, path_end, output, offset)
     offset = _close_container(output, offset, CLOSE_ARRAY)
+    if path_end < trial_end and offset <= len(output) - _SLACK:
+        offset = _write_keyword(output, offset, _TRIAL)
+        offset = _write_string(data, path_end, trial_end, output, offset)
+    if retry:
+        offset = write_digits(output, _write_keyword(output, offset, _RETRY), retry, 0)
+        offset = write_literal(output, offset, COMMA)
     _, tags_offset, scores_offset, end = locate_tail(data, TEXT_MARGIN)
     if scores_offset < end:
         offset = _write_scores(

@@ -63,6 +63,8 @@ from forkline.records.record_layout import (
     ALIGNMENT,
     ALL_KINDS_MASK,
     COLUMN_HEADER_SIZE,
+    DECLARATION_TRAILER_SIZE,
+    DECLARED_FLAG,
     ESTIMATE_OFFSET,
     EVIDENCE_COUNT_OFFSET,
     FLOAT_BITS,
@@ -83,7 +85,7 @@ from forkline.records.record_layout import (
     UNSPECIFIED_KIND_MASK,
     VERSION_OFFSET,
 )
-from forkline.records.score_summary import compute_precision
+from forkline.records.score_summary import NULL_SUMMARY, compute_precision
 
 compile_helper(compute_precision)
 
@@ -135,7 +137,9 @@ def _derive_header(workspace: Workspace, key_count: int) -> None:
                 means[count] = sum_exactly(repeats[:present_count]) / present_count
                 count += 1
         start += repeat_count
-    if count == 0:
+    if count == 0:  # Every score is null.
+        for index, value in enumerate(NULL_SUMMARY):
+            header[index] = value if math.isnan(header[index]) else header[index]
         return
     values = means[:count]
     lowest = highest = values[0]
@@ -312,6 +316,15 @@ def _write_keys(workspace: Workspace, key_count: int, output: Bytes) -> int:
 
 
 @compile_inline_helper
+def _write_declaration(workspace: Workspace, output: Bytes, offset: int) -> int:
+    trial = workspace.trial
+    offset = copy_text(workspace.text, trial[OFFSET], output, offset, trial[SIZE])
+    store_word(output, offset, workspace.retry)
+    store_uint16(output, offset + 8, trial[SIZE])
+    return offset + DECLARATION_TRAILER_SIZE
+
+
+@compile_inline_helper
 def _write_header(workspace: Workspace, output: Bytes) -> bool:
     estimate, precision, count = workspace.header[0], workspace.header[1], workspace.header[2]
     if not (
@@ -348,6 +361,9 @@ def _write_record(workspace: Workspace, text_size: int, output: Bytes) -> int:
     for row in range(1, workspace.path_length + 1):
         element = workspace.path[row if row < workspace.path_length else 0]
         offset = write_string(data, element[OFFSET], element[SIZE], output, offset)
+    is_declared = workspace.trial[SIZE] > 0 or workspace.retry > 0
+    if is_declared:
+        offset = _write_declaration(workspace, output, offset)
     tail_offset, is_scored = offset, score_count > 0
     names_offset = offset = offset + TAIL_HEADER_SIZE * is_scored
     if workspace.job_count or workspace.previous_name != FIRST_NAME:
@@ -374,7 +390,7 @@ def _write_record(workspace: Workspace, text_size: int, output: Bytes) -> int:
     for index in range(score_count):
         has_null |= math.isnan(workspace.values[np.uint64(index)])
     version = NULLABLE_VERSION if has_null else SCORED_VERSION if is_scored else UNSCORED_VERSION
-    store_uint32(output, VERSION_OFFSET, version)
+    store_uint32(output, VERSION_OFFSET, version + DECLARED_FLAG * is_declared)
     return int(size)
 
 

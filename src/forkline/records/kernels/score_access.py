@@ -1,4 +1,4 @@
-"""Access from kernels to the names, tags and scores of a stored record. See `record_layout`.
+"""Access from kernels to the variable-size sections of a stored record. See `record_layout`.
 
 `data` is a byte array and every offset is an index into it. `is_record_buffer` checks the sizes
 that these functions rely on, and every buffer from a batch or an archive has passed that check.
@@ -27,6 +27,8 @@ from forkline.compiled.intrinsics import (
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.records.record_layout import (
     COLUMN_HEADER_SIZE,
+    DECLARATION_TRAILER_SIZE,
+    DECLARED_FLAG,
     EVIDENCE_COUNT_OFFSET,
     KEY_SIZE,
     KEYS_OFFSET,
@@ -45,6 +47,25 @@ POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(16)])
 
 
 @compile_inline_helper
+def load_layout(data: Bytes, header_offset: int) -> int:
+    """Return the format version of a record without its DECLARED_FLAG."""
+    return load_uint32(data, header_offset + VERSION_OFFSET) & ~DECLARED_FLAG
+
+
+@compile_inline_helper
+def read_declaration(data: Bytes, header_offset: int, path_offset: int) -> tuple[int, int, int]:
+    """Return the offset and the end of a record's trial, which can be empty, and its retry.
+
+    The path ends at the trial's offset. In a malformed record that can precede `path_offset`.
+    """
+    end = path_offset + load_uint32(data, header_offset + PATH_SIZE_OFFSET)
+    if not load_uint32(data, header_offset + VERSION_OFFSET) & DECLARED_FLAG:
+        return end, end, 0
+    end -= DECLARATION_TRAILER_SIZE
+    return end - load_uint16(data, end + 8), end, to_int(load_word(data, end))
+
+
+@compile_inline_helper
 def locate_tail(data: Bytes, record_offset: int) -> tuple[int, int, int, int]:
     """Return the offsets of a record's names, tags and scores, and of the end of its scores.
 
@@ -54,7 +75,7 @@ def locate_tail(data: Bytes, record_offset: int) -> tuple[int, int, int, int]:
     path_size = load_uint32(data, record_offset + PATH_SIZE_OFFSET)
     start = record_offset + KEYS_OFFSET + key_count * (KEY_SIZE + 1) + path_size
     end = start + load_uint32(data, record_offset + TAIL_SIZE_OFFSET)
-    if load_uint32(data, record_offset + VERSION_OFFSET) == UNSCORED_VERSION:
+    if load_layout(data, record_offset) == UNSCORED_VERSION:
         return start, end, end, end
     tags_offset = start + TAIL_HEADER_SIZE + load_uint32(data, start)
     return start + TAIL_HEADER_SIZE, tags_offset, tags_offset + load_uint32(data, start + 4), end

@@ -5,12 +5,15 @@ from forkline.compiled.kernel_helpers import compile_helper, compile_inline_help
 from forkline.records.kernels.score_access import (
     BITS_OFFSET,
     DECIMAL_FLAG,
+    load_layout,
     locate_tail,
     read_column,
 )
 from forkline.records.record_layout import (
     ALIGNMENT,
     COLUMN_HEADER_SIZE,
+    DECLARATION_TRAILER_SIZE,
+    DECLARED_FLAG,
     EVIDENCE_COUNT_OFFSET,
     KEY_SIZE,
     KEYS_OFFSET,
@@ -45,11 +48,16 @@ def read_record_sizes(data: Bytes, offset: int, available_size: int) -> tuple[in
     )
     if size > available_size or size != (content_size + ALIGNMENT - 1) & -ALIGNMENT:
         return 0, 0
-    version = load_uint32(data, offset + VERSION_OFFSET)
-    if evidence_count == 0 or not UNSCORED_VERSION <= version <= NULLABLE_VERSION:
+    layout = load_layout(data, offset)
+    if evidence_count == 0 or not UNSCORED_VERSION <= layout <= NULLABLE_VERSION:
         return 0, 0
     if (
-        version != UNSCORED_VERSION
+        load_uint32(data, offset + VERSION_OFFSET) & DECLARED_FLAG
+        and load_uint32(data, offset + PATH_SIZE_OFFSET) <= DECLARATION_TRAILER_SIZE
+    ):
+        return 0, 0
+    if (
+        layout != UNSCORED_VERSION
         and load_uint32(data, offset + TAIL_SIZE_OFFSET) <= TAIL_HEADER_SIZE
     ):
         return 0, 0
@@ -59,7 +67,7 @@ def read_record_sizes(data: Bytes, offset: int, available_size: int) -> tuple[in
 @compile_helper
 def has_valid_columns(data: Bytes, offset: int) -> bool:
     """Return whether the columns fill the tail of a record that passed `read_record_sizes`."""
-    if load_uint32(data, offset + VERSION_OFFSET) == UNSCORED_VERSION:
+    if load_layout(data, offset) == UNSCORED_VERSION:
         return True
     key_count = load_uint32(data, offset + EVIDENCE_COUNT_OFFSET)
     masks = data[offset + KEYS_OFFSET + key_count * KEY_SIZE :]

@@ -27,7 +27,7 @@ MAX_ENTRY_COUNT = 2**INDEX_BITS
 TEXT_MARGIN = 128  # around the strings in `Workspace.text`, for vector loads and stores
 CACHE_OFFSET, CACHE_SIZE = 2 * record_limits.MAX_RECORD_SIZE, 2**22  # in `Workspace.text`
 
-# Columns of `spans`, `path` and `labels`: a string in `text`.
+# Columns of `spans`, `path`, `trial` and `labels`: a string in `text`.
 OFFSET, SIZE = range(2)
 # Further columns of `entries`, which has a row for each ID. SIZE is 0 for a SHA-256 digest.
 # FLAGS is the kind mask, with SCORED and TAGGED. The others are ranges of rows of `members`.
@@ -49,6 +49,8 @@ _MEMBERS = {
     "first_test_entry": (np.int64,),
     "listed_id_count": (np.int64,),
     "default_label": (np.int64,),
+    "retry": (np.int64,),
+    "trial": (np.int64, 2),
     "metadata": (np.int64, 2),
     "label_counts": (np.int64, 2),
     "member_totals": (np.int64, 2),
@@ -133,14 +135,14 @@ def build_word_table(words: Iterable[str]) -> Any:
 def reset_workspace(workspace: Workspace) -> None:
     """Forget the previous record."""
     workspace.entry_count = workspace.job_count = workspace.member_count = 0
-    workspace.listed_id_count = 0
+    workspace.listed_id_count = workspace.retry = 0
     workspace.text_end = TEXT_MARGIN
     workspace.path_length = 1
     workspace.predicted_entry = workspace.first_test_entry = MAX_ENTRY_COUNT
     workspace.default_label = -1
     for index in range(2):
         workspace.metadata[index] = workspace.label_counts[index] = 0
-        workspace.member_totals[index] = 0
+        workspace.member_totals[index] = workspace.trial[index] = 0
     for index in range(len(workspace.header)):
         workspace.header[index] = math.nan
 
