@@ -82,6 +82,7 @@ class MetricSummary(ScoreSummary, frozen=True, kw_only=True):
     """The mean of one metric, over the tests that have it."""
 
     score_model: ScoreModel
+    missing_share: float | None = None  # as `MissingScores.share`; None if no score is missing
 
 
 class RepeatedPassRate(msgspec.Struct, frozen=True, kw_only=True):
@@ -112,6 +113,8 @@ class FilledEstimate(msgspec.Struct, frozen=True, kw_only=True):
 
     estimate: float
     interval: Interval
+    distribution_free_interval: Interval | None = None  # this and the next are as in `Result`
+    new_values_interval: Interval | None = None
 
 
 class WorkerLayout(msgspec.Struct, frozen=True, kw_only=True):
@@ -156,6 +159,9 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     effective_workers: float | None
     limiting_factor: LimitingFactor | None
     missing_worker_count: int | None = None  # roster IDs without a record; omitted without a roster
+    # Those of them whose roster entry lists tests. `missing_scores` includes their tests.
+    planned_missing_worker_count: int = 0
+    has_planned_tests: bool = False  # every entry of the roster lists its tests
     # Only if workers are missing: the largest `sample_count` of a record, over their mean.
     max_sample_ratio: float | None = None
     # Nodes whose disks an operator gave up: acknowledged records may be missing. Omitted if none.
@@ -183,6 +189,12 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     metrics: dict[str, MetricSummary] = {}  # at most 64, by name
     repeated_pass_rates: tuple[RepeatedPassRate, ...] = ()  # of a pass/fail `metric`, by k
     floor_interval: Interval | None = None  # the distinct tests as independent observations
+    # Assumes nothing about the distribution of the effects of forks and shared IDs.
+    distribution_free_interval: Interval | None = None
+    # The number of values of each tag that has too few to be covered as clusters. `interval` is for
+    # new tests with these values, and `new_values_interval` for tests with new ones.
+    fixed_tags: dict[str, int] = {}
+    new_values_interval: Interval | None = None
     cluster_count: int | None = None  # with `cluster_by`
     tag_conflict_count: int = 0  # (test, tag) pairs with several values, of the options' tags
     undeclared_cluster_tag: str | None = None  # causes `missing_cluster_tag` without `cluster_by`
@@ -306,6 +318,8 @@ class ScoreDifference(msgspec.Struct, frozen=True, kw_only=True):
     test_count: int
     # A run has that warning for this metric or slice. Computed only if `interval` excludes 0.
     has_informative_branch_size: bool = False
+    verdict_reason: str | None = None  # as in `Comparison`
+    filled_estimates: tuple[FilledEstimate, ...] = ()  # as in `Comparison`, if they were computed
 
 
 class SliceDifference(ScoreDifference, frozen=True, kw_only=True):
@@ -359,6 +373,9 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     worker_effects_interval: Interval | None = None
     # The rest is set if both runs use SCORE_METHOD_VERSION. `difference` is then over their common
     # tests, or over all tests if they have none in common.
+    distribution_free_interval: Interval | None = None  # this and the next two are as in `Result`
+    fixed_tags: dict[str, int] = {}
+    new_values_interval: Interval | None = None
     all_tests: ScoreDifference | None = None  # `a.estimate` minus `b.estimate`
     metrics: dict[str, ScoreDifference] = {}  # each metric that has common tests
     # The lowest and the highest difference under the runs' `missing_scores`, as in `Result`.
