@@ -279,3 +279,9 @@ def test_client_can_be_confined_to_its_urls(start_node):
         for _ in range(10):
             client.submit("r1", RECORD)
     assert owner.requests == []
+
+
+def test_unfinished_upload_names_the_timeout(paused_url):
+    client = Client(paused_url, timeout_seconds=1)
+    with client, pytest.raises(forkline.UnavailableError, match="higher timeout_seconds"):
+        client.submit("r1", {"worker_id": "w", "scores": {f"t{n}": 1 for n in range(20_000)}})

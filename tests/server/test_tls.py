@@ -1,11 +1,13 @@
 """TLS sessions on both paths. All sessions of a process share two buffers."""
 
 import contextlib
+import socket
 import ssl
 
 import pytest
 import trustme
 
+from forkline.server.http.transports import TlsTransport
 from tests.cluster.helpers import wait_until
 from tests.server.harness import (
     compute_record_id,
@@ -131,3 +133,45 @@ def test_responses_that_fill_the_socket_arrive_whole(server):
 def test_connection_past_the_limit_gets_429_after_its_handshake():
     with run_server(tls_context=SERVER_CONTEXT, max_connections=1, tick_seconds=60) as server:
         assert [exchange(connect(server), SUBMISSION)[0] for _ in range(2)] == [200, 429]
+
+
+def encode_client_hello():
+    outgoing = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        create_client_context().wrap_bio(ssl.MemoryBIO(), outgoing, False, "a").do_handshake()
+    return outgoing.read()
+
+
+def test_closed_connections_get_no_handshake(server):
+    hello, initial_count = encode_client_hello(), SERVER_CONTEXT.session_stats()["accept"]
+    with server.block_loop():
+        for _ in range(20):
+            with socket.create_connection(("127.0.0.1", server.port)) as abandoned:
+                abandoned.sendall(hello)
+    assert exchange(connect(server), SUBMISSION) == ACKNOWLEDGEMENT
+    assert SERVER_CONTEXT.session_stats()["accept"] == initial_count + 1
+
+
+def test_queue_serves_both_of_its_ends_and_evicts_the_oldest():
+    transport, hello = TlsTransport(SERVER_CONTEXT, max_queue_length=5), encode_client_hello()
+    buffer = memoryview(bytearray(2**18))
+    with contextlib.ExitStack() as stack:
+        pairs = [[*map(stack.enter_context, socket.socketpair())] for _ in range(6)]
+        for client, accepted in pairs:
+            client.sendall(hello)
+            with pytest.raises(BlockingIOError):
+                transport.read_into(accepted.fileno(), buffer)
+        assert transport.read_into(pairs[0][1].fileno(), buffer) == 0
+        order = [transport.handshakes.pop_descriptor() for _ in range(3)]
+        assert order == [pairs[index][1].fileno() for index in (1, 5, 2)]
+        pairs[3][0].close()
+        initial_count = SERVER_CONTEXT.session_stats()["accept"]
+        transport.start_sessions(max_seconds=60)
+        assert SERVER_CONTEXT.session_stats()["accept"] == initial_count + 1
+
+
+def test_plain_request_to_a_tls_port_ends_its_connection():
+    with run_server(tls_context=SERVER_CONTEXT, tick_seconds=60) as server:
+        client = server.connect()
+        client.send(encode_get(b"/healthz"))
+        assert client.is_closed_by_server()

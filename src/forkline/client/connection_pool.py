@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
-import ssl
 import time
 import weakref
 from collections import deque
@@ -24,6 +22,7 @@ from forkline.client.exchange import (
     classify_other_cluster,
     classify_reply,
 )
+from forkline.client.handshake_budget import HandshakeBudget, PendingConnection
 from forkline.client.host_resolver import HostResolver
 from forkline.client.http_connection import NodeConnection
 from forkline.errors import ConflictError, ForklineError, InvalidRequestError, WrongClusterError
@@ -32,6 +31,7 @@ from forkline.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 
 T = TypeVar("T")
 
+# Not of a node's TLS handshake: a new connection would lose its position in the node's queue.
 CONNECT_TIMEOUT_SECONDS = 5.0
 # An attempt without progress for this long is reported as silent, and stays open. This is longer
 # than a node's default request deadline, so its 503 normally arrives first.
@@ -89,13 +89,13 @@ class _NodeRoute:
     def __init__(self, url: str, options: ClientOptions) -> None:
         self.base = urlsplit(url)
         self.proxy = select_proxy(self.base) if options.use_proxy else None
-        self.is_tunneled = self.base.scheme == "https"
+        self.is_tls = self.base.scheme == "https"
         self.idle: deque[tuple[NodeConnection, float]] = deque()  # oldest first
         self._target_prefix = self.base.path
         self._headers = f"Host: {self.base.netloc}\r\nUser-Agent: forkline-python\r\n"
         if options.token:
             self._headers += f"Authorization: Bearer {options.token}\r\n"
-        if self.proxy and not self.is_tunneled:
+        if self.proxy and not self.is_tls:
             self._target_prefix = url
             self._headers += self.proxy.authorization_header
 
@@ -108,13 +108,17 @@ class _NodeRoute:
             f"{self._headers}{cluster_header}{request_id}{content_type}{length}\r\n"
         ).encode("ascii")
 
-    def take_idle_connection(self) -> NodeConnection | None:
+    def has_idle_connection(self) -> bool:
+        """Return whether the newest idle connection is usable, after closing those that are not."""
         while self.idle:
-            connection, idle_since = self.idle.pop()
+            connection, idle_since = self.idle[-1]
             if connection.is_reusable and time.monotonic() - idle_since < MAX_IDLE_SECONDS:
-                return connection
-            connection.abort()
-        return None
+                return True
+            self.idle.pop()[0].abort()
+        return False
+
+    def take_idle_connection(self) -> NodeConnection | None:
+        return self.idle.pop()[0] if self.has_idle_connection() else None
 
 
 class ConnectionPool:
@@ -127,7 +131,13 @@ class ConnectionPool:
     name `urls`. A node refuses them until the client has probed those that it does not know.
     """
 
-    def __init__(self, options: ClientOptions, urls: Sequence[str] = ()) -> None:
+    def __init__(
+        self,
+        options: ClientOptions,
+        urls: Sequence[str] = (),
+        handshakes: HandshakeBudget | None = None,
+    ) -> None:
+        self.handshakes = handshakes or HandshakeBudget(options.failover_seconds)
         self.cluster_id = ""
         self._unchecked_urls = urls if len(urls) > 1 else ()
         self._identity_probes: dict[str, asyncio.Task[ApiReply | None]] = {}  # by URL
@@ -148,6 +158,14 @@ class ConnectionPool:
         for route in self._routes.values():
             while route.idle and route.idle[0][1] < idle_before:
                 route.idle.popleft()[0].abort()
+
+    def can_afford_hedge(self, url: str) -> bool:
+        """Return whether a request that has an attempt in flight may also be sent to `url`."""
+        return self.handshakes.get_balance() >= 1 or not self._needs_handshake(url)
+
+    def can_afford_probe(self, url: str) -> bool:
+        """Return whether a probe of `url` leaves enough for the hedge that it may call for."""
+        return self.handshakes.get_balance() >= 2 or not self._needs_handshake(url)
 
     async def probe(self, url: str, path: str, timeout_seconds: float) -> ApiReply | None:
         """Return the 2xx reply to one GET request, or None for any failure."""
@@ -184,6 +202,10 @@ class ConnectionPool:
         if isinstance(outcome, ApiReply) and not self.cluster_id:
             self.cluster_id = outcome.cluster_id
         return outcome
+
+    def _needs_handshake(self, url: str) -> bool:
+        route = self._routes.get(url)
+        return url.startswith("https://") and not (route and route.has_idle_connection())
 
     async def _find_other_cluster(
         self, own_url: str, url_digests: list[str], cluster_id: str
@@ -263,6 +285,8 @@ class ConnectionPool:
             route.encode_head(request, self._format_cluster_header()), request.body
         )
         chunks = [await read_chunk()]
+        if connection.status != 429:
+            self.handshakes.add_credit(1)
         is_success = connection.status < 300
         is_streamed = is_success and request.is_streamed
         while chunks[-1] and not is_streamed:
@@ -287,38 +311,41 @@ class ConnectionPool:
         self, url: str, route: _NodeRoute
     ) -> NodeConnection | AttemptFailure:
         self._trim_idle_connections()
-        first_hop = route.proxy.url if route.proxy else route.base
-        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-            _, connection = await self._connect_to_host(first_hop)
-            self._connections.add(connection)
-            if not (route.proxy and route.is_tunneled):
-                return connection
-            try:
-                await self._open_tunnel(connection, route.base, route.proxy.authorization_header)
-            except BaseException:
+        pending, proxy = PendingConnection(url), route.proxy
+        if not route.is_tls:
+            return await self._connect_to_first_hop(route, pending)
+        context, connection = self._options.tls_context, None
+        try:
+            with self.handshakes.charge_connection(pending):
+                connection = await self._connect_to_first_hop(route, pending)
+                if proxy:
+                    await self._open_tunnel(connection, route.base, proxy.authorization_header)
+                await connection.start_tls(context, str(route.base.hostname))
+        except BaseException:
+            if connection is not None:
                 connection.abort()
                 if 300 <= connection.status < 500:
                     return classify_reply(url, connection.status, connection.headers, b"")
-                raise
+            raise
         return connection
 
-    async def _connect_to_host(self, url: SplitResult) -> tuple[asyncio.Transport, NodeConnection]:
-        host, is_tls = str(url.hostname), url.scheme == "https"
-        connect = functools.partial(
-            asyncio.get_running_loop().create_connection,
-            NodeConnection,
-            port=_get_port(url),
-            ssl=self._options.tls_context if is_tls else None,
-            server_hostname=host if is_tls else None,
-        )
-        *addresses, last_address = await self._resolver.resolve_host(host)
-        for address in addresses:
-            try:
-                return await connect(address)
-            except OSError as error:
-                if isinstance(error, ssl.SSLError):
-                    raise
-        return await connect(last_address)
+    async def _connect_to_first_hop(
+        self, route: _NodeRoute, pending: PendingConnection
+    ) -> NodeConnection:
+        """Connect to the node without TLS, or to its proxy."""
+        url = route.proxy.url if route.proxy else route.base
+        is_tls = route.proxy is not None and url.scheme == "https"
+        context = self._options.tls_context if is_tls else None
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            addresses = await self._resolver.resolve_host(str(url.hostname))
+            _, connection = await asyncio.get_running_loop().create_connection(
+                NodeConnection,
+                sock=await pending.connect_socket(addresses, _get_port(url)),
+                ssl=context,
+                server_hostname=url.hostname if is_tls else None,
+            )
+        self._connections.add(connection)
+        return connection
 
     async def _open_tunnel(
         self, connection: NodeConnection, base: SplitResult, authorization_header: str
@@ -326,10 +353,10 @@ class ConnectionPool:
         target = base.netloc if base.port else f"{base.netloc}:{_get_port(base)}"
         head = f"CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n{authorization_header}\r\n"
         connection.send_request(head.encode("ascii"), b"")
-        await connection.read_head(CONNECT_TIMEOUT_SECONDS)
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            await connection.read_head(CONNECT_TIMEOUT_SECONDS)
         if connection.status >= 300:
             raise ConnectionError(f"it answered CONNECT with HTTP {connection.status}")
-        await connection.start_tls(self._options.tls_context, str(base.hostname))
 
     def _trim_idle_connections(self) -> None:
         """Make room for a new connection, so that traffic that moves leaves no pool behind."""

@@ -41,6 +41,7 @@ MAX_RUN_PAUSE_SECONDS = 1.0
 HEDGE_DELAY_SECONDS = 1.0
 LONG_HEDGE_DELAY_SECONDS = 10.0
 SILENT_NODE_HEDGE_FRACTION = 0.5  # of the usual delay, if only other nodes have answered meanwhile
+HANDSHAKE_FAILOVER_MULTIPLE = 3
 QUORUM_PROBE_INTERVALS = 2  # the node's round trip to its peers follows the client's own
 NOMINAL_UPLOAD_BYTES_PER_SECOND = 2**20
 LARGE_BODY_BYTES = 2**16
@@ -60,7 +61,7 @@ class ClientSession:
         self.options = options
         self.pool = ConnectionPool(options, urls)
         self.nodes = NodeSelector(urls, self.pool)
-        self.outages = OutageMonitor(options)
+        self.outages = OutageMonitor(options, self.pool.handshakes)
         self.small_body_hedges, self.large_body_hedges = HedgeBudget(), HedgeBudget()
         self._sizes = {False: options.max_concurrency, True: options.max_concurrency // 4}
         self._cluster_windows = {
@@ -272,6 +273,8 @@ class _Delivery:
             is_full = len(self._list_busy_urls()) >= MAX_ATTEMPTS_IN_FLIGHT
             if self._is_refused or self._retry_url or is_full:
                 break
+            if self._attempts and not self._session.pool.can_afford_hedge(url):
+                continue
             if reply := await self._try_node(url):
                 return reply
         if self._has_exceeded_connect_timeout() or self._has_exceeded_unavailable_timeout():
@@ -317,12 +320,14 @@ class _Delivery:
         while True:
             # A node that has been busy for long is checked less often, and given longer.
             interval_seconds = max(failover_seconds, elapsed_seconds / 4)
+            polled_at = time.monotonic()
             reply = await self._collect_replies(interval_seconds / 2)
             if reply or attempt not in self._attempts or self._retry_url:
                 return reply
-            elapsed_seconds = time.monotonic() - sent_at
+            # The time for which this client's own event loop was late says nothing about the node.
+            elapsed_seconds += min(time.monotonic() - polled_at, interval_seconds / 2)
             if self._attempts[attempt].is_lost or self._should_hedge(
-                url, sent_at, failover_seconds
+                url, sent_at, elapsed_seconds, failover_seconds
             ):
                 return None
             if elapsed_seconds >= failover_seconds:
@@ -330,12 +335,17 @@ class _Delivery:
                 if self._request.is_long:  # a long reduce and a missing quorum look alike
                     self._nodes.watch_quorum(url, QUORUM_PROBE_INTERVALS * interval_seconds)
 
-    def _should_hedge(self, url: str, sent_at: float, failover_seconds: float) -> bool:
-        elapsed_seconds = time.monotonic() - sent_at
+    def _should_hedge(
+        self, url: str, sent_at: float, elapsed_seconds: float, failover_seconds: float
+    ) -> bool:
         if self._nodes.has_failed_since(url, sent_at):
             return True
-        if url not in self._unanswered_urls and elapsed_seconds >= failover_seconds:
-            return True  # no connection yet, so the node has no copy to work on
+        # Without a connection the node has no copy to work on. A TLS handshake may take longer
+        # than TCP's, because it needs further round trips and the node's processor.
+        is_handshaking = self._session.pool.handshakes.is_handshaking(url)
+        connect_seconds = failover_seconds * (HANDSHAKE_FAILOVER_MULTIPLE if is_handshaking else 1)
+        if url not in self._unanswered_urls and elapsed_seconds >= connect_seconds:
+            return True
         if self._request.is_long:
             return elapsed_seconds >= LONG_HEDGE_DELAY_SECONDS
         overdue_seconds = self._scale_delay(HEDGE_DELAY_SECONDS)
@@ -472,6 +482,7 @@ class _Delivery:
         return (
             timeout_seconds is not None
             and not (self._nodes.has_reached_node or self._is_outcome_unknown)
+            and not any(map(self._session.pool.handshakes.is_handshaking, self._list_busy_urls()))
             and time.monotonic() - self._started_at >= timeout_seconds
         )
 
@@ -494,6 +505,11 @@ class _Delivery:
         if not self._round_count:
             errors = [self._get_queue_error()]
         causes = [*map(str, errors), *(f"no reply from {a.url}" for a in self._attempts.values())]
+        if self._is_large and self._unanswered_urls:
+            causes.append(
+                f"an uplink that is slow for {len(self._request.body):,} bytes needs a higher "
+                "timeout_seconds (--timeout)"
+            )
         summary = (
             f"{self._request.method} {self._request.path} failed after "
             f"{time.monotonic() - self._started_at:.1f} s: {'; '.join(dict.fromkeys(causes))}"

@@ -38,6 +38,7 @@ class NodeConnection(asyncio.Protocol):
         self._buffered_size = 0
         self._is_reply_complete = True
         self._is_keep_alive = True
+        self._is_lost = False
         self._unwritten_body = memoryview(b"")
         self._is_writing_paused = False
         self._error: OSError | None = None
@@ -72,7 +73,7 @@ class NodeConnection(asyncio.Protocol):
             await self._wait_for_data(timeout_seconds)
 
     async def start_tls(self, context: ssl.SSLContext, host: str) -> None:
-        """Continue with TLS to `host`, after a proxy has accepted CONNECT."""
+        """Continue with TLS to `host`, on a new connection or in a proxy's tunnel."""
         # The reply to CONNECT has no length, so the parser would take all that follows as its body.
         self._parser = httptools.HttpResponseParser(self)
         self._is_reply_complete = True
@@ -92,7 +93,9 @@ class NodeConnection(asyncio.Protocol):
 
     def abort(self) -> None:
         """Close the connection without flushing it."""
-        self._transport.abort()
+        # An asyncio transport that ended by flushing its buffer raises `AttributeError` here.
+        if not self._is_lost:
+            self._transport.abort()
 
     def _write_body(self) -> None:
         while self._unwritten_body and not (
@@ -151,6 +154,7 @@ class NodeConnection(asyncio.Protocol):
         self._wake_reader()
 
     def connection_lost(self, error: Exception | None) -> None:
+        self._is_lost = True
         is_framed = b"content-length" in self.headers or b"transfer-encoding" in self.headers
         if self.status and not (is_framed or error or self._error):
             self._is_reply_complete = True

@@ -79,7 +79,9 @@ class NodeSelector:
             health = self._health[url]
             if health.suspected_at is not None:
                 tiers[3].append(url)
-                if self._claim_probe(url, RECOVERY_PROBE_INTERVAL_SECONDS):
+                if self._pool.can_afford_probe(url) and self._claim_probe(
+                    url, RECOVERY_PROBE_INTERVAL_SECONDS
+                ):
                     self._tasks.start(self._probe_recovery(url))
             else:
                 is_due = health.traffic_fraction == 1 or self._draw_admission(health)
@@ -131,13 +133,14 @@ class NodeSelector:
         """Probe a node that has been silent for `timeout_seconds`; suspect it if it stays so."""
         health = self._health[url]
         is_probing = health.liveness_probe is not None and not health.liveness_probe.done()
-        if not is_probing and time.monotonic() - health.replied_at >= timeout_seconds:
+        is_due = not is_probing and time.monotonic() - health.replied_at >= timeout_seconds
+        if is_due and self._pool.can_afford_probe(url):
             health.liveness_probe = self._tasks.start(self._probe_liveness(url, timeout_seconds))
 
     def watch_quorum(self, url: str, timeout_seconds: float) -> None:
         """Suspect a node unless it serves a request, or reaches its peers, in `timeout_seconds`."""
         health, now = self._health[url], time.monotonic()
-        if now >= health.next_quorum_probe_at:
+        if now >= health.next_quorum_probe_at and self._pool.can_afford_probe(url):
             health.next_quorum_probe_at = now + timeout_seconds
             self._tasks.start(self._probe_quorum(url, timeout_seconds))
 

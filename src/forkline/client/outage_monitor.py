@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from forkline.client.client_options import ClientOptions
 from forkline.client.connection_pool import ConnectionPool
+from forkline.client.handshake_budget import HandshakeBudget
 from forkline.concurrency import BackgroundTasks
 
 CHECK_INTERVAL_SECONDS = 0.25  # between the calls of `watch_node` for one silent connection
@@ -30,8 +31,8 @@ class OutageMonitor:
     request, so a restart fails a probe however short the outage was.
     """
 
-    def __init__(self, options: ClientOptions) -> None:
-        self._pool = ConnectionPool(options)
+    def __init__(self, options: ClientOptions, handshakes: HandshakeBudget) -> None:
+        self._pool = ConnectionPool(options, handshakes=handshakes)
         self._timeout_seconds = PROBE_INTERVAL_SECONDS + options.failover_seconds
         self._histories: defaultdict[str, _ProbeHistory] = defaultdict(_ProbeHistory)
         self._tasks = BackgroundTasks()
@@ -44,7 +45,8 @@ class OutageMonitor:
     def watch_node(self, url: str, silent_since: float) -> None:
         """Start a probe if one is due, and a connection has been silent for the probe interval."""
         history = self._histories[url]
-        if time.monotonic() >= max(history.next_probe_at, silent_since + PROBE_INTERVAL_SECONDS):
+        due_at = max(history.next_probe_at, silent_since + PROBE_INTERVAL_SECONDS)
+        if time.monotonic() >= due_at and self._pool.can_afford_probe(url):
             history.next_probe_at = math.inf
             self._tasks.start(self._probe_node(url, history))
 

@@ -12,7 +12,7 @@ from typing import Protocol
 from forkline.server.http.http_limits import READ_BYTES, WRITE_BUFFER_BYTES
 from forkline.server.http.kernels.socket_kernels import HANGUP_EVENTS
 from forkline.server.http.server_connection import HttpConnection
-from forkline.server.http.transports import SocketTransport, duplicate_socket
+from forkline.server.http.transports import SocketTransport, duplicate_socket, has_hangup
 
 _MAX_WRITTEN_BUFFERS = 64
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
@@ -100,12 +100,8 @@ class SocketChannel:
         self._schedule_read()
 
     def has_hangup(self) -> bool:
-        if self.is_closing:  # The descriptor may already belong to another socket.
-            return True
-        # The poller's events are as old as the last pause of this process.
-        poll = select.poll()
-        poll.register(self.descriptor, select.POLLRDHUP)
-        return bool(poll.poll(0))
+        # The descriptor of a closing channel may already belong to another socket.
+        return self.is_closing or has_hangup(self.descriptor)
 
     def pause_reading(self) -> None:
         self._is_reading_paused = True

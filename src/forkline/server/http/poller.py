@@ -26,6 +26,7 @@ from forkline.server.http.kernels.poll_state import (
     GENERAL,
     HAS_UNKNOWN_HEAD,
     IS_PAST_LIMIT,
+    MAX_POLL_TLS_ACCEPTS,
     RECEIVING,
 )
 from forkline.server.http.server_connection import HttpConnection
@@ -40,6 +41,7 @@ _POLL_INTERVAL_SECONDS = 0.002
 # An acknowledgement passes through several callbacks, each in its own iteration of the loop.
 _ITERATIONS_BETWEEN_POLLS = 4
 _MAX_READ_SECONDS = 0.003  # of the general path in one poll
+_MAX_HANDSHAKE_SECONDS = 0.003  # of new TLS sessions in one poll
 
 
 class SocketPoller:
@@ -53,9 +55,10 @@ class SocketPoller:
         self, server: ServerContext, listener: socket.socket, tls_context: ssl.SSLContext | None
     ) -> None:
         self.states, self.state = server.poll_states, server.poll_state
-        self.transport: SocketTransport = (
-            PlainTransport() if tls_context is None else TlsTransport(tls_context)
-        )
+        # Queued handshakes must not use up the limit, past which a handshake only earns a 429.
+        max_queue_length = max(server.limits.max_connections // 2, MAX_POLL_TLS_ACCEPTS)
+        self._tls = None if tls_context is None else TlsTransport(tls_context, max_queue_length)
+        self.transport: SocketTransport = self._tls or PlainTransport()
         self.read_buffer = memoryview(bytearray(READ_BYTES))
         self._callbacks = KernelCallbacks(self.state, self.transport)
         self._server = server
@@ -123,6 +126,8 @@ class SocketPoller:
         """Apply the timeouts of `HttpConnection.check_deadline` to the kernels' connections."""
         tick = self.state["tick"] = self._server.tick
         rows = self._get_connections()
+        if self._tls:  # These clients wait for the server, so their timeouts have not begun.
+            rows["idle_tick"][list(self._tls.handshakes)] = tick
         is_waiting = (rows["state"] == RECEIVING) & ~rows["is_queued"]
         has_input = rows["input_size"] > 0
         first_ticks = min(idle_ticks, self._server.limits.read_ticks)
@@ -245,6 +250,9 @@ class SocketPoller:
             self._fast_path.send_refusals()
         if self._ready_channels:
             self._read_channels()
+        if self._tls and self._tls.handshakes:
+            self._tls.start_sessions(_MAX_HANDSHAKE_SECONDS)
+            has_backlog |= bool(self._tls.handshakes)
         return has_backlog, is_paced
 
     def _dispatch_events(self, events: list[list[int]]) -> None:

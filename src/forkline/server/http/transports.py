@@ -2,11 +2,15 @@
 
 import contextlib
 import os
+import select
 import socket
 import ssl
+import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
+
+from forkline.server.http.handshake_queue import HandshakeQueue
 
 _TLS_READ_BYTES = 2**16
 _TLS_WRITE_BYTES = 2**18
@@ -50,7 +54,10 @@ class _TlsSession:
 
 
 class TlsTransport:
-    """Encrypts in memory. A descriptor's session lasts from its first read until `end_session`.
+    """Encrypts in memory. A session lasts from `start_sessions` until `end_session`.
+
+    A read before that only adds its descriptor to `handshakes`, so that the poller decides how much
+    time new connections take from established ones.
 
     All sessions share one pair of buffers, which is empty between calls: OpenSSL itself keeps an
     incomplete record. An idle connection therefore holds no buffer.
@@ -58,24 +65,27 @@ class TlsTransport:
 
     can_write_eof = False
 
-    def __init__(self, context: ssl.SSLContext) -> None:
+    def __init__(self, context: ssl.SSLContext, max_queue_length: int) -> None:
+        self.handshakes = HandshakeQueue(max_queue_length)
         self._context = context
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._sessions: dict[int, _TlsSession] = {}
 
     def read_into(self, descriptor: int, buffer: memoryview) -> int:
-        session = self._sessions.get(descriptor)
+        if (session := self._sessions.get(descriptor)) is None:
+            if has_hangup(descriptor):
+                return 0
+            if (evicted := self.handshakes.add_descriptor(descriptor)) is not None:
+                _end_input(evicted)
+            raise BlockingIOError("the TLS handshake is queued")
         size = ciphertext_size = 0
-        while size < len(buffer) // 2 and not (session and session.has_input_ended):
+        while size < len(buffer) // 2 and not session.has_input_ended:
             try:
                 ciphertext = os.read(descriptor, _TLS_READ_BYTES)
             except BlockingIOError:
                 if size:
                     break
                 raise
-            if session is None:
-                codec = self._context.wrap_bio(self._incoming, self._outgoing, server_side=True)
-                session = self._sessions[descriptor] = _TlsSession(codec)
             if not ciphertext:
                 session.has_input_ended = True
                 break
@@ -90,7 +100,7 @@ class TlsTransport:
     def write_buffers(self, descriptor: int, buffers: Sequence[bytes | memoryview]) -> int:
         session = self._sessions.get(descriptor)
         if session is None or not session.is_established:
-            has_failed = session is not None and session.has_input_ended
+            has_failed = has_hangup(descriptor) if session is None else session.has_input_ended
             raise (ConnectionError if has_failed else BlockingIOError)(
                 "the TLS handshake is incomplete"
             )
@@ -103,8 +113,19 @@ class TlsTransport:
         size, session.encrypted_size = session.encrypted_size, 0
         return size
 
+    def start_sessions(self, max_seconds: float) -> None:
+        """Answer the first message of queued connections, until `max_seconds` have passed."""
+        deadline = time.perf_counter() + max_seconds
+        while self.handshakes and time.perf_counter() < deadline:
+            descriptor = self.handshakes.pop_descriptor()
+            # Without input, or after a hangup or an error, an event causes the next read.
+            with contextlib.suppress(OSError):
+                if not has_hangup(descriptor):
+                    self._start_session(descriptor, os.read(descriptor, _TLS_READ_BYTES))
+
     def end_session(self, descriptor: int) -> None:
         """Send close_notify. The client's own need not be awaited (RFC 8446, section 6.1)."""
+        self.handshakes.discard_descriptor(descriptor)
         session = self._sessions.pop(descriptor, None)
         if session is not None and session.is_established and not session.unsent:
             with contextlib.suppress(ssl.SSLError):
@@ -112,6 +133,14 @@ class TlsTransport:
             session.unsent = self._outgoing.read()
             with contextlib.suppress(OSError):
                 self._send_ciphertext(descriptor, session)
+
+    def _start_session(self, descriptor: int, ciphertext: bytes) -> None:
+        codec = self._context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        session = self._sessions[descriptor] = _TlsSession(codec)
+        # A client can encrypt nothing before the server's reply, so there is no plaintext yet.
+        self._decrypt_input(descriptor, session, ciphertext, memoryview(bytearray()))
+        if session.has_input_ended:
+            _end_input(descriptor)
 
     def _decrypt_input(
         self, descriptor: int, session: _TlsSession, ciphertext: bytes, buffer: memoryview
@@ -137,9 +166,7 @@ class TlsTransport:
             with contextlib.suppress(BlockingIOError):
                 self._send_ciphertext(descriptor, session)
         if session.has_input_ended and size:
-            # This causes an event, and the next read reports the end.
-            with contextlib.suppress(OSError), duplicate_socket(descriptor) as duplicate:
-                duplicate.shutdown(socket.SHUT_RD)
+            _end_input(descriptor)
         return size
 
     def _send_ciphertext(self, descriptor: int, session: _TlsSession) -> None:
@@ -150,6 +177,20 @@ class TlsTransport:
 def duplicate_socket(descriptor: int) -> socket.socket:
     """Return a socket object that can be closed without closing `descriptor`."""
     return socket.socket(fileno=os.dup(descriptor))
+
+
+def has_hangup(descriptor: int) -> bool:
+    """Return whether the client has closed its side by now, even if input is unread."""
+    # The poller's events are as old as the last pause of this process.
+    poll = select.poll()
+    poll.register(descriptor, select.POLLRDHUP)
+    return bool(poll.poll(0))
+
+
+def _end_input(descriptor: int) -> None:
+    """Cause an event, after which a read reports the end and the connection's owner closes it."""
+    with contextlib.suppress(OSError), duplicate_socket(descriptor) as duplicate:
+        duplicate.shutdown(socket.SHUT_RD)
 
 
 def _join_prefix(buffers: Iterable[bytes | memoryview]) -> bytes:

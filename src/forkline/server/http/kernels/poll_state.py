@@ -26,8 +26,7 @@ MAX_CHUNK_COUNT = 4096
 # A poll ends at one of these.
 MAX_POLL_EVENTS = 4096
 MAX_POLL_ACCEPTS = 1024
-# A handshake costs as much as 20 requests. Further clients wait in the listener's backlog.
-MAX_POLL_TLS_ACCEPTS = 6
+MAX_POLL_TLS_ACCEPTS = 128  # fewer, because each calls Python to queue its handshake
 MAX_POLL_REQUESTS = 2048
 # The converted requests of successive polls are *held* until Python takes them, or up to these.
 MAX_HELD_RECORDS = 2048

@@ -1,0 +1,104 @@
+"""A limit on the TLS connections that a client opens for hedges and probes.
+
+A handshake costs a node as much as dozens of submissions. When thousands of sandboxes connect at
+once, their handshakes wait in a queue, and each client sees a node that looks hung. If each then
+opened further connections, the queue would grow faster than the node can serve it.
+journal/tls-overload.md has the measurements.
+"""
+
+import asyncio
+import contextlib
+import random
+import socket
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+INITIAL_BALANCE = 2  # a request's first connection, and one hedge
+MAX_BALANCE = 32
+PROMPT_HANDSHAKE_CREDIT = 3
+# The range of the delay after which a spent budget allows one more connection.
+REFILL_SECONDS = (8.0, 12.0)
+
+
+@dataclass(eq=False)
+class PendingConnection:
+    """A connection that is being opened."""
+
+    url: str
+    tcp_socket: socket.socket | None = None  # None while the host name is being resolved
+
+    @property
+    def is_accepted(self) -> bool:
+        """Whether TCP has connected. The kernel knows that before a busy event loop does."""
+        try:
+            return bool(self.tcp_socket and self.tcp_socket.getpeername())
+        except OSError:
+            return False
+
+    async def connect_socket(self, addresses: Sequence[str], port: int) -> socket.socket:
+        """Return a socket that is connected to the first of the IP `addresses` that accepts."""
+        address, *other_addresses = addresses
+        try:
+            with contextlib.ExitStack() as cleanup:
+                family = socket.AF_INET6 if ":" in address else socket.AF_INET
+                # asyncio sets TCP_NODELAY only on a socket that names its protocol.
+                tcp_socket = self.tcp_socket = socket.socket(family, proto=socket.IPPROTO_TCP)
+                cleanup.enter_context(tcp_socket).setblocking(False)
+                await asyncio.get_running_loop().sock_connect(tcp_socket, (address, port))
+                cleanup.pop_all()
+        except OSError:
+            if not other_addresses:
+                raise
+            return await self.connect_socket(other_addresses, port)
+        return tcp_socket
+
+
+class HandshakeBudget:
+    """Every TLS connection costs 1. Replies, and handshakes that met no queue, earn credit.
+
+    A connection that TCP refuses, resets or leaves unanswered is free, so no dead node uses the
+    budget. A request without an attempt in flight may always connect, and does not ask.
+    """
+
+    def __init__(self, prompt_seconds: float) -> None:
+        self._pending: set[PendingConnection] = set()
+        self._prompt_seconds = prompt_seconds
+        self._balance = INITIAL_BALANCE  # before the cost of `_pending`
+        self._connected_at = time.monotonic()
+        # Sandboxes that were forked from one snapshot must not share their jitter.
+        self._refill_seconds = random.SystemRandom().uniform(*REFILL_SECONDS)
+
+    def get_balance(self) -> int:
+        """Return the number of further connections that the client may open."""
+        # Many calls that wait for one hung node count once, so that they can all be hedged.
+        urls = {item.url for item in self._pending if item.is_accepted or not item.tcp_socket}
+        balance = max(self._balance - len(urls), 0)
+        refill_count = int((time.monotonic() - self._connected_at) / self._refill_seconds)
+        return max(balance, min(balance + refill_count, INITIAL_BALANCE))
+
+    def is_handshaking(self, url: str) -> bool:
+        """Return whether the host of `url` has accepted a connection that waits for TLS."""
+        return any(item.url == url and item.is_accepted for item in self._pending)
+
+    def add_credit(self, count: int) -> None:
+        """Allow `count` more connections."""
+        self._balance = max(0, min(self._balance + count, MAX_BALANCE))
+
+    @contextlib.contextmanager
+    def charge_connection(self, connection: PendingConnection) -> Iterator[None]:
+        """Account for the TLS `connection` that is opened within this context."""
+        started_at = self._connected_at = time.monotonic()
+        self._pending.add(connection)
+        try:
+            yield
+        except asyncio.CancelledError:  # such as a probe that timed out in the node's queue
+            self.add_credit(-1)
+            raise
+        finally:
+            self._pending.remove(connection)
+        self.add_credit(-1)
+        # A busy node serves some new connections at once, so an older one that waits disproves it.
+        is_prompt = time.monotonic() - started_at < self._prompt_seconds
+        if is_prompt and not any(item.is_accepted for item in self._pending):
+            self.add_credit(PROMPT_HANDSHAKE_CREDIT)
