@@ -373,12 +373,14 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     recovering_run_count: int
     blocked_run_count: int = 0  # those of the recovering runs that wait for another node or a disk
     damaged_run_count: int = 0  # those of the blocked runs whose majority of disks is damaged
+    is_caught_up: bool = True  # it holds its share of the data, so another node may be wiped
+    catch_up_stream_count: int = 0  # archives and open runs that it must copy before that
     missing_archive_count: int  # runs with sealed records that this node should hold and does not
     has_checked_archives: bool = True  # false until it has compared all runs with its disk
     is_stale: bool = False  # no comparison with etcd and its peers for 10 s, so it may lack more
-    # Its runs that are on fewer nodes than the replication factor, or on one that is leaving.
+    # Its runs that are on fewer answering nodes than the replication factor, or on a leaving one.
     under_replicated_run_count: int = 0
-    under_replicated_run_ids: list[str] = []  # at most five of them
+    under_replicated_run_ids: list[str] = []  # at most five that the nodes are copying
     pending_run_count: int = 0  # runs that it has yet to archive, copy, move or delete
     archive_count: int
     archive_bytes: int
@@ -407,6 +409,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_metadata_available: bool
     # What keeps the cluster from full redundancy, with the nodes and the command that resolves it.
     problems: list[str] = []
+    under_replicated_run_count: int = 0  # runs with too few copies on the members that answer
     is_healthy: bool = False  # no problem, every node ready, and the metadata store available
 
 

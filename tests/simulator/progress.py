@@ -177,12 +177,12 @@ async def give_up_lost_homes(cluster: Cluster) -> None:
                 require(
                     members <= cluster.damaged_names, f"an intact disk of {names} counts as lost"
                 )
-                _stop_replaced_machines(cluster)
+                stop_replaced_machines(cluster)
                 cluster.record_event("accepted_home_loss")
                 await run_operation(cluster, accept_losses, names)
 
 
-def _stop_replaced_machines(cluster: Cluster) -> None:
+def stop_replaced_machines(cluster: Cluster) -> None:
     """docs/operations.md requires this before a loss is accepted."""
     for machine in cluster.machines:
         if cluster.nodes.get(machine.node_name) is not machine:
@@ -196,7 +196,7 @@ async def give_up_lost_data(
     events = ("damaged_majority", "replaced_missing_disk")  # otherwise no refusal is excused
     while not any(map(cluster.event_counts.get, events)):
         await asyncio.sleep(0.3)
-    _stop_replaced_machines(cluster)
+    stop_replaced_machines(cluster)
 
     async def repair_runs() -> None:
         for client in clients:

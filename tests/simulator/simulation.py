@@ -24,6 +24,7 @@ from tests.simulator.checker import require
 from tests.simulator.cluster import Cluster, ClusterOptions
 from tests.simulator.faults import FaultInjector
 from tests.simulator.missing_nodes import MissingNodesOperator
+from tests.simulator.rolling_replacement import replace_disks, wait_until_ready
 from tests.simulator.schedule import FaultSchedule
 from tests.simulator.store_faults import EMPTY_IMAGE, recover_store
 from tests.simulator.workload import Workload
@@ -72,6 +73,7 @@ SHORT_DELAYS = {
 }
 PRODUCTION_DELAY_PROBABILITY = 0.15
 RETIREMENT_PROBABILITY = 0.06
+ROLLING_REPLACEMENT_PROBABILITY = 0.08
 UNCHECKED_REMOVAL_PROBABILITY = 0.3  # 0.2.0 removed a run's majority without a refusal
 MAX_SEED_SECONDS = 1000.0
 # The weight of each node count and replication factor.
@@ -184,10 +186,13 @@ async def _run_random_scenario(
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in clients))
     await progress.scrub_flipped_disks(cluster)
     await progress.read_cluster(cluster, clients)
+    await wait_until_ready(cluster, list(cluster.nodes.values()))
     if cluster.rng.random() < RETIREMENT_PROBABILITY:
         await _retire_nodes(cluster)
         await progress.read_cluster(cluster, clients)
     operator.check_only_copies()
+    if cluster.rng.random() < ROLLING_REPLACEMENT_PROBABILITY:
+        await replace_disks(cluster, workload)
 
 
 async def _retire_nodes(cluster: Cluster) -> None:

@@ -78,6 +78,9 @@ class ArchiveManager:
         self, replica: Replica, quorums: Quorums, runs: ConfirmedRuns, reducers: Reducers
     ) -> None:
         self.corruption_count = 0
+        self.is_urgent = (
+            False  # the node is unready for lack of a stream, so no archive is deferred
+        )
         self._replica = replica
         self._context = replica.context
         self._archives = replica.archives
@@ -124,8 +127,8 @@ class ArchiveManager:
         return is_replicating or get_membership(self._context).lacks_replicas(stream)
 
     def lacks_space(self, stream_id: str) -> bool:
-        """Whether the stream's archive recently did not fit in as much free space."""
-        return self._backoff.is_waiting(stream_id)
+        """Whether the disk is full, or the stream's archive recently did not fit on it."""
+        return self._replica.is_storage_full() or self._backoff.is_waiting(stream_id)
 
     async def reconcile_stream(self, run: Run, stream: Stream) -> None:
         """Bring the disk in line with `stream`.
@@ -184,11 +187,14 @@ class ArchiveManager:
                         await salvage_unlisted_stream(self._replica, self._reducers, stream_id)
 
     async def inspect_copy(self, request: InspectCopy) -> CopyState:
-        stream_id, archives = request.stream.stream_id, self._archives
-        is_unverified = archives.has_file(stream_id) and stream_id not in self._reverified_ids
-        is_mismatched = request.stream.manifest is None and stream_id in self._mismatched_ids
+        return self.describe_copy(request.stream.stream_id, request.stream.manifest is None)
+
+    def describe_copy(self, stream_id: str, is_archived: bool) -> CopyState:
+        has_archive = self._archives.has_intact_archive(stream_id)
+        is_unverified = self._archives.has_file(stream_id) and stream_id not in self._reverified_ids
+        is_mismatched = is_archived and stream_id in self._mismatched_ids
         batches = {} if is_mismatched else self._replica.store.list_batches(stream_id)
-        return CopyState(is_unverified or archives.has_intact_archive(stream_id), batches)
+        return CopyState(has_archive, has_archive or is_unverified, batches)
 
     async def _report_loss(self, run: Run, stream: Stream) -> None:
         """Publish whether the final `stream` is lost.
@@ -300,6 +306,7 @@ class ArchiveManager:
         due_at = self._closed_since.setdefault(stream.stream_id, now)
         if (
             store.log.congested_until > due_at
+            and not self.is_urgent
             and store.get_size(stream.stream_id) >= MIN_DEFERRED_BYTES
             and store.log.has_room_to_double()
         ):
@@ -317,6 +324,7 @@ class ArchiveManager:
     def _is_waiting_for_builder(self, stream: Stream) -> bool:
         return (
             stream.state == "closed"
+            and not self.is_urgent
             and get_replica_rank(stream, self._replica.name) > 0
             and self._measure_wait_seconds(stream) < PASSIVE_FRACTION * BUILD_TAKEOVER_SECONDS
         )

@@ -1,5 +1,7 @@
 """A replica's view of its runs, kept current at a cost that follows their changes."""
 
+import asyncio
+import math
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
@@ -34,6 +36,7 @@ class MetadataPoller:
         )  # those of them with several unfinished record streams
         self.listeners: list[Callable[[Run], None]] = []  # each receives every applied value
         self.needs_store_sweep = False  # set if the disk may lack changes that have no notification
+        self.polled_at = -math.inf  # event loop time at which the last successful poll began
         self._replica = replica
         self._witness = witness
         self._has_local_work = has_local_work
@@ -70,6 +73,7 @@ class MetadataPoller:
         self._cursor_revision = cursor_revision
 
     async def poll_notifications(self) -> None:
+        started_at = asyncio.get_running_loop().time()
         if not self._cursor_revision:
             await self.load_active_runs()
         applied_revision, after = 0, ""
@@ -84,6 +88,7 @@ class MetadataPoller:
             after = notifications[-1].run_id
         self._replica.streams.advance_applied_revision(applied_revision)
         self._witness.has_all_runs |= self._is_disk_current
+        self.polled_at = started_at
 
     async def _claim_cursor(self) -> int:
         """Keep this node's earlier processes from clearing notifications. Returns the revision."""

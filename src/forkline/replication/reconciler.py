@@ -7,7 +7,7 @@ import logging
 import math
 import operator
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from typing import Literal, NoReturn
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from forkline.errors import ForklineError, RunNotFoundError, StorageFullError, U
 from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.archive_placement import get_membership
+from forkline.replication.catch_up import CatchUp
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.blockers import MAX_NAMED_RUNS, find_removed_quorum
 from forkline.replication.recovery.repair import Repairer
@@ -26,6 +27,8 @@ from forkline.replication.replica_messages import (
     ApplyRun,
     Blocker,
     CheckArchive,
+    CheckLastCopies,
+    CountUnderReplicatedRuns,
     GetLoad,
     GetStatus,
     InspectCopy,
@@ -38,6 +41,7 @@ from forkline.replication.replica_messages import (
     OpenStream,
     PeekStream,
     QuorumReply,
+    ReportCopies,
     ReportCorruption,
     ScrubArchive,
     StartScrub,
@@ -45,6 +49,7 @@ from forkline.replication.replica_messages import (
     StreamContent,
 )
 from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.replication.witness.run_counts import UnderReplicatedCounts
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import ReportDeletionBlocker
 from forkline.rpc.transport import Handlers
@@ -101,6 +106,9 @@ class Reconciler:
         self._deletion_blockers: dict[str, Blocker] = {}  # by stream ID
         self._runs = runs
         self._repairer = Repairer(replica, Jobs(group))
+        self._catch_up = CatchUp(
+            replica, witness, self.poller, archiver, self._repairer, self._has_found_missing_runs
+        )
         self._reconcile_jobs: Jobs[str] = Jobs(group)
         self._reconcile_events: dict[str, asyncio.Event] = {}  # each is set when its job ends
         self._verify_jobs: Jobs[str] = Jobs(group)
@@ -113,14 +121,16 @@ class Reconciler:
         self._storage_full_run_ids: set[str] = set()  # whose lack of disk space was logged
         self._inactive_stream_ids: dict[str, list[str]] = {}  # of the replayed log, by run ID
         self._has_swept = False
+        # Starts and losses of files so far, and how many of them preceded the last finished sweep.
+        self._loss_count, self._swept_loss_count = 1, 0
         # The damage may have interrupted a scrub, and is a reason for one in any case.
         self._requested_sweeps: list[_Sweep] = [
             "scrub" if replica.store.log.has_stopped_for_damage else "local"
         ]
-        self._scrubbed_at = self._polled_at = asyncio.get_running_loop().time()
-        # `_polled_at` before each of the last two repairs. What the disk lacked at the first of
-        # these times, it has since copied or reports in its status.
-        self._comparison_times = deque([self._polled_at], maxlen=2)
+        self._scrubbed_at = asyncio.get_running_loop().time()
+        # `poller.polled_at` before each of the last two repairs. What the disk lacked at the first
+        # of these times, it has since copied or reports in its status.
+        self._comparison_times = deque([self._scrubbed_at], maxlen=2)
         if replica.archives.sizes and not witness.copies.header.is_complete:
             self._scrubbed_at = -math.inf  # the archives are of 0.1.0, or the disk is damaged
         self._nodes: dict[str, Node] | None = None
@@ -128,6 +138,7 @@ class Reconciler:
         self._removed_names: set[str] = set()
         self._membership_key: tuple[int, int] | None = None
         self._under_replicated_ids: dict[str, None] = {}  # of runs
+        self._last_copy_ids: set[str] = set()  # of runs with an archive that may be only here
         self._copied_slots = witness.copies.header.copied_slots
         self._orphaned_runs: dict[str, Run] = {}  # those that removals have left without a quorum
         self.poller.listeners += [self._follow_run, self._repairer.track_run]
@@ -135,6 +146,8 @@ class Reconciler:
     def get_handlers(self) -> Handlers:
         return {
             ApplyRun: self.apply_run,
+            CheckLastCopies: self.check_last_copies,
+            CountUnderReplicatedRuns: self.count_under_replicated_runs,
             GetLoad: self.get_load,
             GetStatus: self.get_status,
             InspectCopy: self._archiver.inspect_copy,
@@ -145,6 +158,7 @@ class Reconciler:
             ListOpenStreams: self.list_open_streams,
             PeekStream: self.peek_stream,
             ObtainArchive: self.obtain_archive,
+            ReportCopies: self._catch_up.report_copies,
             ReportCorruption: self.report_corruption,
             ScrubArchive: self.scrub_archive,
             StartScrub: self.start_scrub,
@@ -157,6 +171,7 @@ class Reconciler:
                 group.create_task(repeat_forever(step, POLL_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._check_archives, ARCHIVE_CHECK_SECONDS))
             group.create_task(self._repair_forever())
+            group.create_task(self._catch_up.run(Jobs(group)))
 
     async def load_metadata(self) -> None:
         """Adopt every node's epoch and every fence. Must succeed before the replica serves."""
@@ -194,16 +209,11 @@ class Reconciler:
         """Start both polls together, so that they share one request to the store."""
         while True:
             jobs.start("poll of nodes", self._poll_nodes)
-            jobs.start("poll of runs", self._poll_runs)
+            jobs.start("poll of runs", self.poller.poll_notifications)
             await asyncio.sleep(self._compute_poll_interval())
 
     def _compute_poll_interval(self) -> float:
         return max(POLL_INTERVAL_SECONDS, len(self._member_names) / MAX_POLLS_PER_SECOND)
-
-    async def _poll_runs(self) -> None:
-        started_at = asyncio.get_running_loop().time()
-        await self.poller.poll_notifications()
-        self._polled_at = started_at
 
     async def _poll_nodes(self) -> None:
         await self._load_nodes()
@@ -241,18 +251,37 @@ class Reconciler:
         return await replica.check_archive(CheckArchive(stream))
 
     async def get_load(self, request: GetLoad) -> NodeLoad:
-        is_full = self._is_storage_full() or self._archiver.lacks_space(request.stream_id)
-        return NodeLoad(len(self.poller.open_run_ids), is_full)
-
-    def _is_storage_full(self) -> bool:
-        replica = self._replica
-        return (
-            replica.store.log.disk.get_free_bytes() < replica.context.settings.reserved_disk_bytes
+        return NodeLoad(
+            len(self.poller.open_run_ids), self._archiver.lacks_space(request.stream_id)
         )
+
+    async def count_under_replicated_runs(
+        self, request: CountUnderReplicatedRuns
+    ) -> UnderReplicatedCounts:
+        return self._witness.run_counts.count_under_replicated(
+            request.answering_names, request.replication_factor
+        )
+
+    async def check_last_copies(self, request: CheckLastCopies) -> bool:
+        return bool(self._last_copy_ids) or not self._has_swept_without(request.removed_names)
+
+    def _has_swept_without(self, removed_names: Iterable[str]) -> bool:
+        return self._has_swept and self._removed_names.issuperset(removed_names)
+
+    def _has_found_missing_runs(self) -> bool:
+        """Unlike `_has_swept`, this stays true when the membership changes."""
+        return self._swept_loss_count == self._loss_count and not self.poller.needs_store_sweep
+
+    def _note_possible_loss(self) -> None:
+        """The disk may lack data of any run, so the node is unready until after the next sweep."""
+        self._has_swept = False
+        self._loss_count += 1
+        self._catch_up.begin_comparison()
 
     async def get_status(self, request: GetStatus) -> ReplicaStatus:
         replica, log = self._replica, self._replica.store.log
-        lagging_ids = dict.fromkeys(map(get_run_id, self._repairer.list_lagging_streams()))
+        missed_batches = self._repairer.list_missed_batches()
+        lagging_ids = dict.fromkeys(get_run_id(stream.stream_id) for stream, _ in missed_batches)
         further_ids = [run_id for run_id in lagging_ids if run_id not in self._under_replicated_ids]
         run_ids = itertools.chain(self._under_replicated_ids, further_ids)
         refusal = self._witness.refusal
@@ -260,10 +289,11 @@ class Reconciler:
         return ReplicaStatus(
             open_run_count=len(self.poller.open_run_ids),
             recovering_run_count=len(self._repairer.list_recovering_streams()),
+            is_caught_up=self._catch_up.is_caught_up,
+            catch_up_stream_count=self._catch_up.blocking_stream_count,
             missing_archive_count=len(self._missing_archives),
             pending_run_count=len(self._pending_versions),
-            has_checked_archives=self._has_swept
-            and {*request.removed_names} <= self._removed_names
+            has_checked_archives=self._has_swept_without(request.removed_names)
             and request.membership_key in (None, self._membership_key),
             is_stale=age_seconds > MAX_COMPARISON_AGE_SECONDS + self._compute_poll_interval(),
             under_replicated_run_count=len(self._under_replicated_ids) + len(further_ids),
@@ -274,7 +304,7 @@ class Reconciler:
             archive_bytes=sum(replica.archives.sizes.values()),
             log_bytes=sum(segment.size for segment in log.segments.values()),
             free_bytes=log.disk.get_free_bytes(),
-            is_storage_full=self._is_storage_full(),
+            is_storage_full=replica.is_storage_full(),
             corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
             is_scrubbing=bool(self._requested_sweeps) or self.poller.needs_store_sweep,
             has_metadata_copy=self._witness.has_metadata_copy and not self._has_unrecorded_repair(),
@@ -374,7 +404,7 @@ class Reconciler:
     async def _repair_forever(self) -> NoReturn:
         while True:
             self._replica.store.log.record_caught_up(not self._repairer.list_recovering_streams())
-            polled_at = self._polled_at
+            polled_at = max(self.poller.polled_at, self._comparison_times[-1])
             if await self._repairer.repair_changes():
                 self._comparison_times.append(polled_at)
             self._replica.require_current_epoch()
@@ -417,6 +447,7 @@ class Reconciler:
                 run.version, self._pending_versions.get(run.run_id, 0)
             )
             self._note_missing_archives(run, has_failed=False)
+        self._catch_up.track_run(run)
         # Such a run may have no replica left, so its home group reports it too.
         if find_removed_quorum(run, self._removed_names):
             self._orphaned_runs[run.run_id] = run
@@ -435,6 +466,16 @@ class Reconciler:
             self._under_replicated_ids[run.run_id] = None
         else:
             self._under_replicated_ids.pop(run.run_id, None)
+        if self._removed_names and any(map(self._may_be_last_copy, streams)):
+            self._last_copy_ids.add(run.run_id)
+        else:
+            self._last_copy_ids.discard(run.run_id)
+
+    def _may_be_last_copy(self, stream: Stream) -> bool:
+        """A removed node stays in `stream.replicas` until its successors have the archive."""
+        removed_count = len(self._removed_names.intersection(stream.replicas))
+        has_archive = self._replica.archives.has_intact_archive(stream.stream_id)
+        return has_archive and removed_count >= max(len(stream.epochs) - 1, 1)
 
     def _note_missing_archives(self, run: Run, *, has_failed: bool) -> None:
         if not run.is_deleted and any(self._lacks_records(s, has_failed) for s in run.streams):
@@ -503,6 +544,7 @@ class Reconciler:
                 if not self._pending_versions[run_id]:  # else the run has been stored meanwhile
                     del self._pending_versions[run_id]
                 return
+            self._catch_up.track_run(run)
             await self._reconcile_streams(run)
             if not self._witness.needs_copy(run):  # its last archive has left this disk
                 await self._witness.observe_runs([run])
@@ -537,7 +579,8 @@ class Reconciler:
             self._scrubbed_at = now
             self._request_sweep("scrub")
         if self.poller.needs_store_sweep:
-            self.poller.needs_store_sweep = self._has_swept = False
+            self.poller.needs_store_sweep = False
+            self._note_possible_loss()
             self._requested_sweeps = ["store", *(s for s in self._requested_sweeps if s == "scrub")]
         if self._copied_slots != self._witness.copies.header.copied_slots:
             has_lost_slots = any(
@@ -547,7 +590,7 @@ class Reconciler:
             if has_lost_slots:
                 self._request_sweep("local")
         while self._requested_sweeps:
-            sweep = self._requested_sweeps[0]
+            sweep, loss_count = self._requested_sweeps[0], self._loss_count
             await self._replica.context.directory.refresh()
             if sweep == "scrub":
                 await self._witness.verify_table()
@@ -560,13 +603,20 @@ class Reconciler:
                 if sweep == "scrub":
                     await self._scrub_run(run)
                 self._mark_if_pending(run)
+            while await self._witness.count_next_runs(SWEEP_PAGE_SIZE):
+                pass  # the first sweep has read the store, and not the disk's copies
             del self._requested_sweeps[0]
+            self._swept_loss_count = loss_count
             self._has_swept |= not self._requested_sweeps
 
     async def _iterate_copies(self) -> AsyncIterator[Run]:
         """Yield the disk's copies, and drop those of slots that have moved away."""
         witness, after = self._witness, ""
-        while runs := await witness.list_runs(after, SWEEP_PAGE_SIZE):
+        while runs := await (
+            witness.count_next_runs(SWEEP_PAGE_SIZE)
+            if after == witness.run_counts.cursor
+            else witness.list_runs(after, SWEEP_PAGE_SIZE)
+        ):
             for run in runs:
                 yield run
             await witness.observe_runs([run for run in runs if not witness.needs_copy(run)])
@@ -574,9 +624,12 @@ class Reconciler:
 
     async def _check_archives(self) -> None:
         """Detect files that vanish under the running process. Only a sweep finds their runs."""
-        if paths := await self._replica.archives.check_next_files():
+        archives = self._replica.archives
+        if paths := await archives.check_next_files():
+            self._note_possible_loss()
+            paths += await archives.check_all_files()
             logger.error("%d archives were removed or resized, such as %s", len(paths), paths[0])
-            self._has_swept = False
+            self._note_possible_loss()  # a sweep that began meanwhile has missed some of them
             self._request_sweep("local")
 
     async def _scrub_run(self, run: Run) -> None:

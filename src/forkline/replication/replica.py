@@ -233,6 +233,9 @@ class Replica:
                 f"{self.name} has {max(free_bytes, 0)} bytes free and reserves {reserved_bytes}"
             )
 
+    def is_storage_full(self) -> bool:
+        return self.store.log.disk.get_free_bytes() < self.context.settings.reserved_disk_bytes
+
     def require_current_epoch(self) -> None:
         """Raise `SupersededError` if the store or a peer reported a later epoch of this node."""
         if (epoch := self.epochs[self.name]) > self.epoch:

@@ -169,10 +169,36 @@ class InspectCopy(PeerRequest, frozen=True):
 
 
 class CopyState(msgspec.Struct, frozen=True):
-    """What a replica has of a final stream."""
+    """What a replica has of a stream."""
 
-    may_have_archive: bool
+    has_archive: bool
+    may_have_archive: bool  # also true for a file that is marked as damaged, until its second check
     batches: BatchSet  # empty if they are known to give another digest than an archived stream's
+
+
+class ReportCopies(PeerRequest, frozen=True):
+    """Reply: `CopyReport`. See `forkline.replication.catch_up`."""
+
+    streams: dict[str, bool]  # by stream ID: whether the stream is archived
+
+
+class CopyReport(msgspec.Struct, frozen=True, kw_only=True):
+    copies: dict[str, CopyState]  # by stream ID
+    poll_age_seconds: float  # since its last successful poll of the metadata store
+    is_recovering: bool  # it may lack batches of open streams that its node has confirmed
+
+
+class CheckLastCopies(PeerRequest, frozen=True):
+    """Reply: whether the removal of these nodes may have left an archive on this replica alone."""
+
+    removed_names: tuple[str, ...]
+
+
+class CountUnderReplicatedRuns(PeerRequest, frozen=True):
+    """Reply: `UnderReplicatedCounts`."""
+
+    answering_names: list[str]  # of the members
+    replication_factor: int
 
 
 class ObtainArchive(PeerRequest, frozen=True):

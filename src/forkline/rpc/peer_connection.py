@@ -19,7 +19,7 @@ import msgspec
 from forkline.errors import LimitExceededError
 from forkline.rpc.transport import Endpoint
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
 FRAME_HEADER = struct.Struct("<IQ?")  # body size, call ID, whether the body is an error
 TOKEN_SIZE = 32
 MAX_FRAME_BYTES = 2**30

@@ -47,6 +47,7 @@ _REPLICA_GAUGES = {
     "recovering_run_count": ("recovering_runs", "Runs that this node is catching up on."),
     "blocked_run_count": ("blocked_runs", "Runs that wait for another node or a disk."),
     "missing_archive_count": ("missing_archives", "Archives that this node has yet to obtain."),
+    "is_caught_up": ("caught_up", "1 if this node holds its share of the data."),
     "archive_count": ("archives", "Archives that this node stores."),
     "archive_bytes": ("archive_bytes", "Size of this node's archives."),
     "log_bytes": ("log_bytes", "Size of this node's log."),
@@ -158,6 +159,11 @@ def _collect_cluster(node_name: str, cluster: ClusterStatus | None) -> Iterator[
         for state in _NODE_STATES:
             states.add_metric([state], sum(node.state == state for node in nodes))
         yield states
+        yield GaugeMetricFamily(
+            "forkline_cluster_under_replicated_runs",
+            "Runs with fewer copies on answering members than the replication factor.",
+            cluster.under_replicated_run_count,
+        )
     if replica is not None:
         for field_name, (name, description) in _REPLICA_GAUGES.items():
             value = getattr(replica, field_name)

@@ -20,11 +20,18 @@ from forkline.replication.recovery.blockers import (
     format_runs,
     group_blockers,
 )
-from forkline.replication.replica_messages import Blocker, GetStatus, ListBlockers, StartScrub
+from forkline.replication.replica_messages import (
+    Blocker,
+    CountUnderReplicatedRuns,
+    GetStatus,
+    ListBlockers,
+    StartScrub,
+)
 from forkline.replication.witness.confirmation import StoreAudit
 from forkline.replication.witness.handoff import describe_handoff
 from forkline.replication.witness.homes import FORMING_CLUSTER_MESSAGE
 from forkline.replication.witness.lost_homes import describe_lost_home, find_lost_homes
+from forkline.replication.witness.run_counts import UnderReplicatedCounts
 from forkline.replication.witness.store_witness import RECOVERY_HINT
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
@@ -92,7 +99,9 @@ class ClusterService:
             is_metadata_available = False
         nodes = self._list_nodes()
         membership = get_membership(self._context)
-        replicas = await self._collect_statuses()
+        replicas, under_replicated_count = await self._count_live_copies(
+            await self._collect_statuses()
+        )
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
         problems += refusals[:1] + await self._describe_blockers(replicas)
@@ -111,13 +120,23 @@ class ClusterService:
                 if not r.has_metadata_copy
             )
         problems += describe_handoff(self._context, layout) if is_metadata_available else []
+        if under_replicated_count and len(replicas) < len(nodes):
+            problems.append(
+                f"{under_replicated_count} runs have fewer than {replication_factor} copies on "
+                "nodes that answer; `forkline cluster remove` replaces a destroyed node's copies"
+            )
         is_metadata_available &= not refusals
         if is_metadata_available and not problems:  # most of those make a node stale too
-            problems += (f"node {n} {STALE_MESSAGE}" for n, r in replicas.items() if r.is_stale)
+            problems += (
+                f"node {name} {STALE_MESSAGE if replica.is_stale else _describe_catch_up(replica)}"
+                for name, replica in replicas.items()
+                if replica.is_stale or not replica.is_caught_up
+            )
         is_ready = all(status.state == "ready" for status in statuses)
         return ClusterStatus(
             nodes=statuses,
             problems=problems,
+            under_replicated_run_count=under_replicated_count,
             replication_factor=replication_factor,
             is_metadata_available=is_metadata_available,
             is_healthy=is_metadata_available and is_ready and not problems,
@@ -131,7 +150,11 @@ class ClusterService:
         )
 
     async def check_ready(self) -> None:
-        """Raise `UnavailableError` unless this node's replica counts toward every quorum."""
+        """Raise `UnavailableError` unless any one other node may be stopped or wiped.
+
+        The replica must count toward every quorum, and have caught up as
+        `forkline.replication.catch_up` defines it.
+        """
         status = await self.get_local_status()
         if status.metadata_error:
             raise UnavailableError(
@@ -147,6 +170,11 @@ class ClusterService:
             raise UnavailableError(
                 f"the node is still recovering {count} runs{hint}",
                 damaged_run_count=status.damaged_run_count,
+            )
+        if not status.is_caught_up:
+            raise UnavailableError(
+                f"the node {_describe_catch_up(status)}",
+                needs_operator=status.is_storage_full and status.catch_up_stream_count > 0,
             )
         await self._contact_checks.get(None)
 
@@ -190,6 +218,35 @@ class ClusterService:
         removed_names = tuple(sorted(context.directory.list_removed_names()))
         request = GetStatus(removed_names, get_membership(context).compute_key())
         return await broadcast(context, names, request, ReplicaStatus)
+
+    async def _count_live_copies(
+        self, replicas: dict[str, ReplicaStatus]
+    ) -> tuple[dict[str, ReplicaStatus], int]:
+        """Return `replicas` with the runs that count on silent nodes, and the cluster's count.
+
+        The replicas report numbers and not IDs. If several causes affect different runs at once,
+        the counts are therefore lower bounds: those of the cause that affects the most runs.
+        """
+        membership = get_membership(self._context)
+        counts: dict[str, UnderReplicatedCounts] = {}
+        if len(replicas) < len(self._list_nodes()) or any(
+            replica.under_replicated_run_count for replica in replicas.values()
+        ):
+            member_names = list(membership.list_members(replicas))
+            request = CountUnderReplicatedRuns(member_names, membership.replication_factor)
+            counts = await broadcast(self._context, member_names, request, UnderReplicatedCounts)
+        replicas = replicas | {
+            name: replace(replicas[name], under_replicated_run_count=count.run_count)
+            for name, count in counts.items()
+            if count.run_count > replicas[name].under_replicated_run_count
+        }
+        return replicas, max(
+            [
+                sum(count.first_replica_run_count for count in counts.values()),
+                *(replica.under_replicated_run_count for replica in replicas.values()),
+                *(replica.missing_archive_count for replica in replicas.values()),
+            ]
+        )
 
     async def _wait_for_replicas(self) -> None:
         """Let the replicas find the runs that a change affects. Until then, the status fails."""
@@ -301,7 +358,9 @@ class ClusterService:
             state = "unreachable"
         elif replica.is_storage_full:
             state = "storage_full"
-        elif replica.recovering_run_count or not replica.has_metadata_copy:
+        elif replica.recovering_run_count or not (
+            replica.has_metadata_copy and replica.is_caught_up
+        ):
             state = "recovering"
         return NodeStatus(
             name=node.name,
@@ -333,6 +392,16 @@ def _require_remaining_majorities(name: str, runs: list[Run], nodes: dict[str, N
         )
 
 
+def _describe_catch_up(replica: ReplicaStatus) -> str:
+    """Return the predicate of a sentence. It is served without a token, so it names no run."""
+    if not replica.catch_up_stream_count:
+        return "is still comparing its disk with etcd and its peers"
+    return (
+        f"has yet to copy {replica.catch_up_stream_count} archives or open runs from its peers; "
+        "that needs disk space, and each peer that may hold the last copy of one"
+    )
+
+
 def _describe_problem(node: Node, status: NodeStatus) -> str | None:
     if (replica := status.replica) is None:
         if node.protocol_version != WIRE_VERSION:
@@ -347,7 +416,7 @@ def _describe_problem(node: Node, status: NodeStatus) -> str | None:
             f"node {node.name} lacks the archives of {replica.missing_archive_count} runs, and "
             "copies them while a peer that holds them is up; its log names a run that none holds"
         )
-    if replica.under_replicated_run_count:
+    if replica.under_replicated_run_ids:  # a silent node is a problem of its own
         return (
             f"node {node.name} holds {replica.under_replicated_run_count} runs that lack replicas "
             f"or count on a leaving node, such as {', '.join(replica.under_replicated_run_ids)}; "

@@ -112,6 +112,13 @@ class ArchiveStore:
         await self._sync_markers()
         return changed_paths
 
+    async def check_all_files(self) -> list[str]:
+        """Like `check_next_files`, for every archive."""
+        self._unchecked_paths, changed_paths = list(self.sizes), []
+        while self._unchecked_paths:
+            changed_paths += await self.check_next_files()
+        return changed_paths
+
     async def read(self, stream_id: str, offset: int, size: int) -> bytes:
         path = self.require_archive(stream_id)
         [data] = await self.disk.run(lambda: self.disk.read_ranges(path, [(offset, size)]))

@@ -89,8 +89,12 @@ class Repairer:
         self._recovering_ids = dict.fromkeys(stream.stream_id for stream in recovering)
         return recovering
 
-    def list_lagging_streams(self) -> list[str]:
-        """Return the IDs of the streams whose peers may have batches that this node has missed."""
+    def list_streams(self) -> list[Stream]:
+        """Return this node's open and fenced streams."""
+        return list(self._streams.values())
+
+    def list_missed_batches(self) -> list[tuple[Stream, BatchSet | None]]:
+        """Return the batches that peers have and this node has missed. None: not yet compared."""
         find_missing = self._replica.store.find_missing
         self._missed_batches = {
             stream_id: batches
@@ -98,7 +102,7 @@ class Repairer:
             if self._list_peers(self._streams[stream_id])
             and (batches is None or find_missing(stream_id, batches))
         }
-        return list(self._missed_batches)
+        return [(self._streams[key], batches) for key, batches in self._missed_batches.items()]
 
     async def repair_changes(self) -> bool:
         """List the peers once, and start pulling what this node lacks. Return whether any answered.
@@ -159,10 +163,10 @@ class Repairer:
             )
             for peer in () if missing else items:
                 self._unlisted_ids.get(peer, {}).pop(stream_id, None)
-            overdue = previously_missing.get(stream_id, {})
             is_first = self._missed_batches.get(stream_id, {}) is None
+            overdue = missing if is_first else previously_missing.get(stream_id, {})
             if items and (is_first or overdue) and stream_id in self._streams:
-                self._missed_batches[stream_id] = missing if is_first else overdue
+                self._missed_batches[stream_id] = overdue
             is_caught_up = self._replica.streams.is_caught_up(stream)
             if not is_caught_up and any(item.is_fenced for item in items.values()):
                 # This disk and a restored store may both have lost the fence.

@@ -13,7 +13,6 @@ Any node can repeat or finish these steps.
 import asyncio
 import functools
 import logging
-import operator
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -168,10 +167,9 @@ class Handoffs:
             and layout.layout_id != self._followed_id
             and not layout.source_groups
         ):
-            slots, copied = witness.build_slot_flags(), witness.copies.header.copied_slots
-            if not copied or any(map(operator.gt, slots, copied)):
+            if not witness.has_copied_slots():
                 await witness.copy_slots()
-            elif slots != copied:
+            elif (slots := witness.build_slot_flags()) != witness.copies.header.copied_slots:
                 await witness.update_header(copied_slots=slots)
             self._followed_id = layout.layout_id
 

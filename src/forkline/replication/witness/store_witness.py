@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import operator
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import NoReturn
@@ -27,6 +28,7 @@ from forkline.metadata.registry import (
 from forkline.replication.witness.deletion_markers import DeletionMarkers
 from forkline.replication.witness.former_cluster import claim_store, describe_other_claim
 from forkline.replication.witness.listing_index import IndexPage
+from forkline.replication.witness.run_counts import RunCounts
 from forkline.replication.witness.token_chain import COVER_INTERVAL_SECONDS, TokenChain
 from forkline.replication.witness.witness_messages import StaleMetadataError
 from forkline.replication.witness.witness_store import (
@@ -68,6 +70,8 @@ class Witness:
         self.copies = copies
         self.refusal: StaleMetadataError | None = None  # the outcome of the last comparison
         self.listeners: list[Callable[[Run], None]] = []  # each receives every newly stored value
+        self.run_counts = RunCounts(context.settings.name)
+        self._counting_lock = asyncio.Lock()  # keeps writes from overlapping `count_next_runs`
         self._archives = archives
         self._markers = DeletionMarkers(archives.disk, copies.header.generation.number)
         self._context = context
@@ -278,6 +282,21 @@ class Witness:
         slots = self.layout.list_slots(self._name)
         return bytes(slot in slots for slot in range(SLOT_COUNT))
 
+    def has_copied_slots(self) -> bool:
+        """Whether the disk has the runs of its slots. During a handoff, the source has them."""
+        slots, copied = self.build_slot_flags(), self.copies.header.copied_slots
+        has_all = bool(copied) and not any(map(operator.gt, slots, copied))
+        return has_all or bool(self.layout.source_groups)
+
+    async def count_next_runs(self, limit: int) -> list[Run]:
+        """Add the next copies to `run_counts`, and return them. Returns none once it has all."""
+        async with self._counting_lock:
+            if (after := self.run_counts.cursor) is None:
+                return []
+            runs = await self.list_runs(after, limit)
+            self.run_counts.add_page(runs)
+            return runs
+
     async def read_copy(self, run_id: str) -> RunCopy | None:
         with self._defer_fatal_errors():
             return await self.copies.read_copy(run_id)
@@ -406,13 +425,20 @@ class Witness:
             anchor=anchor,
             second_anchor=second_anchor,
             completeness=self._compute_completeness(nodes or {}),
+            may_lack_archives=stored.may_lack_archives or not stored.is_complete,
             voted_revision=anchor.revision if anchor and self.may_vote else stored.voted_revision,
         )
         header = replace(header, **fields)
         nodes = None if nodes == self.copies.nodes else nodes
         is_due = uptime_seconds > stored.uptime_seconds + UPTIME_SAVE_SECONDS
         if changes or nodes or is_due or header != stored:
-            await self.copies.write(replace(header, uptime_seconds=uptime_seconds), changes, nodes)
+            header = replace(header, uptime_seconds=uptime_seconds)
+            async with self._counting_lock:
+                await self.copies.write(header, changes, nodes)
+                for previous, copy in changes:
+                    self.run_counts.replace_run(
+                        previous.run if previous else None, copy.run if copy else None
+                    )
 
     def _compute_completeness(self, nodes: Mapping[str, Node]) -> Completeness:
         if self.has_all_runs and self.may_vote:

@@ -1,0 +1,63 @@
+"""Counts of a replica's runs by the nodes that store them. No I/O.
+
+Runs on the same groups share one counter. So the cost of counting the runs that a dead node leaves
+under-replicated depends on the number of groups, and not on the number of runs.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+import msgspec
+
+from forkline.metadata.group_layout import Names
+from forkline.metadata.model import Run
+
+
+class UnderReplicatedCounts(msgspec.Struct, frozen=True):
+    run_count: int
+    # Those of which this node is the first answering replica by name. These add up over all nodes.
+    first_replica_run_count: int
+
+
+class RunCounts:
+    """One scan of the node's copies fills the counters, and `replace_run` keeps them current.
+
+    The caller must not change a copy between reading a page and passing it to `add_page`.
+    """
+
+    def __init__(self, node_name: str) -> None:
+        self.cursor: str | None = ""  # the last run ID of the scan; None once it has ended
+        self._node_name = node_name
+        self._counts: Counter[frozenset[Names]] = Counter()  # by the replicas of each stream
+
+    def add_page(self, runs: Sequence[Run]) -> None:
+        """Count the copies that follow `cursor`. An empty page ends the scan."""
+        for run in runs:
+            self._add_count(run, 1)
+        self.cursor = runs[-1].run_id if runs else None
+
+    def replace_run(self, previous: Run | None, current: Run | None) -> None:
+        for run, increment in (previous, -1), (current, 1):
+            if run and (self.cursor is None or run.run_id <= self.cursor):
+                self._add_count(run, increment)
+
+    def count_under_replicated(
+        self, answering_names: Collection[str], replication_factor: int
+    ) -> UnderReplicatedCounts:
+        """Count the runs with a stream on fewer than `replication_factor` of `answering_names`."""
+        run_count = first_replica_run_count = 0
+        answering = set(answering_names)
+        for groups, count in self._counts.items():
+            live_groups = [answering.intersection(names) for names in groups]
+            if min(map(len, live_groups)) < replication_factor:
+                run_count += count
+                if min(set.union(*live_groups), default=None) == self._node_name:
+                    first_replica_run_count += count
+        return UnderReplicatedCounts(run_count, first_replica_run_count)
+
+    def _add_count(self, run: Run, increment: int) -> None:
+        groups = frozenset(tuple(sorted(s.replicas)) for s in run.streams if not s.is_abandoned)
+        if not run.is_deleted and any(self._node_name in names for names in groups):
+            self._counts[groups] += increment
+            if not self._counts[groups]:
+                del self._counts[groups]
