@@ -38,12 +38,14 @@ from tests.simulator.unchecked_steps import (
 
 
 async def create_run_outside_home(cluster):
-    """Return the ID of an open run with a record, its replicas and its home group."""
+    """Return the ID of the only open run, which has a record; its replicas; its home group."""
     for run_id in map(str, range(20)):
         names = await create_run(cluster.machines[0], run_id)
         if set(names).isdisjoint(cluster.list_homes(run_id)[0].names):
             replicas = [cluster.nodes[name] for name in names]
             await submit_records(replicas[0], [0], run_id)
+            for earlier_id in map(str, range(int(run_id))):
+                await delete_run(replicas[0], earlier_id)
             return run_id, replicas, [m for m in cluster.machines if m not in replicas]
     pytest.fail("each of 20 runs was placed on its home group")
 

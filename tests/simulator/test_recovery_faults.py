@@ -24,7 +24,7 @@ from forkline.service import cluster_service
 from tests.simulator.cluster import ClusterOptions
 from tests.simulator.metadata import METADATA_NAME, StoreImage
 from tests.simulator.network import Blockage
-from tests.simulator.progress import wait_until_resolved
+from tests.simulator.progress import stop_machines, wait_until_resolved
 from tests.simulator.reducers import Document, create_record
 from tests.simulator.simulation import run_scenario
 from tests.simulator.store_faults import is_store_accepted, restart_to_recover
@@ -791,5 +791,28 @@ def test_recovery_keeps_a_seal_whose_other_holder_was_removed(monkeypatch):
         await recover_store(cluster, cluster.metadata.take_image())
         assert (await call_ingress(third, lambda i: i.runs.get_run(RUN_ID))).state == "sealed"
         assert await seal_run(first) == original
+
+    run_steps(steps)
+
+
+def test_old_disk_counts_as_missing_although_it_has_yet_to_read_the_last_merge():
+    async def steps(cluster):
+        emptied, witness, old = cluster.machines
+        await stop_machines([old], is_reboot=False)
+        old_volume, old.is_offline = old.file_system.export_volume(), False
+        await start_machines([old])  # only `witness` will know of this epoch
+        await stop_machines([witness])
+        await create_run(old)
+        delete_files(emptied, "")
+        old.lose_power()
+        old.file_system.mount_volume(old_volume)
+        await recover_store(cluster, EMPTY_STORE)
+        reads = Blockage(frozenset([METADATA_NAME]), frozenset([old.replica_name]), True)
+        cluster.network.blockages.append(reads)
+        witness.is_offline = False
+        await start_machines([witness])
+        cluster.network.unblock(reads)
+        await asyncio.sleep(3)
+        assert not cluster.metadata.is_in_order(), "the recovery has ended without the run"
 
     run_steps(steps)

@@ -163,10 +163,10 @@ class Repairer:
             )
             for peer in () if missing else items:
                 self._unlisted_ids.get(peer, {}).pop(stream_id, None)
+            overdue = previously_missing.get(stream_id, {})
             is_first = self._missed_batches.get(stream_id, {}) is None
-            overdue = missing if is_first else previously_missing.get(stream_id, {})
             if items and (is_first or overdue) and stream_id in self._streams:
-                self._missed_batches[stream_id] = overdue
+                self._missed_batches[stream_id] = missing if is_first else overdue
             is_caught_up = self._replica.streams.is_caught_up(stream)
             if not is_caught_up and any(item.is_fenced for item in items.values()):
                 # This disk and a restored store may both have lost the fence.

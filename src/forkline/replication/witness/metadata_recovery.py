@@ -350,6 +350,7 @@ class _Recovery:
             await self._registry.commit_node(node, revision, {}, {})
 
     async def _list_copies(self, request: ListCopies) -> CopyPage:
+        await self._context.directory.refresh()  # a peer's merge can show that this disk is old
         runs = await self._witness.list_runs(request.after, request.limit)
         header = self._copies.header
         revision = None if self._local_checkpoint.is_continuous else header.voted_revision
@@ -364,12 +365,15 @@ class _Recovery:
 
     async def _rebuild_if_first(self, *, may_omit_nodes: bool) -> None:
         context, settings = self._context, self._context.settings
-        requests = dict.fromkeys(await context.directory.refresh(), ListCopies("", 0))
+        epochs = {name: node.epoch for name, node in (await context.directory.refresh()).items()}
+        requests = dict.fromkeys(epochs, ListCopies("", 0))
         pages = await call_replicas(context.transport, requests, CopyPage, PROBE_TIMEOUT_SECONDS)
         # A node merges its copies of the entries before it responds, so this list has them all.
         nodes = await context.directory.refresh()
         is_first = min(pages, default=None) == settings.name or settings.allow_missing_nodes
-        if nodes.keys() != requests.keys() or not (is_first or may_omit_nodes):
+        # An old disk can count as complete in a reply that preceded the merge of its last epoch.
+        has_changed = epochs != {name: node.epoch for name, node in nodes.items()}
+        if has_changed or not (is_first or may_omit_nodes):
             return
         names = {name for name, node in nodes.items() if node.membership != "removed"}
         replica_count = get_replication_factor(settings, nodes.values())
