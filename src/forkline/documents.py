@@ -32,6 +32,7 @@ from forkline.schema import (
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
 MAX_DOCUMENT_VALUES = MAX_ROSTER_LENGTH + 1000
+MAX_VALUES_WITH_TESTS = 4_000_000  # of a document whose roster lists tests
 _MAX_FIELD_DEPTH = 3  # a value of `missing_score` by metric, in `sides`
 _NAMING_FIELDS = (
     "metric",
@@ -67,14 +68,16 @@ def _check_value_count(text: str) -> None:
     """Refuse JSON whose values would take seconds and gigabytes to build."""
     if len(text) <= MAX_DOCUMENT_VALUES:
         return
+    max_count = MAX_VALUES_WITH_TESTS if '"tests"' in text else MAX_DOCUMENT_VALUES
     unescaped = text.replace("\\\\", "").replace('\\"', "")
     # Each value after the first follows one of these characters, outside a string.
-    structure = "".join(unescaped.split('"', 2 * MAX_DOCUMENT_VALUES + 1)[::2])
+    structure = "".join(unescaped.split('"', 2 * max_count + 1)[::2])
     string_count = unescaped.count('"') // 2
-    if max(string_count, sum(map(structure.count, ",:[{"))) > MAX_DOCUMENT_VALUES:
+    if max(string_count, sum(map(structure.count, ",:[{"))) > max_count:
         raise LimitExceededError(
-            f"the request body exceeds the limit of {MAX_DOCUMENT_VALUES:,} JSON keys and values; "
-            f"a roster holds at most {MAX_ROSTER_LENGTH:,} IDs",
+            f"the request body exceeds the limit of {max_count:,} JSON keys and values; "
+            f"a roster holds at most {MAX_ROSTER_LENGTH:,} IDs, and its packed form lists each "
+            "test once",
             field="body",
         )
 

@@ -148,7 +148,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     worker_count: int
     reexecuted_worker_count: int  # workers with more than one distinct record
     expected_workers: int | None
-    is_incomplete: bool  # some expected workers have no record
+    is_incomplete: bool  # some expected workers, or cells of the roster, have no record
     record_set_digest: str
     estimate: float | None
     interval: Interval | None
@@ -161,6 +161,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     missing_worker_count: int | None = None  # roster IDs without a record; omitted without a roster
     # Those of them whose roster entry lists tests. `missing_scores` includes their tests.
     planned_missing_worker_count: int = 0
+    # The tests and repeats of the roster that no record has reported; omitted if it lists none.
+    missing_cell_count: int | None = None
     has_planned_tests: bool = False  # every entry of the roster lists its tests
     # Only if workers are missing: the largest `sample_count` of a record, over their mean.
     max_sample_ratio: float | None = None

@@ -165,11 +165,36 @@ class RunOptions(MethodOptions, frozen=True, kw_only=True):
     partition_count: Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)] | None = None
 
 
+class PackedRosterEntry(
+    msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True, gc=False
+):
+    """The tests that a worker or a trial should report."""
+
+    worker_id: str | None = None
+    trial: str | None = None
+    test_indexes: str  # inclusive ranges of indexes into `Roster.tests`, such as "0-179,200"
+    repeats: int = 1
+    lineage: tuple[str, ...] = ()
+
+
+class Roster(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """What a run expects, in the packed form that lists each test once."""
+
+    worker_ids: list[str]  # sorted in a reply, and including those of `entries`
+    tests: list[str] = []
+    tags: dict[str, list[str | None]] = {}  # by name: the value for each of `tests`
+    entries: list[PackedRosterEntry] = []
+
+
 class RunRequest(RunOptions, frozen=True, kw_only=True):
     """The body of `PUT /v1/runs/{run_id}`."""
 
-    # The IDs of the expected workers. It implies `expected_workers`.
-    roster: Annotated[list[str], Meta(min_length=1, max_length=MAX_ROSTER_LENGTH)] | None = None
+    # Worker IDs, which imply `expected_workers`, or objects that list tests.
+    roster: (
+        Annotated[list[str | dict[str, Any]], Meta(min_length=1, max_length=MAX_ROSTER_LENGTH)]
+        | Roster
+        | None
+    ) = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -182,13 +207,18 @@ class RunRequest(RunOptions, frozen=True, kw_only=True):
 class RestoredRunRequest(RunRequest, frozen=True, kw_only=True):
     """The body of `PUT /v1/runs/{run_id}/restore`. Its names are not normalized."""
 
-    roster_digest: Annotated[str, Meta(max_length=64)] | None = None  # if `roster` was given up
+    # These are as in `RunConfig`, and apply if `roster` was given up.
+    roster_digest: Annotated[str, Meta(max_length=64)] | None = None
+    planned_entry_count: Annotated[int, Meta(ge=0, le=10**9)] = 0
+    planned_cell_count: Annotated[int, Meta(ge=0, le=10**9)] = 0
 
 
 class RunConfig(RunOptions, frozen=True, kw_only=True):
     """A run's configuration in the metadata store. It never changes."""
 
     roster_digest: str | None = None  # the roster itself is a stream of the run
+    planned_entry_count: int = 0  # distinct entries of the roster that list tests
+    planned_cell_count: int = 0  # distinct (worker or trial, test, repeat) of those entries
 
     def get_pooling_options(self) -> PoolingOptions:
         """Return the options of the run's own result."""
@@ -233,6 +263,9 @@ class RunInfo(
     is_pinned: bool = False  # exempt from retention
     may_lack_pin: bool = False  # only given-up disks may know of a pin, so retention keeps it too
     roster_digest: str | None = None  # None without a roster
+    planned_entry_count: int = 0  # distinct entries of the roster that list tests
+    planned_cell_count: int = 0  # distinct (worker or trial, test, repeat) of those entries
+    missing_cell_count: int | None = None  # those that no record has reported; None if unknown
     lost_disks: list[str] = []  # as in a result, but for the late records too
     require_scores: bool = False
     initial_labels: dict[str, str] | None = None  # those of the creation, if `labels` differ
@@ -340,13 +373,7 @@ class RunPage(msgspec.Struct, frozen=True, kw_only=True):
     next_cursor: str | None
 
 
-class Roster(msgspec.Struct, frozen=True):
-    """The sorted IDs of the workers that a run expects."""
-
-    worker_ids: list[str]
-
-
-class MissingWorkers(msgspec.Struct, frozen=True, kw_only=True):
+class MissingWorkers(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A run's workers compared with its roster. The lists are sorted, and cut off at `limit`."""
 
     run_id: str
@@ -355,6 +382,12 @@ class MissingWorkers(msgspec.Struct, frozen=True, kw_only=True):
     missing_worker_ids: list[str]  # on the roster, without a record
     unexpected_worker_count: int
     unexpected_worker_ids: list[str]  # with a record, but not on the roster
+    # The cells of the roster that no record has reported: in all, of each worker whose entry has
+    # no trial, and of each trial.
+    missing_cell_count: int = 0
+    missing_cells_by_worker_id: dict[str, int] = {}
+    missing_cells_by_trial: dict[str, int] = {}
+    planned_missing_worker_count: int = 0  # missing workers whose entries list tests
 
 
 class Acknowledgement(msgspec.Struct, gc=False, omit_defaults=True):

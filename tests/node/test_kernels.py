@@ -33,6 +33,30 @@ for pattern in ("shared", "inherited", "zipf", "distinct"):
     forkline.explain(records, fixed_kinds=["observation"])
 assert list_signatures() == loaded, list_signatures() - loaded
 """
+OMISSION_SCRIPT = """
+import importlib, pkgutil
+from numba.core.dispatcher import Dispatcher
+import forkline
+from forkline.node.kernels import load_kernels
+
+load_kernels()
+kernels = {
+    value
+    for module in pkgutil.walk_packages(forkline.__path__, "forkline.")
+    if not module.name.endswith("__main__")
+    for value in vars(importlib.import_module(module.name)).values()
+    if isinstance(value, Dispatcher) and value.targetoptions.get("nogil")
+}
+assert any(kernel.__name__ == "convert_records" for kernel in kernels)
+omitted = sorted(f"{item.__module__}.{item.__name__}" for item in kernels if not item.signatures)
+assert not omitted, omitted
+"""
+
+
+def test_no_kernel_is_omitted() -> None:
+    command = [sys.executable, "-c", OMISSION_SCRIPT]
+    completed = subprocess.run(command, capture_output=True, text=True)
+    assert completed.returncode == 0, completed.stderr
 
 
 def test_realistic_runs_need_no_further_kernel() -> None:

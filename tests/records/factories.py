@@ -93,6 +93,17 @@ def make_declared_fields() -> list[dict[str, Any]]:
     ]
 
 
+def make_roster() -> list[Any]:
+    """Return a roster with every form of entry. The fixture files hold it."""
+    tests, tags = ["a", make_digest(0)], {"a": {"repo": "x"}}
+    return [
+        "w-0",
+        {"worker_id": "w-1", "tests": tests, "repeats": 3, "lineage": ["root"], "tags": tags},
+        {"trial": "seed-1", "tests": tests},
+        {"worker_id": "w-2", "trial": "seed-1", "tests": ["a", "é"]},
+    ]
+
+
 def make_full_size_fields(shape: str, rng: random.Random) -> dict[str, Any]:
     """Return a record of 200 IDs. `shape` is one of `FULL_SIZE_SHAPES`."""
     generate_id = {

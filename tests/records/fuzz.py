@@ -36,13 +36,14 @@ from forkline.records.record_layout import CANONICAL_OFFSET, KEYS_OFFSET, RECORD
 from forkline.records.verification import verify_record
 from tests.records.factories import (
     FULL_SIZE_SHAPES,
+    make_declared_fields,
     make_fields,
     make_full_size_fields,
     make_scored_fields,
     make_varied_fields,
 )
 
-FIELDS = make_varied_fields() + make_scored_fields()
+FIELDS = make_varied_fields() + make_scored_fields() + make_declared_fields()
 FULL_SIZE_FIELDS = [make_full_size_fields(shape, random.Random(0)) for shape in FULL_SIZE_SHAPES]
 RECORDS = deduplicate_records(map(encode_record, FIELDS))
 FULL_SIZE_RECORDS = list(map(encode_record, FULL_SIZE_FIELDS))
@@ -67,6 +68,7 @@ FRAGMENTS = [
     *b'" , : [ ] { } \\ null true 0 1 - . e E+ 1e30'.split(),
     *b"\\u0061 \\ud83d \\ude00 \\u0301 \\u0000".split(),
     *b'sha256: 0x "x", "x":1, "prompt":[], "score":0, "tags":{}, "repo":"a", "estimate":1,'.split(),
+    *b'"trial":"t", "retry":1, 9007199254740993'.split(),
     *(b" ", b"\n", b"\xc2\x85", b"\xe0\x80\x80", b"\xed\xa0\x80", b"\xf4\x90\x80\x80"),
 ]
 ID_PARTS = [
@@ -126,11 +128,16 @@ def generate_json(rng: random.Random) -> bytes:
     """Return a record with IDs and numbers near the edges of their rules."""
     ids = ["".join(rng.choices(ID_PARTS, k=rng.randrange(1, 6))) for _ in range(2)]
     number = generate_number(rng)
-    match rng.randrange(3):
+    match rng.randrange(4):
         case 0:
             return json.dumps(make_fields(evidence=ids), ensure_ascii=rng.random() < 0.5).encode()
         case 1:
             return f'{{"worker_id":"w","scores":{{"a":1}},"metadata":{{"x":{number}}}}}'.encode()
+        case 2:
+            retry = rng.choice([number, 2**53 + rng.randrange(-2, 3), f"{rng.randrange(99)}e1"])
+            trial = json.dumps(ids[0], ensure_ascii=rng.random() < 0.5)
+            members = f'"worker_id":"w","trial":{trial},"retry":{retry}'
+            return f'{{{members},"scores":{{"a":null}}}}'.encode()
     numbers = rng.choices([number, generate_number(rng), "0.1", "1", "0"], k=rng.randrange(1, 9))
     scores = [f'"t{index}":{value}' for index, value in enumerate(numbers)]
     scores.append(f'"r":[{",".join(numbers)}]')
@@ -174,7 +181,7 @@ def check_json(text: bytes, rng: random.Random) -> bool:
 
 def describe_index(data: bytes, has_batches: bool) -> list[bytes] | None:
     """Return what an index holds of `data`, or None if it refuses them."""
-    index = RunIndex(fixed_mask=2, partition=0, partition_count=2)
+    index = RunIndex(fixed_mask=2, partition=0, partition_count=2, has_placeholders=True)
     try:
         rows = (index.add_batches if has_batches else index.add_records)(data)
     except CorruptDataError:
@@ -184,6 +191,7 @@ def describe_index(data: bytes, has_batches: bool) -> list[bytes] | None:
     columns = index.table.build_columns(order.rows, order.record_ids, None)
     log = index.take_snapshot(order).scores.selection.log
     arrays = rows, order.record_ids, columns.estimates, columns.node_parents, log.passes, log.values
+    arrays += columns.trial_indexes, columns.retries
     return [item.tobytes() for item in (*arrays, index.evidence.segments.values[:, :4])]
 
 

@@ -14,8 +14,14 @@ from forkline.records.formats.archive import iterate_archive, read_description, 
 from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch, unpack_batches
 from forkline.records.formats.block_decoder import BlockDecoder
 from forkline.records.formats.partial_format import encode_partial
+from forkline.records.formats.roster_format import encode_roster
 from forkline.records.ingest import decode_partial
-from tests.records.factories import make_scored_fields, make_varied_fields
+from tests.records.factories import (
+    make_declared_fields,
+    make_roster,
+    make_scored_fields,
+    make_varied_fields,
+)
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 RECORDS = [encode_record(fields) for fields in make_varied_fields()]
@@ -99,3 +105,22 @@ def test_archive_of_version_3():
     assert verify_archive(path).record_count == len(ALL_RECORDS) + 1
     assert b"".join(iterate_archive(path)) == b"".join([*ALL_RECORDS, null_record.to_stored()])
     assert read_description(path) == b"description"
+
+
+def test_declared_record_id_follows_the_documented_encoding():
+    record = Record("w", 0.5, 4.0, 1, {"prompt": ["ab" * 32]}, trial="seed", retry=2)
+    path = b"\x91\xa1w" + b"seed" + struct.pack("<QH", 2, 4)
+    encoding = struct.pack("<ddQIIII", 0.5, 4.0, 1, 1, len(path), 0, 5) + b"\xab" * 32 + b"\x02"
+    assert record.record_id == hashlib.sha256(encoding + path).hexdigest()
+
+
+def test_batches_with_records_of_the_versions_5_to_7():
+    content = (FIXTURE_DIRECTORY / "batches-declared.bin").read_bytes()
+    records = [encode_record(fields) for fields in make_declared_fields()]
+    assert unpack_batches(content) == b"".join(records * 2)
+    assert pack_raw_batch(records) + pack_coded_batch(records) == content
+
+
+def test_roster_with_placeholders():
+    content = (FIXTURE_DIRECTORY / "roster-placeholders.bin").read_bytes()
+    assert b"".join(encode_roster(make_roster()).records) == content

@@ -4,6 +4,7 @@ import math
 import statistics
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import forkline
@@ -77,3 +78,19 @@ def test_other_kinds_are_added_to_the_test_cases():
 def test_invalid_argument_is_named(scores, options, message):
     with pytest.raises(InvalidRecordError, match=message):
         Record.from_scores(scores, worker_id="w", **options)
+
+
+@pytest.mark.parametrize(
+    "scores",
+    [
+        {"a": 1, "b": math.nan},
+        {"a": 1, "b": np.float32("nan")},
+        {"a": [1], "b": np.array([math.nan])},
+        {"a": {"score": 1}, "b": {"score": [pd.NA]}},
+        pd.Series({"a": 1, "b": None}),
+        pd.Series({"a": True, "b": None}, dtype="boolean"),
+        pd.DataFrame({"score": [1, None]}, index=["a", "b"], dtype="Float64"),
+    ],
+)
+def test_missing_values_of_numpy_and_pandas_are_null(scores):
+    assert Record.from_scores(scores, worker_id="w") == Record("w", scores={"a": 1, "b": None})

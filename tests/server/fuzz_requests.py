@@ -14,8 +14,9 @@ import time
 
 import zstandard
 
+from forkline.records.kernels import record_warmup
 from forkline.records.score_policy import ScorePolicy
-from forkline.server.http.kernels.socket_warmup import load_kernels
+from forkline.server.http.kernels import socket_warmup
 from forkline.tokens import create_token
 from tests.records.fuzz import FULL_SIZE_JSON_SEEDS, JSON_SEEDS, are_bounds_checked, mutate
 from tests.server.harness import run_server
@@ -120,7 +121,8 @@ def exchange_bytes(server, segments):
 def run_fuzzer(trial_count: int, seed: int = 0) -> dict[str, int]:
     """Return how many requests were sent, acknowledged, and converted by the kernels."""
     assert are_bounds_checked(), "set NUMBA_BOUNDSCHECK=1 and an empty NUMBA_CACHE_DIR"
-    load_kernels()
+    record_warmup.load_kernels()
+    socket_warmup.load_kernels()
     rng = random.Random(seed)
     policies = [ScorePolicy(), ScorePolicy(), ScorePolicy(score_range=(0, 0.6))]
     acknowledged_count = 0

@@ -16,7 +16,7 @@ import msgspec
 from forkline.errors import CorruptDataError
 from forkline.records.formats import archive
 from forkline.records.record_layout import RECORD_ID_SIZE
-from forkline.schema import RunInfo
+from forkline.schema import Roster, RunInfo
 
 MANIFEST_PATTERN = "manifest-*.jsonl"
 ARCHIVE_DIRECTORY = "archives"
@@ -24,7 +24,8 @@ ARCHIVE_DIRECTORY = "archives"
 
 class ManifestHeader(msgspec.Struct, frozen=True):
     # In version 1, an entry can be behind an earlier one, and lacks `initial_labels`.
-    format_version: Literal[1, 2]
+    # Version 3 has options of the method that a reader of version 2 would silently drop.
+    format_version: Literal[1, 2, 3]
     sha256: str  # of the following lines
     failures: dict[str, str]  # the runs that were not saved from the cluster, with the reasons
 
@@ -32,7 +33,7 @@ class ManifestHeader(msgspec.Struct, frozen=True):
 class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     run: RunInfo
     result: str | None = None  # the sealed reply
-    roster: list[str] | None = None
+    roster: list[Any] | Roster | None = None  # packed if it lists tests
     # The record set digests of the archives, from which their names follow.
     records_digest: str | None = None
     late_records_digest: str | None = None
@@ -45,7 +46,7 @@ class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
 class Manifest(NamedTuple):
     entries: dict[str, RunEntry]  # by run ID
     failures: dict[str, str]  # as in `ManifestHeader`
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
 
 
 def encode_manifest(manifest: Manifest) -> bytes:

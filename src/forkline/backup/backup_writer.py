@@ -104,8 +104,9 @@ def _save_runs(client: Client, directory: Path, earlier_paths: list[Path]) -> Ma
 
 def _save_run(client: Client, directory: Path, run: RunInfo) -> RunEntry:
     run_id = run.run_id
+    read_roster = client.export_roster if run.planned_entry_count else client.get_roster
     try:
-        roster = client.get_roster(run_id) if run.roster_digest else None
+        roster = read_roster(run_id) if run.roster_digest else None
     except ConflictError:  # an operator has given the roster up
         roster = None
     except UnavailableError as error:

@@ -7,15 +7,18 @@ import os
 import re
 import sys
 from contextlib import nullcontext
+from typing import Any
 
 from forkline.cli.reporting import run_command
 from forkline.cli.text import format_count, print_json
 from forkline.client import AsyncClient
-from forkline.client.batches import RequestBatch
+from forkline.client.batches import RequestBatch, encode_json
 from forkline.errors import InvalidRecordError, LimitExceededError, RunIncompleteError
+from forkline.records import Record, validation
 from forkline.records.export_delimiters import DelimiterCounter
 from forkline.records.export_mark import is_late_gap
-from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD, MAX_BODY_SIZE
+from forkline.records.json_record import iterate_json_records
+from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD, MAX_BODY_SIZE, MAX_RETRY
 
 
 def main(arguments: list[str] | None = None) -> None:
@@ -30,6 +33,10 @@ def _build_parser() -> argparse.ArgumentParser:
     )
     parser.add_argument("run_id", metavar="RUN", help="The run ID.")
     parser.add_argument("file", metavar="FILE", help="JSON or JSON Lines; - for standard input.")
+    parser.add_argument("--trial", help="The planned replicate of the records, such as a seed.")
+    parser.add_argument(
+        "--retry", type=int, metavar="N", help="The order in which this execution started, from 0."
+    )
     parser.add_argument("--url", help="Comma-separated node URLs. Default: FORKLINE_URL.")
     parser.add_argument("--token", help="Default: FORKLINE_TOKEN.")
     parser.add_argument("--ca-file", help="CA of the nodes (PEM). Default: FORKLINE_CA_FILE.")
@@ -58,6 +65,8 @@ async def _submit_file(arguments: argparse.Namespace) -> None:
     [body] = delimiters.scan_chunks([body])
     if delimiters.open_export_count > 0:
         raise RunIncompleteError(f"{arguments.file} has an export's first record, and not its last")
+    if declaration := _validate_declaration(arguments):
+        body = _add_declaration(body, declaration, arguments.file)
     batch = RequestBatch(body, record_count=None)
     async with AsyncClient(
         arguments.url,
@@ -73,6 +82,34 @@ async def _submit_file(arguments: argparse.Namespace) -> None:
     else:
         count = format_count(len(record_ids), "distinct record")
         print(f"Submitted {count} to {arguments.run_id}.")
+
+
+def _validate_declaration(arguments: argparse.Namespace) -> dict[str, Any]:
+    """Return the record fields that `--trial` and `--retry` set."""
+    fields: dict[str, Any] = {}
+    if arguments.trial is not None:
+        fields["trial"] = validation.validate_name("--trial", arguments.trial)
+    if arguments.retry is not None:
+        fields["retry"] = validation.validate_integer("--retry", arguments.retry, 0, MAX_RETRY)
+    return fields
+
+
+def _add_declaration(body: bytes, declaration: dict[str, Any], path: str) -> bytes:
+    """Return the records of `body` with `declaration`, which none of them may contradict."""
+    lines: list[bytes] = []
+    try:
+        for fields in iterate_json_records(body.decode()):
+            record = Record.from_dict(fields)
+            for name, value in declaration.items():
+                if fields.get(name) is not None and getattr(record, name) != value:
+                    requirement = f"absent or equal to --{name} {value!r}"
+                    raise validation.build_field_error(name, requirement, fields[name])
+            lines.append(encode_json(fields | declaration))
+    except InvalidRecordError as error:
+        raise validation.prefix_error(error, f"{path}: record index {len(lines)}") from None
+    except (ValueError, RecursionError) as error:
+        raise InvalidRecordError(f"{path} is malformed JSON: {error}") from None
+    return b"\n".join(lines)
 
 
 def _read_body(path: str) -> bytes:

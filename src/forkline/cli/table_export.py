@@ -29,11 +29,14 @@ from forkline.records.record_layout import DEFAULT_METRIC
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
 ROWS_PER_BATCH = 2**16
+_DECLARATION_COLUMNS = ("trial", "retry")  # only if some record declares either
 
 
 class _ScoredFields(msgspec.Struct):
     worker_id: str
     lineage: list[str] = []
+    trial: str | None = None
+    retry: int = 0
     scores: dict[str, Any] = {}
     tags: dict[str, dict[str, str]] = {}
     metadata: dict[str, Any] = {}
@@ -56,7 +59,10 @@ def _list_other_evidence(record: _ScoredFields) -> dict[str, list[str]] | list[s
 
 
 def _iterate_rows(
-    lines: Iterable[bytes], tag_names: list[str], declared_tags: dict[str, str] | None
+    lines: Iterable[bytes],
+    has_declarations: bool,
+    tag_names: list[str],
+    declared_tags: dict[str, str] | None,
 ) -> Iterator[tuple[object, ...]]:
     """Unless `declared_tags` is None, the last column is `DETAILS_COLUMN`."""
     execution_counts: Counter[str] = Counter()
@@ -69,6 +75,7 @@ def _iterate_rows(
         execution_counts[record.worker_id] += 1
         if not record.scores:
             continue
+        declaration = (record.trial, record.retry) if has_declarations else ()
         details: list[str | None] = []
         if declared_tags is not None:
             description = read_import_description(record.metadata, record.scores)
@@ -86,7 +93,7 @@ def _iterate_rows(
             ).items():
                 for repeat, score in enumerate(item if isinstance(item, list) else [item]):
                     cell = None if score is None else float(score)
-                    yield *worker, test_id, metric, repeat, cell, *tags, *details
+                    yield *worker, test_id, metric, repeat, cell, *declaration, *tags, *details
                     details = [None] * len(details)
 
 
@@ -104,7 +111,8 @@ def _write_parquet(header: list[str], rows: Iterator[tuple[object, ...]], stream
     from arro3.core import Array, DataType, Field, RecordBatch, RecordBatchReader, Schema
     from arro3.io import write_parquet
 
-    types = {"execution": DataType.int64(), "repeat": DataType.int64(), "score": DataType.float64()}
+    types = dict.fromkeys(("execution", "repeat", "retry"), DataType.int64())
+    types["score"] = DataType.float64()
     schema = Schema([Field(name, types.get(name, DataType.string())) for name in header])
     batches = []
     while batch := list(islice(rows, ROWS_PER_BATCH)):
@@ -122,7 +130,7 @@ class _ExportSummary:
         self.conflicting_tags: set[str] = set()
         self.counts: Counter[bool] = Counter()  # of the records with and without scores
         self.marks: dict[str, str] = {}
-        self.has_other_evidence = self._has_altered_text = False
+        self.has_declarations = self.has_other_evidence = self._has_altered_text = False
         self.imports = ImportedRecords("the run")
         self._late_run_ids: set[str | None] = set()  # None: of a record that is not late
         self.gaps = list_marked_gaps(map(self._add_record, map(_DECODER.decode, lines)))
@@ -132,6 +140,8 @@ class _ExportSummary:
     def _add_record(self, record: _ScoredFields) -> dict[str, str]:
         """Return the export marks of `record`."""
         metadata, texts = record.metadata, [record.worker_id, *record.scores]
+        texts += filter(None, [record.trial])
+        self.has_declarations |= bool(record.trial or record.retry)
         for test_id, tags in record.tags.items():
             for name, value in tags.items():
                 texts += name, value
@@ -179,8 +189,9 @@ def write_score_table(
         gap = f"{gaps[1]}; {gaps[0]}" if len(gaps) > 1 and is_late_gap(gaps[0]) else gaps[0]
         marks = {INCOMPLETE_EXPORT_FIELD: gap} | marks
     header, declared_tags = list(EXPORT_COLUMNS), {}
+    header += _DECLARATION_COLUMNS * summary.has_declarations
     for name in tag_names:
-        column, used_names = name, (*header, *EXPORT_FIELDS, DETAILS_COLUMN)
+        column, used_names = name, (*header, *_DECLARATION_COLUMNS, *EXPORT_FIELDS, DETAILS_COLUMN)
         while column in used_names or (column != name and column in tag_names):
             column = f"tag_{column}"
         header.append(column)
@@ -189,7 +200,9 @@ def write_score_table(
     has_details = bool(declared_tags or summary.imports) or summary.has_other_evidence
     header += [DETAILS_COLUMN] * has_details
     export.seek(0)
-    rows = _iterate_rows(export, tag_names, declared_tags if has_details else None)
+    rows = _iterate_rows(
+        export, summary.has_declarations, tag_names, declared_tags if has_details else None
+    )
     if marks:
         header += marks
         rows = ((*row, *marks.values()) for row in rows)

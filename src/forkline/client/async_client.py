@@ -6,7 +6,7 @@ import functools
 import time
 from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
 from datetime import date
-from typing import Self, TypeVar, Unpack
+from typing import Any, Self, TypeVar, Unpack
 from urllib.parse import quote
 
 import msgspec
@@ -31,6 +31,7 @@ from forkline.errors import (
     RunDeletedError,
 )
 from forkline.records import Record
+from forkline.records.roster_entries import RosterLike, pack_roster, unpack_roster
 from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
     AcceptedLosses,
@@ -75,7 +76,7 @@ class RunArguments(MethodArguments, total=False):
 
     require_scores: bool
     expected_workers: int | None
-    roster: Iterable[str] | None
+    roster: RosterLike | None
     auto_seal: bool
     labels: Mapping[str, str]
     partition_count: int | None
@@ -116,6 +117,9 @@ class AsyncClient:
 
     async def create_run(self, run_id: str, **config: Unpack[RunArguments]) -> RunInfo:
         """Create a run. Raises `RunExistsError` if it exists with a different configuration."""
+        if (entries := config.get("roster")) is not None:
+            roster = await asyncio.to_thread(pack_roster, entries)
+            config["roster"] = roster if roster.entries else roster.worker_ids
         body = msgspec.json.encode(convert_document(config, RunRequest))
         is_long = config.get("roster") is not None
         request = ApiRequest("PUT", build_run_path(run_id), body, run_id=run_id, is_long=is_long)
@@ -125,10 +129,18 @@ class AsyncClient:
         """Return a run's configuration and progress. This is cheap enough to poll."""
         return await self._fetch_run(ApiRequest("GET", build_run_path(run_id), run_id=run_id))
 
-    async def get_roster(self, run_id: str) -> list[str]:
-        """Return a run's sorted roster. Raises `ConflictError` if it has none."""
+    async def get_roster(self, run_id: str) -> list[Any]:
+        """Return a run's roster: the sorted IDs of the workers without tests, then the objects.
+
+        Raises:
+            ConflictError: The run has no roster.
+        """
+        return unpack_roster(await self.export_roster(run_id))
+
+    async def export_roster(self, run_id: str) -> Roster:
+        """Return `get_roster` in the packed form, which every `roster` argument accepts too."""
         request = ApiRequest("GET", build_run_path(run_id, "/roster"), run_id=run_id, is_long=True)
-        return (await self._fetch_document(request, Roster)).worker_ids
+        return await self._fetch_document(request, Roster)
 
     async def get_missing_workers(self, run_id: str, *, limit: int | None = None) -> MissingWorkers:
         """Return who on a run's roster has no record, and who has one without being on it.

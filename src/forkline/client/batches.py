@@ -59,6 +59,8 @@ class _PlainRecord(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tru
     sample_count: int
     evidence: list[str] | dict[str, list[str]]
     lineage: list[str] = []
+    trial: str | None = None
+    retry: int = 0
     metadata: dict[str, str | _Score | None] | None = None
 
 
@@ -71,6 +73,8 @@ class _PlainScoredRecord(msgspec.Struct, forbid_unknown_fields=True, omit_defaul
     sample_count: int | None = None
     evidence: list[str] | dict[str, list[str]] | None = None
     lineage: list[str] = []
+    trial: str | None = None
+    retry: int = 0
     metadata: dict[str, str | _Score | None] | None = None
 
 

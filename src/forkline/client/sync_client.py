@@ -157,6 +157,7 @@ class Client:
     create_run = _wrap_method(AsyncClient.create_run)
     get_run = _wrap_method(AsyncClient.get_run)
     get_roster = _wrap_method(AsyncClient.get_roster)
+    export_roster = _wrap_method(AsyncClient.export_roster)
     get_missing_workers = _wrap_method(AsyncClient.get_missing_workers)
     list_runs = _wrap_generator(AsyncClient.list_runs)
     edit_labels = _wrap_method(AsyncClient.edit_labels)

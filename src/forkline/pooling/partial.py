@@ -8,6 +8,7 @@ from forkline.records import Record
 from forkline.records.encoding import Buffer, deduplicate_records
 from forkline.records.formats.partial_format import encode_partial
 from forkline.records.ingest import RecordLike, decode_partial, iterate_encoded_records
+from forkline.records.roster_entries import RosterLike
 from forkline.results import Explanation, Result
 from forkline.schema import DEFAULT_CONFIDENCE
 
@@ -59,23 +60,27 @@ class Partial:
         self,
         confidence: float = DEFAULT_CONFIDENCE,
         fixed_kinds: Iterable[str] = (),
+        *,
+        roster: RosterLike | None = None,
         **arguments: Unpack["ScoreArguments"],
     ) -> Result:
         """Return what `forkline.pool` returns for these records."""
         from forkline.pooling.pool import pool
 
-        return pool(self, confidence, fixed_kinds, **arguments)
+        return pool(self, confidence, fixed_kinds, roster=roster, **arguments)
 
     def explain(
         self,
         confidence: float = DEFAULT_CONFIDENCE,
         fixed_kinds: Iterable[str] = (),
+        *,
+        roster: RosterLike | None = None,
         **arguments: Unpack["ScoreArguments"],
     ) -> Explanation:
         """Return what `forkline.explain` returns for these records."""
         from forkline.pooling.pool import explain
 
-        return explain(self, confidence, fixed_kinds, **arguments)
+        return explain(self, confidence, fixed_kinds, roster=roster, **arguments)
 
     def __iter__(self) -> Iterator[Record]:
         """Yield the records in record ID order, so that `submit_many` accepts a Partial."""

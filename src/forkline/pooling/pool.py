@@ -1,5 +1,6 @@
 """Offline pooling: the cluster's reduce in one process."""
 
+import dataclasses
 import itertools
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
@@ -14,10 +15,14 @@ from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import check_metric, compute_explanation, compute_result
 from forkline.pooling.queries import Query, RecordColumns, Rounds, SideQuery, merge_answers
+from forkline.pooling.roster_status import RosterStatus, compute_roster_status, read_reported_work
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records import ingest
 from forkline.records.encoding import Buffer
+from forkline.records.formats.roster_format import RosterWorkers
 from forkline.records.ingest import RecordLike
+from forkline.records.placeholders import ValidRoster
+from forkline.records.roster_entries import RosterLike
 from forkline.records.score_policy import ScorePolicy
 from forkline.results import Explanation, Result
 from forkline.schema import DEFAULT_CONFIDENCE, OptionArguments, PoolingOptions
@@ -42,6 +47,8 @@ def pool(
     records: Iterable[RecordLike],
     confidence: float = DEFAULT_CONFIDENCE,
     fixed_kinds: Iterable[str] = (),
+    *,
+    roster: RosterLike | None = None,
     **arguments: Unpack[ScoreArguments],
 ) -> Result:
     """Pool `records` into one estimate, with the same bits as a cluster would return.
@@ -53,6 +60,8 @@ def pool(
         records: Records or their JSON form, in any order. Copies count once.
         confidence: The coverage of the interval, between 0 and 1.
         fixed_kinds: Kinds of evidence that the estimate is conditional on, such as `base_model`.
+        roster: What the run should report, as for `create_run`: worker IDs, or mappings with
+            `worker_id` or `trial`, `tests`, and optionally `repeats`, `lineage` and `tags`.
         score_range: The lowest and highest possible score, or a mapping of those by metric.
         cluster_by: The tag whose tests are correlated, such as `repo`.
         branch_depth: The lineage depth whose subtrees are replicates; by default the first fork.
@@ -72,39 +81,53 @@ def pool(
         InvalidRequestError: An argument is invalid, or `metric` and `where` select no test.
     """
     options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
-    return pool_stored(encode_records(records), options)
+    return pool_stored(encode_records(records), options, validate_roster(roster))
 
 
 def explain(
     records: Iterable[RecordLike],
     confidence: float = DEFAULT_CONFIDENCE,
     fixed_kinds: Iterable[str] = (),
+    *,
+    roster: RosterLike | None = None,
     **arguments: Unpack[ScoreArguments],
 ) -> Explanation:
     """Pool `records` as `pool` does, and say why the interval has its width."""
     options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
-    return explain_stored(encode_records(records), options)
+    return explain_stored(encode_records(records), options, validate_roster(roster))
 
 
-def pool_stored(buffers: Iterable[Buffer], options: PoolingOptions = DEFAULT_OPTIONS) -> Result:
+def validate_roster(roster: RosterLike | None) -> ValidRoster | None:
+    """Return the argument `roster`, validated. Raises `InvalidRequestError`."""
+    return None if roster is None else ValidRoster(roster)
+
+
+def pool_stored(
+    buffers: Iterable[Buffer],
+    options: PoolingOptions = DEFAULT_OPTIONS,
+    roster: ValidRoster | None = None,
+) -> Result:
     """Pool stored records or record buffers that Forkline has already validated."""
-    reduction = LocalReduction(buffers, options)
+    reduction = LocalReduction(buffers, options, roster=roster)
     result = reduction.run_rounds(compute_result(reduction.columns, options))
     check_metric(result)
-    return result
+    return reduction.add_roster_fields(result)
 
 
 def explain_stored(
-    buffers: Iterable[Buffer], options: PoolingOptions = DEFAULT_OPTIONS
+    buffers: Iterable[Buffer],
+    options: PoolingOptions = DEFAULT_OPTIONS,
+    roster: ValidRoster | None = None,
 ) -> Explanation:
     """Explain stored records or record buffers that Forkline has already validated."""
     buffers = list(buffers)
-    reduction = LocalReduction(buffers, options)
+    reduction = LocalReduction(buffers, options, roster=roster)
     explanation = reduction.run_rounds(compute_explanation(reduction.columns, options))
     check_metric(explanation.result)
     candidates = [item for part in reduction.partitions for item in find_shared_evidence(*part)]
     most_shared = merge_shared_evidence(candidates, buffers)
-    return msgspec.structs.replace(explanation, most_shared_evidence=most_shared)
+    result = reduction.add_roster_fields(explanation.result)
+    return msgspec.structs.replace(explanation, result=result, most_shared_evidence=most_shared)
 
 
 class LocalReduction:
@@ -115,14 +138,22 @@ class LocalReduction:
         buffers: Iterable[Buffer],
         options: PoolingOptions = DEFAULT_OPTIONS,
         partition_count: int = 1,
+        roster: ValidRoster | None = None,
     ) -> None:
         fixed_mask = build_fixed_mask(options.fixed_kinds)
-        indexes = [RunIndex(fixed_mask, part, partition_count) for part in range(partition_count)]
+        has_placeholders = bool(roster and roster.cell_count)
+        indexes = [
+            RunIndex(fixed_mask, part, partition_count, has_placeholders)
+            for part in range(partition_count)
+        ]
         policy, record_count = ScorePolicy(options.score_range, metric=options.metric), 0
         for buffer in join_buffers(buffers):
             policy.check_records([buffer], record_count)
             rows = [index.add_records(buffer) for index in indexes]
             record_count += len(rows[0])
+        for buffer in join_buffers(roster.iterate_placeholders() if roster else ()):
+            for index in indexes:
+                index.add_records(buffer)
         self.partitions: Sequence[tuple[RunIndex, RecordOrder]] = [
             (index, index.sort_records()) for index in indexes
         ]
@@ -130,6 +161,17 @@ class LocalReduction:
         self.snapshots: Sequence[RunSnapshot] = [
             index.take_snapshot(order) for index, order in self.partitions
         ]
+        self.roster_status: RosterStatus | None = None
+        if roster:
+            workers = RosterWorkers(roster.worker_ids, roster.planned_worker_ids)
+            work = read_reported_work(*self.partitions[0])
+            self.roster_status = compute_roster_status(workers, work)
+            needs_layout = bool(roster.worker_ids)
+            self.columns = dataclasses.replace(self.columns, needs_worker_layout=needs_layout)
+
+    def add_roster_fields(self, result: Result) -> Result:
+        """Return `result` with what the records lack of the roster, if there is one."""
+        return self.roster_status.update_result(result) if self.roster_status else result
 
     def run_rounds(self, rounds: Rounds[T]) -> T:
         """Answer the queries of `rounds` until it returns."""

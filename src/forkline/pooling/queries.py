@@ -43,7 +43,7 @@ class RecordColumns:
     worker_indexes: Integers  # equal for equal worker IDs
     trial_indexes: Integers  # equal for equal trials; -1 if the record declares none
     retries: Integers  # PLACEHOLDER_RETRY for a placeholder, so that every real record precedes it
-    is_placeholder: NDArray[np.bool_]  # the nulls of a roster entry: see `forkline.records.roster`
+    is_placeholder: NDArray[np.bool_]  # see `forkline.records.placeholders`
     evidence_set_indexes: Integers  # equal for equal sets of evidence IDs
     test_set_indexes: Integers  # the same for test cases; a record without any has all its IDs
     test_set_hashes: Integers  # of those sets, in 32 bits; independent of the workers' names
@@ -53,6 +53,8 @@ class RecordColumns:
     node_parents: Integers  # -1 for node 0
     node_names: NodeNames
     metrics: MetricColumns
+    # If the roster lists tests: the columns of these records and of its placeholders.
+    with_placeholders: "RecordColumns | None" = None
     needs_worker_layout: bool = False  # the run expects workers, so it may lack some
 
 

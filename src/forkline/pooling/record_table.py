@@ -1,12 +1,12 @@
 """The per-record columns that the statistical method reads."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, load_word, prefetch
 from forkline.pooling.index.arrays import Array, GrowingArray
-from forkline.pooling.index.fork_tree import ForkTree
+from forkline.pooling.index.fork_tree import ForkTree, list_texts
 from forkline.pooling.index.key_table import KEY_WORDS, KeyTable, TextTable, intern_text_inline
 from forkline.pooling.index.record_chunk import (
     HEADER_OFFSET,
@@ -18,6 +18,7 @@ from forkline.pooling.index.record_chunk import (
     TRIAL_OFFSET,
     RecordChunk,
 )
+from forkline.pooling.index.roster_cells import RosterCells
 from forkline.pooling.kinds import get_counted_kinds
 from forkline.pooling.queries import RecordColumns
 from forkline.pooling.scores.metric_columns import MetricColumns
@@ -40,11 +41,23 @@ _ROW_FIELD_COUNT = 16
 _PREFETCH_DISTANCE = 16
 
 
+class MissingCells(NamedTuple):
+    """The positive numbers of a roster's cells that no record has reported, by their owner."""
+
+    by_worker_id: dict[str, int]
+    by_trial: dict[str, int]
+
+    @property
+    def cell_count(self) -> int:
+        return sum(self.by_worker_id.values()) + sum(self.by_trial.values())
+
+
 class RecordTable:
     """One row for each distinct record, in arrival order."""
 
-    def __init__(self, fixed_mask: int) -> None:
+    def __init__(self, fixed_mask: int, has_placeholders: bool = False) -> None:
         self._fixed_mask = fixed_mask
+        self._cells = RosterCells() if has_placeholders else None
         self._rows = GrowingArray(np.int32, _ROW_FIELD_COUNT)
         self._tree = ForkTree()
         self._evidence_sets = KeyTable()
@@ -55,6 +68,7 @@ class RecordTable:
     @property
     def size_bytes(self) -> int:
         tables = self._tree.size_bytes + self._evidence_sets.size_bytes + self._trials.size_bytes
+        tables += self._cells.size_bytes if self._cells else 0
         arrays = self._rows, self._trial_indexes, self._retries
         return tables + sum(array.size_bytes for array in arrays)
 
@@ -69,6 +83,8 @@ class RecordTable:
         rows[:, _NODE + _NODE], rows[:, _NODE + _WORKER] = self._tree.add_paths(chunk)
         self._rows.extend(rows)
         self._add_declarations(chunk)
+        if self._cells:
+            self._cells.add_records(chunk, entry_hashes)
 
     def _add_declarations(self, chunk: RecordChunk) -> None:
         records = chunk.records
@@ -80,14 +96,34 @@ class RecordTable:
         self._trial_indexes.extend(trial_indexes)
         self._retries.extend(records[:, RETRY])
 
-    def omit_placeholders(self, rows: Array) -> Array:
-        """Return those of `rows` that hold a real record."""
-        return np.compress(self._retries.values[rows] != PLACEHOLDER_RETRY, rows)
+    def _list_worker_indexes(self, rows: Array) -> Array:
+        reported_rows = np.compress(self._retries.values[rows] != PLACEHOLDER_RETRY, rows)
+        return np.flatnonzero(np.bincount(self._rows.values[reported_rows, _NODE + _WORKER]))
 
     def count_workers(self, rows: Array) -> int:
-        """Return the number of distinct worker IDs of the real records in `rows`."""
-        workers = self._rows.values[self.omit_placeholders(rows), _NODE + _WORKER]
-        return int(np.count_nonzero(np.bincount(workers)))
+        """Return the number of distinct worker IDs in `rows`, without the placeholders."""
+        return len(self._list_worker_indexes(rows))
+
+    def collect_worker_ids(self, rows: Array) -> set[str]:
+        """Return the IDs that `count_workers` counts."""
+        return set(self._tree.list_worker_ids(self._list_worker_indexes(rows)))
+
+    def find_missing_cells(self, rows: Array) -> MissingCells | None:
+        """Compare the placeholders in `rows` with the records. None without `has_placeholders`."""
+        if self._cells is None:
+            return None
+        worker_counts, trial_counts = self._cells.count_missing_cells(
+            rows,
+            self._retries.values[rows] == PLACEHOLDER_RETRY,
+            self._rows.values[rows, _NODE + _WORKER],
+            self._trial_indexes.values[rows],
+        )
+        workers, trials = np.flatnonzero(worker_counts), np.flatnonzero(trial_counts)
+        worker_ids = self._tree.list_worker_ids(workers)
+        return MissingCells(
+            dict(zip(worker_ids, worker_counts[workers].tolist(), strict=True)),
+            dict(zip(list_texts(self._trials, trials), trial_counts[trials].tolist(), strict=True)),
+        )
 
     def build_columns(
         self, rows: Array, record_ids: Array, metrics: MetricColumns

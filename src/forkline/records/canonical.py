@@ -311,6 +311,11 @@ def read_path(stored: bytes | memoryview) -> list[str]:
     return _STRINGS_DECODER.decode(path)
 
 
+def has_declaration(stored: bytes | memoryview) -> bool:
+    """Return whether a stored record has a trial or a retry above 0."""
+    return bool(CANONICAL_HEADER.unpack_from(stored, CANONICAL_OFFSET)[-1] & DECLARED_FLAG)
+
+
 def decode_ids(sections: Sections) -> list[str]:
     """Return the normalized evidence IDs in key order."""
     ids = sections.keys.hex(" ", KEY_SIZE).split(" ")

@@ -1,13 +1,15 @@
 """The general parser of JSON records. It needs no compiled code, and alone reports errors."""
 
 import json
+import re
+from collections.abc import Iterator
 from typing import Any
 
 from forkline.errors import InvalidRecordError
 from forkline.records.canonical import encode_fields
 from forkline.records.validation import JsonObject
 
-_WHITESPACE = " \t\r\n"
+_VALUE_START = re.compile(r"[^ \t\r\n]")
 
 
 def _load_json(text: bytes) -> Any:
@@ -33,16 +35,17 @@ def encode_json_record(text: bytes) -> bytes:
     return encode_fields(_load_json(text))
 
 
+def iterate_json_records(text: str) -> Iterator[Any]:
+    """Yield each unvalidated record of a sequence of objects and arrays. Raises `ValueError`."""
+    decoder, offset = json.JSONDecoder(object_pairs_hook=JsonObject), 0
+    while start := _VALUE_START.search(text, offset):
+        value, offset = decoder.raw_decode(text, start.start())
+        yield from value if value and isinstance(value, list) else [value]
+
+
 def encode_regular_records(data: bytes) -> list[bytes] | None:
     """Return the records of a short, valid sequence of objects and arrays, or else None."""
-    decoder = json.JSONDecoder(object_pairs_hook=JsonObject)
-    records: list[bytes] = []
     try:
-        text = data.decode()
-        while text := text.lstrip(_WHITESPACE):
-            value, end = decoder.raw_decode(text)
-            records += map(encode_fields, value if value and isinstance(value, list) else [value])
-            text = text[end:]
+        return list(map(encode_fields, iterate_json_records(data.decode())))
     except (ValueError, RecursionError):
         return None
-    return records

@@ -5,6 +5,7 @@ import struct
 from collections.abc import Iterable, Mapping
 
 from forkline.compiled.intrinsics import Bytes, compile_kernel, load_float, load_uint32, view_bytes
+from forkline.compiled.kernel_helpers import compile_helper
 from forkline.errors import InvalidRecordError
 from forkline.records import canonical, validation
 from forkline.records.encoding import Buffer, split_records
@@ -94,7 +95,7 @@ class ScorePolicy:
             raise build_range_error("estimate", bounds, sections.estimate)
 
 
-@compile_kernel
+@compile_helper
 def _find_rule(policy: Bytes, name: Bytes) -> int:
     offset = 2 * _RULE_SIZE
     while offset < len(policy):
@@ -108,7 +109,7 @@ def _find_rule(policy: Bytes, name: Bytes) -> int:
     return _RULE_SIZE
 
 
-@compile_kernel
+@compile_helper
 def _is_column_within(data: Bytes, offset: int, key_count: int, policy: Bytes) -> bool:
     name_offset, name_size, is_pass_fail, value_count, end = read_column(data, offset, key_count)
     rule = _find_rule(policy, data[name_offset : name_offset + name_size])

@@ -133,7 +133,8 @@ def _check_total(field: str, count: int, limit: int, unit: str) -> None:
         raise LimitExceededError(message, field=field)
 
 
-def _validate_test_tags(field: str, members: object) -> dict[str, str]:
+def validate_test_tags(field: str, members: object) -> dict[str, str]:
+    """Return the tags of one test, with their names and values normalized."""
     if not isinstance(members, dict | Mapping):
         raise build_field_error(field, "an object of strings by tag name", members)
     check_limit(field, len(members), record_limits.MAX_TAG_NAMES_PER_RECORD, "tags")
@@ -159,7 +160,7 @@ def validate_tags(tags: Any, scored_keys: Container[bytes]) -> dict[bytes, dict[
             field = _name_test("tags", test_case)
             raise InvalidRecordError(f"{field} names a test case that scores lacks", field=field)
         if not is_plain:
-            members = _validate_test_tags(_name_test("tags", test_case), members)
+            members = validate_test_tags(_name_test("tags", test_case), members)
         if members:
             tags_by_key[key] = members
         tag_names.update(members)

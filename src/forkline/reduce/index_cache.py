@@ -66,6 +66,7 @@ class IndexKey(NamedTuple):
     fixed_kinds: tuple[str, ...]
     partition: int
     partition_count: int
+    roster_digest: str | None = None  # of the roster whose placeholders the index has
 
 
 _Sources = Sequence[tuple[IndexKey, Sequence[Selection]]]
@@ -116,7 +117,7 @@ class IndexCache:
         planned_count = self.plan_partition_count(config, stream, record_count)
         if planned_count == 1 or config.partition_count is not None:
             return planned_count
-        key = IndexKey((stream.stream_id,), config.fixed_kinds, 0, 1)
+        key = IndexKey((stream.stream_id,), config.fixed_kinds, 0, 1, _get_planned_digest(config))
         if (entry := self.indexes.get(key)) is None:
             is_small = record_count < MIN_PARTITIONED_RECORD_COUNT
             is_whole = is_small and not self._is_outgrown(key)
@@ -229,7 +230,7 @@ class IndexCache:
 
         for key, entry in self.indexes.items():
             is_root = key.stream_ids == (selections[0].stream.stream_id,) and key.partition == 0
-            if is_root and entry.index.row_count:
+            if is_root and entry.index.row_count and key.roster_digest is None:
                 async with self._use_sources([(key, selections)], 0, count_rows) as [progress]:
                     return progress
         return None
@@ -396,7 +397,7 @@ class IndexCache:
             for other_key in [other for other in self.indexes if _has_outgrown(key, other)]:
                 if other_key not in kept_keys:
                     self._drop_index(other_key)
-            entry = StreamIndex(*key[1:], self._limit_bytes)
+            entry = StreamIndex(*key[1:4], self._limit_bytes, key.roster_digest is not None)
             self.indexes[key] = entry
         entry.used_at = time.monotonic()
         return entry
@@ -465,7 +466,12 @@ def _take_snapshot(index: RunIndex, order: RecordOrder) -> tuple[str, RunSnapsho
 
 
 def _has_outgrown(key: IndexKey, other_key: IndexKey) -> bool:
-    return key[:2] == other_key[:2] and key.partition_count > other_key.partition_count
+    is_same_run = key[:2] == other_key[:2] and key.roster_digest == other_key.roster_digest
+    return is_same_run and key.partition_count > other_key.partition_count
+
+
+def _get_planned_digest(config: RunConfig) -> str | None:
+    return config.roster_digest if config.planned_entry_count else None
 
 
 def _needs_build(entry: StreamIndex | None, record_count: int) -> bool:
@@ -479,7 +485,10 @@ def _list_keys(
     selections, keys = reduction.selections, []
     for group in [selections] if reduction.is_joint else [(item,) for item in selections]:
         stream_ids = tuple(selection.stream.stream_id for selection in group)
-        key = IndexKey(stream_ids, reduction.fixed_kinds, partition, reduction.partition_count)
+        digest = None if reduction.is_joint else _get_planned_digest(group[0].config)
+        key = IndexKey(
+            stream_ids, reduction.fixed_kinds, partition, reduction.partition_count, digest
+        )
         keys.append((key, group))
     return keys
 

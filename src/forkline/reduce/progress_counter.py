@@ -2,12 +2,13 @@
 
 A run list asks for up to 1,000 runs at once, and their indexes may not fit in memory. A run that
 has no index, or has a roster, gets a counter. That keeps 16 bytes for each record, and reads only
-the batches that it has not seen.
+the batches that it has not seen. Only the cells of a roster that lists tests need the index.
 """
 
 import asyncio
 import functools
 import struct
+from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 
 import msgspec
@@ -65,8 +66,14 @@ class _Counter:
 
 class ProgressCounter:
     def __init__(
-        self, reader: StreamReader, cache: IndexCache, queues: ReduceQueues, max_run_count: int
+        self,
+        reader: StreamReader,
+        cache: IndexCache,
+        queues: ReduceQueues,
+        max_run_count: int,
+        count_cells: Callable[[Selection], Awaitable[Progress]],
     ) -> None:
+        self._count_cells = count_cells
         self._cache = cache
         self._queues = queues
         self._reader = reader
@@ -93,6 +100,8 @@ class ProgressCounter:
     async def _count_selections(self, key: str) -> Progress:
         """Answer all waiting calls at once. The last selection probably includes the others."""
         selections = self._selections.pop(key)[::-1]
+        if selections[0].has_placeholders:
+            return await self._count_cells(selections[0])
         if selections[0].roster is None and not selections[0].lost_disks:
             async with self._admit(selections[0]):
                 if progress := await self._cache.count_indexed(selections):

@@ -6,6 +6,7 @@ from forkline.pooling.comparison import compare
 from forkline.pooling.index import holder_lists
 from forkline.pooling.pool import LocalReduction, encode_records, explain, explain_stored
 from forkline.pooling.queries import OverlapQuery
+from forkline.records.placeholders import ValidRoster
 from forkline.records.record_layout import ALL_KINDS_MASK
 from forkline.reduce.extent_kernel import read_ranges
 
@@ -37,6 +38,7 @@ def load_kernels() -> None:
     ]
     explain(runs[0], cluster_by="tag")
     compare(runs[0], runs[1])
+    LocalReduction(stored_records, roster=ValidRoster([{"worker_id": "w", "tests": ["a"]}]))
     repeats = {"scores": {"a": [0, 1], "b": [0, 1, 1]}, "tags": {"a": {"tag": "a"}}}
     explain([{"worker_id": "w", **repeats}])
     # The even tests fail, and are retried twice.

@@ -52,9 +52,9 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     reader = StreamReader(context, storage, dispatcher)
     cache = IndexCache(reader, int(budget_bytes), settings)
     queues = ReduceQueues()
-    progress = ProgressCounter(reader, cache, queues, settings.max_open_runs)
     tree = TreeNode(context.transport, cache, dispatcher)
     root = Root(reader, cache, tree, queues, settings.reduce_fan_in)
+    progress = ProgressCounter(reader, cache, queues, settings.max_open_runs, root.count_cells)
 
     async def check_idle(request: reducer_messages.CheckIdle) -> bool:
         await storage.answer_ping(request)

@@ -21,11 +21,18 @@ from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
 from forkline.pooling.record_survey import RecordSurvey
+from forkline.pooling.record_table import MissingCells
 from forkline.pooling.repeated_looks import add_sequential_interval
+from forkline.pooling.roster_status import (
+    ReportedWork,
+    RosterStatus,
+    compute_roster_status,
+    read_reported_work,
+)
 from forkline.pooling.shared_evidence import merge_shared_evidence
 from forkline.records.canonical import split_sections
 from forkline.records.encoding import split_records
-from forkline.records.formats.roster_format import iterate_paths
+from forkline.records.formats.roster_format import RosterWorkers, decode_roster, iterate_paths
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.finite_documents import require_finite
@@ -113,7 +120,8 @@ class Root:
         self._surveys: Memo[SurveySummary] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._stored_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
-        self._missing_counts: Memo[int] = Memo(expiry_seconds=3600, max_value_count=4096)
+        self._roster_statuses: Memo[RosterStatus] = Memo(expiry_seconds=3600, max_value_count=4096)
+        self._progress: Memo[Progress] = Memo(expiry_seconds=600, max_value_count=4096)
         self._stored_counts: Memo[int] = Memo(expiry_seconds=1, max_value_count=256)
         self._queues = queues
         self._polls = PollMerger()
@@ -147,7 +155,10 @@ class Root:
         selection = request.selection
         stream_id = selection.stream.stream_id
         counts = await self.count_selection(CountSelection(selection))
-        if counts.worker_count < request.min_worker_count or stream_id in self._prepared_selections:
+        is_refused = counts.worker_count < request.min_worker_count
+        if selection.has_placeholders and request.min_worker_count:
+            is_refused = (await self._get_roster_status(selection)).is_incomplete
+        if is_refused or stream_id in self._prepared_selections:
             return
         # The fence is a small part of a long seal, and a further record would double its work.
         if counts.record_count < MIN_PARTITIONED_RECORD_COUNT:
@@ -236,27 +247,58 @@ class Root:
         return list(itertools.compress(request.record_ids, is_missing))
 
     async def read_roster(self, request: ReadRoster) -> bytes:
-        return msgspec.json.encode(Roster(await self._reader.read_roster(request.selection) or []))
+        selection = request.selection
+        workers = await self._reader.read_roster_workers(selection)
+        if not selection.config.planned_entry_count:
+            return msgspec.json.encode(Roster(workers.worker_ids))
+        async with self._queues.admit("poll", "unindexed", selection.stream.stream_id):
+            return await self._read_buffers(
+                selection.select_roster(),
+                lambda buffers: msgspec.json.encode(decode_roster(_add_pauses(buffers), workers)),
+            )
 
     async def find_missing_workers(self, request: FindMissingWorkers) -> bytes:
+        roster, work = await self._read_roster_and_work(request.selection)
+        run_id = request.selection.run_id
         return msgspec.json.encode(
-            await self._compare_with_roster(request.selection, request.limit)
+            await asyncio.to_thread(_compare_workers, run_id, roster, work, request.limit)
         )
 
-    async def _compare_with_roster(self, selection: Selection, limit: int | None) -> MissingWorkers:
-        roster, worker_ids = await asyncio.gather(
-            self._reader.read_roster(selection), self._read_worker_ids(selection)
-        )
-        assert roster is not None
-        return await asyncio.to_thread(
-            _compare_workers, selection.run_id, roster, worker_ids, limit
+    async def count_cells(self, selection: Selection) -> Progress:
+        """Return the progress of a selection that `has_placeholders`."""
+        roster = await self._reader.read_roster_workers(selection)
+
+        def count_progress(index: RunIndex, order: RecordOrder) -> Progress:
+            work = read_reported_work(index, order)
+            status = compute_roster_status(roster, work)
+            counts = len(index.omit_placeholders(order).rows), len(work.worker_ids)
+            return Progress(*counts, status.missing_worker_count, status.missing_cell_count)
+
+        read = functools.partial(self._read_index, selection, count_progress, "progress")
+        return await self._progress.get(selection.compute_key(), read)
+
+    async def _get_roster_status(self, selection: Selection) -> RosterStatus:
+        async def compute_status() -> RosterStatus:
+            roster, work = await self._read_roster_and_work(selection)
+            return await asyncio.to_thread(compute_roster_status, roster, work)
+
+        return await self._roster_statuses.get(selection.compute_key(), compute_status)
+
+    async def _read_roster_and_work(
+        self, selection: Selection
+    ) -> tuple[RosterWorkers, ReportedWork]:
+        return await asyncio.gather(
+            self._reader.read_roster_workers(selection), self._read_reported_work(selection)
         )
 
-    async def _read_worker_ids(self, selection: Selection) -> set[str]:
+    async def _read_reported_work(self, selection: Selection) -> ReportedWork:
+        if selection.has_placeholders:
+            return await self._read_index(selection, read_reported_work)
         if not _is_archived(selection):
             with contextlib.suppress(LimitExceededError):
-                return await self._read_index(selection, _get_worker_ids)
-        return await self._read_stored_worker_ids(selection)
+                work = await self._read_index(selection, read_reported_work)
+                return ReportedWork(work.worker_ids)
+        return ReportedWork(await self._read_stored_worker_ids(selection))
 
     async def _read_stored_worker_ids(self, selection: Selection) -> set[str]:
         return await self._read_buffers(
@@ -266,7 +308,7 @@ class Root:
     async def _read_record_ids(self, selection: Selection) -> bytes:
         if not _is_archived(selection):
             with contextlib.suppress(LimitExceededError):
-                return await self._read_index(selection, lambda _, rows: rows.record_ids.tobytes())
+                return await self._read_index(selection, _list_record_ids)
         return await self._read_stored_ids(selection)
 
     async def _read_stored_ids(self, selection: Selection) -> bytes:
@@ -317,15 +359,14 @@ class Root:
     async def _set_run_fields(
         self, result: Result, selection: Selection, state: ResultState
     ) -> Result:
-        async def count_missing_workers() -> int:
-            return (await self._compare_with_roster(selection, 0)).missing_worker_count
-
         missing_count = selection.sealed_missing_count
-        if selection.roster is not None and missing_count is None:
-            key = selection.compute_key()
-            missing_count = await self._missing_counts.get(key, count_missing_workers)
         progress = Progress(result.record_count, result.worker_count, missing_count)
-        is_incomplete = bool(progress.count_missing_workers(selection.config))
+        # If a roster that lists tests is lost, nothing shows that its cells are reported.
+        config = selection.config
+        is_incomplete = bool(progress.count_missing_workers(config) or config.planned_entry_count)
+        if selection.has_placeholders or (selection.roster and missing_count is None):
+            result = (await self._get_roster_status(selection)).update_result(result)
+            missing_count, is_incomplete = result.missing_worker_count, result.is_incomplete
         result = replace(
             result,
             run_id=selection.run_id,
@@ -355,8 +396,9 @@ class Root:
 
     async def _compute_counts(self, selection: Selection) -> RecordCounts:
         """A stream that exceeds the memory budget must still close, to be exported or moved."""
-        with contextlib.suppress(LimitExceededError):
-            return await self._read_index(selection, _count_records)
+        if selection.stream.kind != "roster":  # An index omits a roster's ID records.
+            with contextlib.suppress(LimitExceededError):
+                return await self._read_index(selection, _count_records)
         record_ids, worker_ids = await asyncio.gather(
             self._read_stored_ids(selection), self._read_stored_worker_ids(selection)
         )
@@ -448,7 +490,8 @@ class Root:
             count = await self._stored_counts.get(selection.compute_key(), count_stored)
             chosen_count = choose(selection.config, selections[0].stream, count)
             partition_count = max(partition_count, chosen_count)
-            record_count = max(record_count, count)
+            planned_count = selection.config.planned_entry_count * selection.has_placeholders
+            record_count = max(record_count, count + planned_count)
         priority = _compute_priority(purpose, record_count * len(selections))
         while True:
             reduction = Reduction(
@@ -535,10 +578,13 @@ class Root:
         return self._tree.run_round(request, queries)
 
     async def _read_index(
-        self, selection: Selection, read: Callable[[RunIndex, RecordOrder], T]
+        self,
+        selection: Selection,
+        read: Callable[[RunIndex, RecordOrder], T],
+        purpose: Purpose = "seal",
     ) -> T:
         read_root = functools.partial(self._cache.read_indexes, partition=0, read=read)
-        [value] = await self._run_reduction("seal", selection.config, [selection], read_root)
+        [value] = await self._run_reduction(purpose, selection.config, [selection], read_root)
         return value
 
 
@@ -599,17 +645,25 @@ def _advance_rounds(rounds: Rounds[T], answers: list[Any] | None) -> list[Query]
 
 
 def _count_records(index: RunIndex, order: RecordOrder) -> RecordCounts:
+    order = index.omit_placeholders(order)
     return RecordCounts(len(order.rows), index.count_workers(order), order.digest)
 
 
-def _get_worker_ids(index: RunIndex, order: RecordOrder) -> set[str]:
-    columns = index.build_columns(order)
-    return set(columns.node_names[columns.node_indexes].tolist())
+def _list_record_ids(index: RunIndex, order: RecordOrder) -> bytes:
+    return index.omit_placeholders(order).record_ids.tobytes()
+
+
+def _add_pauses(buffers: Iterator[memoryview]) -> Iterator[memoryview]:
+    for buffer in buffers:
+        pause_for_urgent_work()
+        yield buffer
 
 
 def _compare_workers(
-    run_id: str, roster: list[str], worker_ids: set[str], limit: int | None
+    run_id: str, workers: RosterWorkers, work: ReportedWork, limit: int | None
 ) -> MissingWorkers:
+    roster, worker_ids = workers.worker_ids, work.worker_ids
+    cells = work.missing_cells or MissingCells({}, {})
     missing = [name for name in roster if name not in worker_ids]
     unexpected_count = len(worker_ids) - (len(roster) - len(missing))
     is_listed = unexpected_count and limit != 0
@@ -620,4 +674,8 @@ def _compare_workers(
         missing_worker_ids=missing[:limit],
         unexpected_worker_count=unexpected_count,
         unexpected_worker_ids=sorted(worker_ids.difference(roster))[:limit] if is_listed else [],
+        missing_cell_count=cells.cell_count,
+        missing_cells_by_worker_id=dict(sorted(cells.by_worker_id.items())[:limit]),
+        missing_cells_by_trial=dict(sorted(cells.by_trial.items())[:limit]),
+        planned_missing_worker_count=len(workers.planned_worker_ids.intersection(missing)),
     )

@@ -1,6 +1,7 @@
 """The index of one partition of a stream, and which batches its records came from."""
 
 import asyncio
+import dataclasses
 import functools
 import logging
 import threading
@@ -15,11 +16,17 @@ from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unit
 from forkline.errors import CorruptDataError, LimitExceededError
 from forkline.pooling.index.arrays import EXPECTED_GROWTH_FACTOR, Array, GrowingArray
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
-from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks, iterate_large_chunks
+from forkline.pooling.index.record_chunk import (
+    RETRY,
+    RecordChunk,
+    iterate_chunks,
+    iterate_large_chunks,
+)
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.records.encoding import Buffer
 from forkline.records.formats.archive import iterate_archive_batches, read_archive_info
+from forkline.records.record_layout import PLACEHOLDER_RETRY
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memory_admission import AdmissionRequiredError
 from forkline.reduce.scheduling import pause_for_urgent_work
@@ -43,10 +50,17 @@ class StreamIndex:
     """
 
     def __init__(
-        self, fixed_kinds: Iterable[str], partition: int, partition_count: int, max_size_bytes: int
+        self,
+        fixed_kinds: Iterable[str],
+        partition: int,
+        partition_count: int,
+        max_size_bytes: int,
+        has_placeholders: bool = False,
     ) -> None:
         fixed_mask = build_fixed_mask(fixed_kinds)
-        self._create_index = functools.partial(RunIndex, fixed_mask, partition, partition_count)
+        self._create_index = functools.partial(
+            RunIndex, fixed_mask, partition, partition_count, has_placeholders
+        )
         self._max_size_bytes = max_size_bytes
         self._last_order: tuple[object, RecordOrder] | None = None
         self.index = self._create_index()
@@ -67,7 +81,7 @@ class StreamIndex:
         self._streams: defaultdict[str, _StreamRows] = defaultdict(_StreamRows)
 
     async def add_missing_batches(self, reader: StreamReader, selection: Selection) -> None:
-        """Index those batches of `selection` that the index lacks.
+        """Index those batches of `selection` that the index lacks, and its placeholders.
 
         Raises:
             LimitExceededError: The index has exceeded `max_size_bytes`, now or earlier.
@@ -75,6 +89,8 @@ class StreamIndex:
         self._require_capacity()
         if self.is_spilled:
             await asyncio.to_thread(self._load_spilled_index)
+        if selection.has_placeholders:
+            await self._add_part(reader, selection.select_roster())
         if not selection.others:
             await self._add_part(reader, selection)
             return
@@ -119,7 +135,7 @@ class StreamIndex:
     async def _add_part(self, reader: StreamReader, selection: Selection) -> None:
         stream = selection.stream
         stream_rows = self._streams[stream.stream_id]
-        if stream.is_final and stream_rows.archive_rows is not None:
+        if stream.is_final and stream_rows.all_rows is not None:
             return
         missing = subtract_batches(selection.batches, stream_rows.batches)
 
@@ -137,12 +153,16 @@ class StreamIndex:
             with self._thread_lock, closing(chunks):
                 initial_count, self._is_spill_current = self.copy_count, False
                 add_chunk = functools.partial(self._add_chunk, initial_count + int(count))
+                selected = _select_placeholders(chunks) if stream.kind == "roster" else chunks
                 try:
-                    rows = [np.empty(0, np.uint32), *map(add_chunk, chunks)]
+                    rows = [np.empty(0, np.uint32), *map(add_chunk, selected)]
                 except AdmissionRequiredError:
                     self.copy_count = initial_count  # the next attempt adds all of them again
                     raise
-                stream_rows.add_rows(missing, files, np.concatenate(rows))
+                if path or stream.kind == "roster":
+                    stream_rows.all_rows = np.concatenate(rows)
+                else:
+                    stream_rows.add_rows(missing, files, np.concatenate(rows))
 
         if missing or stream.state == "archived":
             await reader.read_stream(selection, missing, add_files)
@@ -163,6 +183,16 @@ class StreamIndex:
 
     def _sort_selection(self, selection: Selection) -> RecordOrder:
         part_rows = []
+        if selection.has_placeholders:
+            roster = selection.select_roster()
+            part_rows.append(self._streams[roster.stream.stream_id].select_rows(roster))
+            # An accepted loss of disks can leave a roster short, which would hide missing scores.
+            count = np.count_nonzero(np.bincount(part_rows[0]))
+            if count != selection.config.planned_entry_count:
+                raise CorruptDataError(
+                    f"the roster {roster.stream.stream_id!r} has {count} entries with tests, "
+                    f"expected {selection.config.planned_entry_count}"
+                )
         for part in selection.parts:
             stream = part.stream
             part_rows.append(self._streams[stream.stream_id].select_rows(part))
@@ -173,7 +203,7 @@ class StreamIndex:
                         f"{stream.stream_id!r} has digest {order.digest}, not "
                         f"{stream.record_set_digest}"
                     )
-                if not selection.others:
+                if not (selection.others or selection.has_placeholders):
                     return order
         return self.index.sort_records(np.concatenate(part_rows))
 
@@ -208,7 +238,7 @@ class _StreamRows:
 
     def __init__(self) -> None:
         self.batches: BatchSet = {}
-        self.archive_rows: Array | None = None
+        self.all_rows: Array | None = None  # of a final stream that was indexed at once
         self._origin_indexes: dict[bytes, int] = {}
         self._copy_batch_numbers = GrowingArray(np.int64)
         self._copy_rows = GrowingArray(np.uint32)
@@ -218,10 +248,7 @@ class _StreamRows:
         return self._copy_batch_numbers.size_bytes + self._copy_rows.size_bytes
 
     def add_rows(self, batches: BatchSet, files: StreamFiles, rows: Array) -> None:
-        """Note that `files`, which hold `batches` or the archive, were indexed as `rows`."""
-        if files.archive_path is not None:
-            self.archive_rows = rows
-            return
+        """Note that `files`, which hold `batches`, were indexed as `rows`."""
         record_counts = _get_record_counts(files)
         if record_counts.sum() != len(rows):
             raise CorruptDataError(f"expected {record_counts.sum()} records, read {len(rows)}")
@@ -231,8 +258,8 @@ class _StreamRows:
         self.batches = unite_batches([self.batches, batches])
 
     def select_rows(self, selection: Selection) -> Array:
-        if selection.stream.is_final and self.archive_rows is not None:
-            return self.archive_rows
+        if selection.stream.is_final and self.all_rows is not None:
+            return self.all_rows
         bounds = np.sort(self._number_ranges(selection.batches), axis=None)
         is_selected = np.searchsorted(bounds, self._copy_batch_numbers.values, "right") % 2 == 1
         return np.compress(is_selected, self._copy_rows.values)
@@ -244,6 +271,14 @@ class _StreamRows:
             first_number = origin_index << _SEQUENCE_BITS
             ranges.append((first_number + start, first_number + end))
         return ranges
+
+
+def _select_placeholders(chunks: Iterable[RecordChunk]) -> Iterator[RecordChunk]:
+    """Omit the records of a roster that carry its worker IDs."""
+    for chunk in chunks:
+        if (is_placeholder := chunk.records[:, RETRY] == PLACEHOLDER_RETRY).any():
+            records, record_ids = chunk.records[is_placeholder], chunk.record_ids[is_placeholder]
+            yield dataclasses.replace(chunk, records=records, record_ids=record_ids)
 
 
 def _iterate_ahead(buffers: Iterator[Buffer]) -> Generator[RecordChunk, None, None]:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from forkline.batch_sets import BatchSet, subtract_batches
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
-from forkline.records.formats.roster_format import decode_roster
+from forkline.records.formats.roster_format import RosterWorkers, decode_roster_workers
 from forkline.reduce.copy_files import CopyFile, CopyFiles
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import (
@@ -22,6 +22,7 @@ from forkline.reduce.local_storage import (
     StreamFiles,
     split_batches,
 )
+from forkline.reduce.memo import Memo
 from forkline.reduce.reducer_messages import CountStored, ListStoredIds, ReadStreamPart, StreamPart
 from forkline.reduce.stored_ids import read_stored_ids
 from forkline.replication.reducers import Selection
@@ -48,6 +49,8 @@ class StreamReader:
         self._storage = storage
         self._dispatcher = dispatcher
         self._copies = CopyFiles(context.settings)
+        # Placeholders make a roster's stream up to 1,000 times as large as its worker IDs.
+        self._planned_rosters: Memo[RosterWorkers] = Memo(expiry_seconds=600, max_value_count=32)
 
     async def count_records(self, selection: Selection) -> int:
         """Return about how many records the selected streams have."""
@@ -119,19 +122,28 @@ class StreamReader:
 
     async def read_roster(self, selection: Selection) -> list[str] | None:
         """Return the sorted worker IDs that the selection's run expects, if it has a roster."""
-        if (stream := selection.roster) is None:
-            return None
-        roster = Selection(selection.run_id, selection.config, stream, stream.manifest or {}, ())
-        worker_ids = await self.read_stream(
-            roster, roster.batches, lambda files: decode_roster(files.iterate_buffers())
+        return (await self.read_roster_workers(selection)).worker_ids if selection.roster else None
+
+    async def read_roster_workers(self, selection: Selection) -> RosterWorkers:
+        """Return the workers of `selection.roster`, which must be set."""
+        decode = functools.partial(self._decode_roster_workers, selection)
+        if selection.config.planned_entry_count:
+            return await self._planned_rosters.get(selection.config.roster_digest, decode)
+        return await decode()
+
+    async def _decode_roster_workers(self, selection: Selection) -> RosterWorkers:
+        roster = selection.select_roster()
+        workers = await self.read_stream(
+            roster, roster.batches, lambda files: decode_roster_workers(files.iterate_buffers())
         )
+        worker_ids = workers.worker_ids
         # An accepted loss of disks can leave a roster short, which would hide missing workers.
         if selection.config.expected_workers not in (None, len(worker_ids)):
             raise CorruptDataError(
                 f"the roster of run {selection.run_id!r} has {len(worker_ids)} worker IDs, "
                 f"expected {selection.config.expected_workers}"
             )
-        return worker_ids
+        return workers
 
     async def count_stored(self, request: CountStored) -> int:
         return await self._storage.count_records(request.selection)

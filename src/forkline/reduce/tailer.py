@@ -129,7 +129,7 @@ class Tailer:
     async def _visit_stream(self, item: OpenStream, *others: Selection) -> bool:
         """Returns whether this reducer has a partition of the run."""
         stream, has_partition = item.stream, False
-        selection = Selection("", item.config, stream, item.batches, holders=(), others=others)
+        selection = Selection("", item.config, stream, item.batches, (), item.roster, others=others)
         partition_count = plan_partition_count(item.config, stream, item.record_count)
         if partition_count > 1:
             request = ChoosePartitionCount(item.config, stream, item.record_count)

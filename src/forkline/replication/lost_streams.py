@@ -33,7 +33,7 @@ def set_missing(run: Run, stream_id: str, is_missing: bool) -> Run:
 def finish_roster(run: Run, stream_id: str) -> Run:
     """Given the `record_count` of a final roster, abandon it if it would hide missing workers."""
     stream = run.get_stream(stream_id)
-    if stream.record_count < count_roster_records(run.config.expected_workers or 0):
+    if stream.record_count < count_roster_records(run.config):
         return abandon_stream(run, stream_id, {})
     # Cached values of the run have no roster if an earlier one was given up.
     return run if run.result or stream is run.streams[1] else run.advance_placement()

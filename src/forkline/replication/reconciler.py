@@ -22,6 +22,7 @@ from forkline.replication.catch_up import CatchUp
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.blockers import MAX_NAMED_RUNS, find_removed_quorum
 from forkline.replication.recovery.repair import Repairer
+from forkline.replication.reducers import get_roster
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
 from forkline.replication.replica_messages import (
     ApplyRun,
@@ -353,6 +354,7 @@ class Reconciler:
                 store.get_record_count(stream.stream_id),
                 base_version + store.version,
                 [other for other in run.record_streams if other is not stream],
+                get_roster(run) if run.config.planned_entry_count else None,
             )
             for run in filter(None, map(self.poller.active_runs.get, run_ids))
             if run.state == "open" and self._replica.name in (stream := run.primary_stream).replicas

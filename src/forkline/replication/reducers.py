@@ -41,13 +41,28 @@ class Selection(msgspec.Struct, frozen=True):
         return any(part.batches or part.stream.record_count for part in self.parts)
 
     @property
+    def has_placeholders(self) -> bool:
+        """Whether the records are reduced together with the placeholders in `roster`."""
+        is_planned = bool(self.roster and self.config.planned_entry_count)
+        return is_planned and self.stream.kind == "records"
+
+    def select_roster(self) -> "Selection":
+        """Return the selection of the records of `roster`."""
+        assert self.roster is not None
+        return Selection(self.run_id, self.config, self.roster, self.roster.manifest or {}, ())
+
+    @property
     def lost_disks(self) -> list[str]:
         return sorted({name for part in self.parts for name in part.stream.losses})
 
     def compute_key(self) -> Hashable:
-        """Return a cache key. Selections with equal keys have the same records."""
+        """Return a cache key. Selections with equal keys have the same records and placeholders."""
+        key = self._compute_records_key()
+        return (key, self.config.roster_digest) if self.has_placeholders else key
+
+    def _compute_records_key(self) -> Hashable:
         if self.others:
-            return tuple(part.compute_key() for part in self.parts)
+            return tuple(part._compute_records_key() for part in self.parts)
         if self.stream.state == "archived":
             return self.stream.stream_id, None
         encoded_batches = msgspec.msgpack.encode(sorted(self.batches.items()))
@@ -69,6 +84,7 @@ class Progress(msgspec.Struct, frozen=True):
     record_count: int
     worker_count: int
     missing_worker_count: int | None = None  # None if no roster was consulted
+    missing_cell_count: int | None = None  # None unless that roster lists tests
 
     def count_missing_workers(self, config: RunConfig) -> int | None:
         """Return how many of `config.expected_workers` have no record, if it is set."""

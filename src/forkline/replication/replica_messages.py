@@ -311,6 +311,7 @@ class OpenStream(msgspec.Struct, frozen=True):
     record_count: int  # copies included
     version: int  # increases with every change on this replica, also across its restarts
     others: list[Stream] = []  # the run's other record streams; such a run is in every reply
+    roster: Stream | None = None  # if it has placeholders, which the reducers index too
 
 
 class ReportCorruption(PeerRequest, frozen=True):

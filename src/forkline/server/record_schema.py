@@ -44,6 +44,8 @@ class RecordDocument(msgspec.Struct, forbid_unknown_fields=True):
     metadata: dict[str, Any] | None = None
     scores: _Scores | None = None
     tags: dict[_Id, _Tags] | None = None
+    trial: _Id | None = None
+    retry: Annotated[int, Meta(ge=0, le=record_limits.MAX_RETRY)] | None = None
 
 
 def _require_values(fields: Sequence[str]) -> dict[str, Any]:

@@ -1,9 +1,9 @@
 """Decoding of the JSON bodies other than records. None keeps the event loop busy for long."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 
@@ -11,7 +11,7 @@ from forkline.documents import DocumentT, decode_document
 from forkline.errors import InvalidRequestError
 from forkline.records.formats.roster_format import encode_roster
 from forkline.records.slow_calls import SlowCall
-from forkline.schema import RunConfig, RunRequest
+from forkline.schema import Roster, RunConfig, RunRequest
 
 T = TypeVar("T")
 
@@ -34,31 +34,46 @@ class DocumentDecoder:
 
     async def decode_run_request(
         self, body: bytes, request_type: type[RunRequest] = RunRequest
-    ) -> tuple[RunConfig, list[bytes]]:
+    ) -> tuple[RunConfig, Sequence[bytes]]:
         """Return the configuration to store, and the records of the roster."""
-        return await self._call_decoder(partial(_decode_run_request, request_type), body)
+        is_slow = len(body) <= MAX_INLINE_BYTES and _can_expand(decode_document(body, request_type))
+        return await self._call_decoder(partial(_decode_run_request, request_type), body, is_slow)
 
-    async def _call_decoder(self, decode: Callable[[bytes], T], body: bytes) -> T:
+    async def _call_decoder(
+        self, decode: Callable[[bytes], T], body: bytes, is_slow: bool = False
+    ) -> T:
         call = SlowCall(decode, body)
-        if len(body) > MAX_INLINE_BYTES:
+        if is_slow or len(body) > MAX_INLINE_BYTES:
             async with self._lock:
                 await asyncio.to_thread(call.run_in_subprocess)
         document: T = call.get_result()
         return document
 
 
+def _can_expand(request: RunRequest) -> bool:
+    """Return whether a few bytes of the roster can stand for many cells: repeats, or ranges."""
+    if isinstance(request.roster, Roster):
+        return True
+    return any(isinstance(entry, dict) and "repeats" in entry for entry in request.roster or ())
+
+
 def _decode_run_request(
     request_type: type[RunRequest], body: bytes
-) -> tuple[RunConfig, list[bytes]]:
+) -> tuple[RunConfig, Sequence[bytes]]:
     fields = msgspec.structs.asdict(decode_document(body, request_type))
-    if (worker_ids := fields.pop("roster")) is None:
+    if (entries := fields.pop("roster")) is None:
         return RunConfig(**fields), []
-    roster = encode_roster(worker_ids)
+    roster = encode_roster(entries)
     if fields["expected_workers"] not in (None, roster.worker_count):
         raise InvalidRequestError(
             f"invalid expected_workers={fields['expected_workers']}: the roster has "
             f"{roster.worker_count} distinct worker IDs",
             field="expected_workers",
         )
-    fields |= {"expected_workers": roster.worker_count, "roster_digest": roster.digest}
-    return RunConfig(**fields), roster.records
+    fields |= {
+        "expected_workers": roster.worker_count or None,
+        "roster_digest": roster.digest,
+        "planned_entry_count": roster.placeholder_count,
+        "planned_cell_count": roster.cell_count,
+    }
+    return RunConfig(**fields), cast(Sequence[bytes], roster.records)

@@ -180,7 +180,9 @@ class Lifecycle:
         """
         if not selection.has_records:
             raise RunIncompleteError(f"run {selection.run_id!r} has no records")
-        min_worker_count = 0 if allow_incomplete else selection.config.expected_workers or 0
+        # A roster of trials expects no worker by name, but some worker must report its cells.
+        expected_count = selection.config.expected_workers or int(selection.has_placeholders)
+        min_worker_count = 0 if allow_incomplete else expected_count
         await self.reducers.prepare_seal(selection, min_worker_count)
         if not allow_incomplete:
             await self._require_complete(selection)
@@ -295,6 +297,11 @@ class Lifecycle:
     async def _require_complete(self, selection: Selection) -> None:
         if selection.roster:
             await self._require_roster_reported(selection)
+        elif selection.config.planned_entry_count:
+            raise RunIncompleteError(
+                f"run {selection.run_id!r} has lost the roster that lists its tests; create it "
+                "again with that roster, or seal with allow_incomplete"
+            )
         elif (expected_workers := selection.config.expected_workers) is not None:
             worker_count = (await self.reducers.count_records(selection)).worker_count
             if worker_count < expected_workers:
@@ -308,7 +315,19 @@ class Lifecycle:
     async def _require_roster_reported(self, selection: Selection) -> None:
         document = await self.reducers.find_missing_workers(selection, MAX_NAMED_WORKER_COUNT)
         workers = msgspec.json.decode(document, type=MissingWorkers)
-        if missing_count := workers.missing_worker_count:
+        missing_count = workers.missing_worker_count
+        if cell_count := workers.missing_cell_count:
+            owners = [f"worker {name!r}" for name in workers.missing_cells_by_worker_id]
+            owners += [f"trial {name!r}" for name in workers.missing_cells_by_trial]
+            raise RunIncompleteError(
+                f"run {selection.run_id!r} lacks {cell_count} of the "
+                f"{selection.config.planned_cell_count} scores that its roster lists, such as of "
+                f"{', '.join(owners[:MAX_NAMED_WORKER_COUNT])}; wait, or seal with "
+                "allow_incomplete",
+                missing_cell_count=cell_count,
+                missing_worker_count=missing_count,
+            )
+        if missing_count > workers.planned_missing_worker_count:
             raise RunIncompleteError(
                 f"run {selection.run_id!r} has no record of {missing_count} of the "
                 f"{workers.expected_workers} workers on its roster, such as "

@@ -76,7 +76,11 @@ def _may_have_records(selection: Selection) -> bool:
 
 async def describe_new_run(context: NodeContext, run: Run) -> RunInfo:
     """Describe `run` as it was at its creation, without asking its replicas."""
-    return _describe_run(run, await _find_urls(context, [run]), Progress(0, 0))
+    return _describe_run(run, await _find_urls(context, [run]), _build_empty_progress(run))
+
+
+def _build_empty_progress(run: Run) -> Progress:
+    return Progress(0, 0, missing_cell_count=run.config.planned_cell_count or None)
 
 
 async def _find_urls(context: NodeContext, runs: list[Run]) -> dict[str, str]:
@@ -112,6 +116,7 @@ def _describe_run(
         worker_count=worker_count,
         missing_worker_count=missing_count,
         reported_worker_count=reported_count,
+        missing_cell_count=progress.missing_cell_count if progress else None,
         is_incomplete=bool(sealed.is_incomplete or has_lost_disks or run.labels.get(GAP_LABEL)),
         estimate=sealed.estimate,
         interval=_decode_interval(sealed.interval),
@@ -151,7 +156,7 @@ async def _count_progress(
         if not all(parts):
             continue
         if not (selection := unite_parts(run, filter(None, parts))).has_records:
-            progress_by_id[run.run_id] = Progress(0, 0)
+            progress_by_id[run.run_id] = _build_empty_progress(run)
         elif not run.awaits_roster:  # such a value is older than the records
             selections.append(selection)
     counts = zip(selections, await reducers.count_progress(selections), strict=True)
@@ -169,8 +174,12 @@ def _select_part(
         batches = omit_unfinished_transactions(unite_batches(i.batches for i in items.values()))
     else:
         return None
-    # The configuration is left out, because the labels of 1,000 runs can be large.
-    return Selection(run.run_id, RunConfig(), stream, batches, (*items,), get_roster(run))
+    # The labels of 1,000 runs can be large. Only cells are counted by the index, whose key depends
+    # on the rest of the configuration.
+    config = RunConfig()
+    if run.config.planned_entry_count:
+        config = msgspec.structs.replace(run.config, labels={})
+    return Selection(run.run_id, config, stream, batches, (*items,), get_roster(run))
 
 
 def _select_intact_listings(

@@ -29,7 +29,7 @@ async def restore_run(
         ConflictError: the run has other records than the result, or another result.
     """
     run = await lifecycle.read_run(run_id)
-    if restoration.auto_seal and run.config.expected_workers is None:
+    if restoration.auto_seal and not (run.config.expected_workers or run.config.roster_digest):
         raise InvalidRequestError(f"auto_seal is true, but run {run_id!r} has no expected_workers")
     if run.state == "open" and restoration.result is not None:
         _check_result(run_id, restoration.result)

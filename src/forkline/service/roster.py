@@ -1,13 +1,13 @@
 """Storing a run's roster. `forkline.records.formats.roster_format` has its format."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run
-from forkline.records.formats.batch import pack_raw_batch
+from forkline.records.formats.batch import pack_batch, pack_raw_batch
 from forkline.replication.appender import FULL_BYTES, Appender, StreamWriter, Submission
 from forkline.replication.lost_streams import abandon_stream, finish_roster
 from forkline.replication.quorum_reader import select_final
@@ -66,16 +66,11 @@ class RosterWriter:
 
     def __init__(self, lifecycle: Lifecycle) -> None:
         self._lifecycle = lifecycle
-        self._appender = Appender(
-            lifecycle.context,
-            lifecycle.quorums,
-            pack_raw_batch,
-            on_done=_finish_submissions,
-            on_closed=_fail_submissions,
-            on_unavailable=lambda _, submissions, error: _finish_submissions(submissions, error),
-        )
+        self._appender = _create_appender(lifecycle, pack_raw_batch)
+        # Only placeholders have keys that coding saves.
+        self._coding_appender = _create_appender(lifecycle, pack_batch)
 
-    async def store_roster(self, run: Run, records: Sequence[bytes]) -> Run:
+    async def store_roster(self, run: Run, records: Iterable[bytes]) -> Run:
         """Return the run once `records`, which have its `roster_digest`, are durable."""
         stream = run.roster_stream
         if stream and has_uncounted_roster(run) and not stream.is_missing:
@@ -84,19 +79,15 @@ class RosterWriter:
         if (stream := run.roster_stream) is None or stream.is_final:
             return run
         loop = asyncio.get_running_loop()
-        writer = self._appender.create_writer(stream)
-        part, size = [], 0
-        for count, stored in enumerate(records if stream.state == "open" else (), 1):
-            part.append(stored)
-            size += len(stored)
-            if size >= FULL_BYTES or count == len(records):
-                deadline = loop.time() + self._lifecycle.context.settings.request_timeout_seconds
-                submission = Submission(
-                    run.run_id, part, len(part), size, deadline, loop.create_future()
-                )
-                self._appender.append(writer, submission)
-                await submission.future
-                part, size = [], 0
+        appender = self._coding_appender if run.config.planned_entry_count else self._appender
+        writer = appender.create_writer(stream)
+        for part, size in _split_parts(records if stream.state == "open" else ()):
+            deadline = loop.time() + self._lifecycle.context.settings.request_timeout_seconds
+            submission = Submission(
+                run.run_id, part, len(part), size, deadline, loop.create_future()
+            )
+            appender.append(writer, submission)
+            await submission.future
         run = await self._lifecycle.close_stream(run.run_id, stream.stream_id)
         if not run.has_stored_roster:
             raise UnavailableError(f"the roster of run {run.run_id!r} was closed without some IDs")
@@ -113,6 +104,30 @@ class RosterWriter:
         if (committed := await lifecycle.context.registry.replace_run(changed, run)) is None:
             raise UnavailableError(f"run {run.run_id!r} changed while its roster was replaced")
         return require_live(await lifecycle.runs.confirm_run(committed))
+
+
+def _create_appender(lifecycle: Lifecycle, pack: Callable[[list[bytes]], bytes]) -> Appender:
+    return Appender(
+        lifecycle.context,
+        lifecycle.quorums,
+        pack,
+        on_done=_finish_submissions,
+        on_closed=_fail_submissions,
+        on_unavailable=lambda _, submissions, error: _finish_submissions(submissions, error),
+    )
+
+
+def _split_parts(records: Iterable[bytes]) -> Iterator[tuple[list[bytes], int]]:
+    """Yield consecutive records of about FULL_BYTES, and their size."""
+    part, size = [], 0
+    for stored in records:
+        part.append(stored)
+        size += len(stored)
+        if size >= FULL_BYTES:
+            yield part, size
+            part, size = [], 0
+    if part:
+        yield part, size
 
 
 def _fail_submissions(writer: StreamWriter, submissions: list[Submission]) -> None:

@@ -8,8 +8,8 @@ import msgspec
 from forkline.storage.disk import Disk
 
 # Each version keeps earlier releases from opening records and archives that they cannot read.
-FORMAT_VERSION = 4
-READABLE_VERSIONS = (1, 2, 3, 4)
+FORMAT_VERSION = 5
+READABLE_VERSIONS = (1, 2, 3, 4, 5)
 IDENTITY_PATH = "identity.json"
 MAX_IDENTITY_SIZE = 4096
 

@@ -31,6 +31,11 @@ class NodeNames:
         return np.array(names, np.object_) if np.ndim(nodes) else names[0]
 
 
+def list_texts(table: TextTable, indexes: Array) -> list[str]:
+    """Return the decoded texts of `table` at `indexes`."""
+    return list(NodeNames(table.data.values, table.bounds.values, indexes)[np.arange(len(indexes))])
+
+
 class ForkTree:
     """Interns each prefix of a path as a node: the pair of its parent and its last component.
 
@@ -57,6 +62,10 @@ class ForkTree:
         self._nodes.commit()
         self._workers.commit()
         return indexes
+
+    def list_worker_ids(self, worker_indexes: Array) -> list[str]:
+        """Return the worker ID of each of the indexes from `add_paths`."""
+        return list_texts(self._workers, worker_indexes)
 
     def extract_subtree(self, node_indexes: Array) -> tuple[Array, NodeNames]:
         """Renumber `node_indexes` in place, and their ancestors, by first appearance.

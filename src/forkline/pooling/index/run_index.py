@@ -7,13 +7,13 @@ from typing import Any
 
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.cell_table import SelectedScores
 from forkline.pooling.index.chunk_keys import intern_chunk_keys
 from forkline.pooling.index.evidence_index import EvidenceIndex
 from forkline.pooling.index.evidence_snapshot import EvidenceSnapshot
 from forkline.pooling.index.key_table import KeyTable
-from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks
+from forkline.pooling.index.record_chunk import RETRY, RecordChunk, iterate_chunks
 from forkline.pooling.index.score_index import ScoreIndex
 from forkline.pooling.index.score_snapshot import ScoreSnapshot
 from forkline.pooling.means.holder_queries import LargestSetsQuery, SetMembersQuery
@@ -21,6 +21,7 @@ from forkline.pooling.queries import MergedQuery, Query, RecordColumns
 from forkline.pooling.record_table import RecordTable
 from forkline.pooling.scores.metric_columns import build_metric_columns
 from forkline.records.encoding import Buffer
+from forkline.records.record_layout import PLACEHOLDER_RETRY
 from forkline.records.set_digest import hash_sorted_ids
 
 # The keys are half of an index, and doubling their array writes up to three times its size.
@@ -65,12 +66,21 @@ class RunIndex:
     """An incremental index that can reduce any subset of its records. Not thread-safe.
 
     Each distinct record gets a row. Only partition 0, the root of the reduce, has a record table.
+    The placeholders of a roster are rows too. With `has_placeholders`, the table can count the
+    cells of theirs that are missing.
     """
 
-    def __init__(self, fixed_mask: int, partition: int = 0, partition_count: int = 1) -> None:
+    def __init__(
+        self,
+        fixed_mask: int,
+        partition: int = 0,
+        partition_count: int = 1,
+        has_placeholders: bool = False,
+    ) -> None:
         self.is_consistent = True  # False after an addition failed halfway
         self._record_ids = KeyTable()
-        self.table = RecordTable(fixed_mask) if partition == 0 else None
+        self._is_placeholder = GrowingArray(np.bool_)  # by row
+        self.table = RecordTable(fixed_mask, has_placeholders) if partition == 0 else None
         self.keys = KeyTable()
         self.evidence = EvidenceIndex(fixed_mask)
         self._scores = ScoreIndex(self.keys, fixed_mask)
@@ -88,7 +98,8 @@ class RunIndex:
     def size_bytes(self) -> int:
         table_bytes = self.table.size_bytes if self.table else 0
         partition_bytes = self.keys.size_bytes + self.evidence.size_bytes + self._scores.size_bytes
-        return self._record_ids.size_bytes + table_bytes + partition_bytes
+        row_bytes = self._record_ids.size_bytes + self._is_placeholder.size_bytes
+        return row_bytes + table_bytes + partition_bytes
 
     def add_records(self, buffer: Buffer) -> Array:
         """Index a record buffer and return the row of each record. Copies share a row."""
@@ -119,6 +130,7 @@ class RunIndex:
             key_count = min(_RESERVED_KEYS_PER_KEY * len(self.keys), _MAX_RESERVED_KEY_COUNT)
             self.keys.keys.reserve(key_count)
         keys = intern_chunk_keys(self.keys, chunk, *self._partition)
+        self._is_placeholder.extend(chunk.records[:, RETRY] == PLACEHOLDER_RETRY)
         if self.table:
             self.table.add_records(chunk, keys.entry_hashes)
         self._scores.add_records(chunk, keys, first_row)
@@ -140,8 +152,21 @@ class RunIndex:
         rows = rows[ranks]
         return RecordOrder(rows, np.take(record_ids, rows, axis=0).view(np.uint8))
 
+    def omit_placeholders(self, order: RecordOrder) -> RecordOrder:
+        """Return the reported records of `order`: `order` itself if it has no placeholder."""
+        is_reported = ~self._is_placeholder.values[order.rows]
+        if is_reported.all():
+            return order
+        return RecordOrder(order.rows[is_reported], np.compress(is_reported, order.record_ids, 0))
+
     def build_columns(self, order: RecordOrder) -> RecordColumns:
         """Return the method's input for `order`."""
+        columns, reported = self._build_all_columns(order), self.omit_placeholders(order)
+        if reported is order:
+            return columns
+        return replace(self._build_all_columns(reported), with_placeholders=columns)
+
+    def _build_all_columns(self, order: RecordOrder) -> RecordColumns:
         assert self.table, "only partition 0 has a record table"
         positions = self._find_positions(order)
         metrics = build_metric_columns(self._scores.get_log(), positions, len(order.rows))
@@ -153,9 +178,14 @@ class RunIndex:
         return self.table.count_workers(order.rows)
 
     def take_snapshot(self, order: RecordOrder) -> RunSnapshot:
-        """Return the object that answers queries about `order`."""
+        """Return the object that answers queries about `order`.
+
+        A query of scores refers to the rows of `RecordColumns.with_placeholders`, if that is set.
+        """
         selection = self._find_positions(order), len(order.rows)
         scores = SelectedScores(self._scores.get_log(), *selection)
+        if (reported := self.omit_placeholders(order)) is not order:
+            selection = self._find_positions(reported), len(reported.rows)
         return RunSnapshot(EvidenceSnapshot(self.evidence, *selection), ScoreSnapshot(scores))
 
     def _find_positions(self, order: RecordOrder) -> Array:

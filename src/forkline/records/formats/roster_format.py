@@ -1,20 +1,22 @@
-"""A run's roster, the worker IDs that it expects, as stored records.
+"""A run's roster as stored records.
 
-Each record carries a slice of the sorted IDs as its lineage. A roster is therefore an ordinary
-stream: it is replicated, repaired, archived and deleted by the code that does so for any other.
+An *ID record* carries a slice of the sorted worker IDs as its lineage, and each entry with tests
+has a placeholder (see `forkline.records.placeholders`). A roster is therefore an ordinary stream:
+it is replicated, repaired, archived and deleted by the code that does so for any other.
 """
 
 import hashlib
-import heapq
-import itertools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from forkline.errors import InvalidRecordError, InvalidRequestError
+import zstandard
+
 from forkline.records import canonical
-from forkline.records.encoding import Buffer, iterate_record_views
-from forkline.records.record_layout import RECORD_ID_SIZE
-from forkline.records.validation import validate_names
+from forkline.records.encoding import Buffer, iterate_record_views, split_records
+from forkline.records.placeholders import ValidRoster
+from forkline.records.record_layout import COLUMN_HEADER, RECORD_ID_SIZE
+from forkline.records.roster_entries import RosterLike, RosterPacker
+from forkline.schema import Roster, RunConfig
 
 # Both are part of the stored format, because the digest depends on them.
 _IDS_PER_RECORD = 256
@@ -25,45 +27,103 @@ _FIXED_FIELDS = {
     "sample_count": 1,
     "evidence": ["roster"],
 }
-# One sort holds the GIL until it ends, so a thread sorts this many IDs at a time.
-_SORTED_SLICE_LENGTH = 4096
+_FRAME_BYTES = 2**21
+
+
+class CompressedRecords:
+    """Stored records, in memory. Placeholders repeat their tests, and can take a gigabyte."""
+
+    def __init__(self) -> None:
+        self._frames: list[bytes] = []
+        self._pending = bytearray()
+
+    def append(self, stored: bytes) -> None:
+        """Add one stored record."""
+        self._pending += stored
+        if len(self._pending) >= _FRAME_BYTES:
+            self._frames.append(zstandard.compress(self._pending))
+            self._pending.clear()
+
+    def __iter__(self) -> Iterator[bytes]:
+        for frame in self._frames:
+            yield from split_records(zstandard.decompress(frame))
+        yield from split_records(self._pending)
 
 
 class EncodedRoster(NamedTuple):
-    records: list[bytes]
+    records: CompressedRecords
     worker_count: int
-    digest: str  # the same for every order and repetition of the IDs
+    digest: str  # the same for every order and repetition of the entries
+    placeholder_count: int
+    cell_count: int
 
 
-def encode_roster(worker_ids: Sequence[object]) -> EncodedRoster:
-    """Return the stored form of the distinct `worker_ids`, normalized as in a record.
+class RosterWorkers(NamedTuple):
+    """The workers that a roster expects."""
 
-    Raises:
-        InvalidRequestError: An element is not a valid worker ID.
-    """
-    try:
-        names = validate_names("roster", worker_ids)
-    except InvalidRecordError as error:
-        raise InvalidRequestError(str(error), **error.details) from None
-    merged = heapq.merge(*map(sorted, _split_list(names, _SORTED_SLICE_LENGTH)))
-    distinct = [name for name, _ in itertools.groupby(merged)]
-    records = [
-        canonical.encode_fields(_FIXED_FIELDS | {"lineage": names})
-        for names in _split_list(distinct, _IDS_PER_RECORD)
-    ]
-    digest = hashlib.sha256(b"".join(stored[:RECORD_ID_SIZE] for stored in records))
-    return EncodedRoster(records, len(distinct), digest.hexdigest())
+    worker_ids: list[str]  # sorted
+    planned_worker_ids: set[str]  # those whose entries list tests
 
 
-def count_roster_records(worker_count: int) -> int:
-    """Return how many records `encode_roster` makes of `worker_count` distinct IDs."""
-    return len(range(0, worker_count, _IDS_PER_RECORD))
+def encode_roster(entries: RosterLike | ValidRoster) -> EncodedRoster:
+    """Return the stored form of a roster. Raises `InvalidRequestError`."""
+    roster = entries if isinstance(entries, ValidRoster) else ValidRoster(entries)
+    records, digest, worker_ids = CompressedRecords(), hashlib.sha256(), roster.worker_ids
+    for start in range(0, len(worker_ids), _IDS_PER_RECORD):
+        lineage = worker_ids[start : start + _IDS_PER_RECORD]
+        stored = canonical.encode_fields(_FIXED_FIELDS | {"lineage": lineage})
+        records.append(stored)
+        digest.update(stored[:RECORD_ID_SIZE])
+    placeholder_ids: set[bytes] = set()
+    for stored in roster.iterate_placeholders():
+        if (record_id := stored[:RECORD_ID_SIZE]) not in placeholder_ids:
+            placeholder_ids.add(record_id)
+            records.append(stored)
+    digest.update(b"".join(sorted(placeholder_ids)))
+    return EncodedRoster(
+        records, len(worker_ids), digest.hexdigest(), len(placeholder_ids), roster.cell_count
+    )
 
 
-def decode_roster(buffers: Iterable[Buffer]) -> list[str]:
-    """Return the sorted worker IDs of a roster's records, which may come in any order or twice."""
-    slices = {path[0]: path[:-1] for _, path in iterate_paths(buffers)}
-    return [name for first_name in sorted(slices) for name in slices[first_name]]
+def count_roster_records(config: RunConfig) -> int:
+    """Return how many records the roster of a run with `config` has."""
+    return len(range(0, config.expected_workers or 0, _IDS_PER_RECORD)) + config.planned_entry_count
+
+
+def decode_roster_workers(buffers: Iterable[Buffer]) -> RosterWorkers:
+    """Return the workers of a roster's records, which may come in any order or twice."""
+    slices, placeholder_names = {}, set()
+    for buffer in buffers:
+        for stored in iterate_record_views(buffer):
+            *lineage, name = canonical.read_path(stored)
+            if canonical.has_declaration(stored):
+                placeholder_names.add(name)
+            else:
+                slices[lineage[0]] = lineage
+    worker_ids = [name for first_name in sorted(slices) for name in slices[first_name]]
+    return RosterWorkers(worker_ids, placeholder_names.intersection(worker_ids))
+
+
+def decode_roster(buffers: Iterable[Buffer], workers: RosterWorkers) -> Roster:
+    """Return the roster whose records are in `buffers`, given its `decode_roster_workers`."""
+    packer, record_ids = RosterPacker(), set()
+    for stored in (stored for buffer in buffers for stored in split_records(buffer)):
+        if not canonical.has_declaration(stored) or stored[:RECORD_ID_SIZE] in record_ids:
+            continue
+        record_ids.add(stored[:RECORD_ID_SIZE])
+        sections = canonical.split_sections(stored)
+        *lineage, name = canonical.decode_path(sections)
+        fields = {
+            "worker_id": name if name in workers.planned_worker_ids else None,
+            "trial": canonical.decode_declaration(sections.declaration)[0],
+            "tests": canonical.decode_ids(sections),
+            "repeats": COLUMN_HEADER.unpack_from(sections.scores)[1],
+            "lineage": lineage,
+            "tags": canonical.decode_tags(sections),
+        }
+        packer.add_entry(fields)
+    packer.worker_ids = workers.worker_ids
+    return packer.build_roster()
 
 
 def iterate_paths(buffers: Iterable[Buffer]) -> Iterator[tuple[bytes, list[str]]]:
@@ -71,7 +131,3 @@ def iterate_paths(buffers: Iterable[Buffer]) -> Iterator[tuple[bytes, list[str]]
     for buffer in buffers:
         for stored in iterate_record_views(buffer):
             yield bytes(stored[:RECORD_ID_SIZE]), canonical.read_path(stored)
-
-
-def _split_list(names: list[str], length: int) -> Iterator[list[str]]:
-    return (names[start : start + length] for start in range(0, len(names), length))

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -27,6 +28,11 @@ MAX_LATE_STREAM_SECONDS = 86_400.0
 METADATA_COMPACTION_SECONDS = 300.0
 MAX_CONCURRENT_EVACUATIONS = 16
 OVERDUE_SEAL_SECONDS = 10.0
+
+
+def _count_required_records(run: Run) -> float:
+    """Return the fewest records of a complete run. Any worker can report the cells of a trial."""
+    return 1 if run.config.planned_entry_count else run.config.expected_workers or math.inf
 
 
 class Maintenance:
@@ -121,8 +127,7 @@ class Maintenance:
         return (
             run.config.auto_seal
             and not run.is_restoring
-            and run.config.expected_workers is not None
-            and (record_count >= run.config.expected_workers or run.placement_version > 0)
+            and (record_count >= _count_required_records(run) or run.placement_version > 0)
             and (record_count, run.placement_version)
             != self._incomplete_counts.get(stream.stream_id)
         )
@@ -164,7 +169,7 @@ class Maintenance:
         counts = await count_stored_records(self._context, run, STATUS_TIMEOUT_SECONDS)
         if None in counts:
             raise UnavailableError(f"no majority has counted a stream of run {run.run_id!r}")
-        return sum(filter(None, counts)) >= (run.config.expected_workers or 0)
+        return sum(filter(None, counts)) >= _count_required_records(run)
 
     async def _compact_metadata(self) -> None:
         """The nodes take turns, since each compaction reads the whole store."""

@@ -1,0 +1,58 @@
+"""What a record set lacks of its roster, and the fields of a result that say so."""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from forkline.pooling.index.run_index import RecordOrder, RunIndex
+from forkline.pooling.record_table import MissingCells
+from forkline.records.formats.roster_format import RosterWorkers
+from forkline.results import Result
+
+
+class RosterStatus(NamedTuple):
+    """The fields of `Result` with the same names."""
+
+    expected_workers: int | None
+    missing_worker_count: int
+    planned_missing_worker_count: int = 0
+    missing_cell_count: int | None = None
+    has_planned_tests: bool = False
+
+    @property
+    def is_incomplete(self) -> bool:
+        """A missing worker does not count if others have reported the cells of its trials."""
+        unplanned_count = self.missing_worker_count - self.planned_missing_worker_count
+        return bool(unplanned_count or self.missing_cell_count)
+
+    def update_result(self, result: Result) -> Result:
+        """Return `result` with these fields."""
+        return replace(result, is_incomplete=self.is_incomplete, **self._asdict())
+
+
+class ReportedWork(NamedTuple):
+    """What `compute_roster_status` needs to know of a record set."""
+
+    worker_ids: set[str]
+    missing_cells: MissingCells | None = None  # None unless the roster lists tests
+
+
+def read_reported_work(index: RunIndex, order: RecordOrder) -> ReportedWork:
+    """Describe the records of `order`, which includes the placeholders. Needs partition 0."""
+    assert index.table
+    return ReportedWork(
+        index.table.collect_worker_ids(order.rows), index.table.find_missing_cells(order.rows)
+    )
+
+
+def compute_roster_status(roster: RosterWorkers, work: ReportedWork) -> RosterStatus:
+    """Compare `work` with the workers of its roster."""
+    missing_ids = set(roster.worker_ids) - work.worker_ids
+    cells = work.missing_cells
+    return RosterStatus(
+        expected_workers=len(roster.worker_ids) or None,
+        missing_worker_count=len(missing_ids),
+        planned_missing_worker_count=len(missing_ids & roster.planned_worker_ids),
+        missing_cell_count=cells.cell_count if cells else None,
+        has_planned_tests=bool(cells) and len(roster.planned_worker_ids) == len(roster.worker_ids),
+    )

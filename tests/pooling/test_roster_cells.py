@@ -1,0 +1,84 @@
+"""The count of a roster's missing cells, against a definition with sets."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from forkline import Record
+from forkline.pooling.index.run_index import RunIndex
+from forkline.pooling.pool import LocalReduction
+from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch
+from forkline.records.placeholders import ValidRoster
+
+WORKERS, TRIALS, TESTS = ["w0", "w1", "w2"], ["t0", "t1"], [f"test-{i}" for i in range(12)]
+REPEATS = dict(zip([*WORKERS, *TRIALS], [1, 3, 2, 1, 2], strict=True))
+
+
+def generate_entry(rng):
+    trial = rng.choice([None, None, *TRIALS])
+    worker_id = rng.choice([None, *WORKERS] if trial else WORKERS)
+    tests = rng.sample(TESTS, rng.choice([1, 5, len(TESTS)]))
+    repeats = REPEATS[trial or worker_id]
+    return {"worker_id": worker_id, "trial": trial, "tests": tests, "repeats": repeats}
+
+
+def generate_record(rng):
+    """Return a record, and how many repeats of each test it reports."""
+    fields = {"worker_id": rng.choice(WORKERS), "trial": rng.choice([None, *TRIALS])}
+    tests = rng.sample(TESTS, rng.choice([1, 5, len(TESTS)]))
+    if rng.random() < 0.1:
+        evidence = rng.choice([tests, {"test_case": tests, "prompt": TESTS}])
+        fields |= {"estimate": 0, "precision": 1, "sample_count": 1, "evidence": evidence}
+        return Record.from_dict(fields), dict.fromkeys(tests, max(REPEATS.values()))
+    lengths = rng.choice([[1], [2], [1, 2, 3]])
+    scores = {
+        test: {
+            metric: rng.choices([0, 0.5, None], k=rng.choice(lengths))
+            for metric in rng.choice(["a", "ab"])
+        }
+        for test in tests
+    }
+    fields |= {"scores": scores, "evidence": {"prompt": TESTS[:3]}, "retry": rng.randrange(2)}
+    return Record.from_dict(fields), {t: max(map(len, scores[t].values())) for t in tests}
+
+
+def count_missing_cells(entries, reports):
+    missing_counts = Counter()
+    planned = {(e["trial"] or e["worker_id"], test) for e in entries for test in e["tests"]}
+    for owner, test in planned:
+        cells = {
+            (record.trial, repeat)
+            for record, counts in reports
+            if owner in (record.trial, record.worker_id)
+            for repeat in range(counts.get(test, 0))
+        }
+        missing_counts[owner] += max(0, REPEATS[owner] - len(cells))
+    return +missing_counts
+
+
+@pytest.mark.parametrize("pack", [pack_raw_batch, pack_coded_batch])
+def test_missing_cells_of_any_subset_follow_the_definition(pack):
+    rng = random.Random(0)
+    for _ in range(200):
+        entries = [generate_entry(rng) for _ in range(rng.randrange(1, 6))]
+        reports = [generate_record(rng) for _ in range(rng.randrange(1, 10))]
+        roster, index = ValidRoster(entries), RunIndex(0, 0, rng.choice([1, 3]), True)
+        rows = [index.add_batches(pack([record.to_stored()]))[0] for record, _ in reports]
+        placeholder_rows = index.add_batches(pack(list(roster.iterate_placeholders())))
+        assert roster.cell_count == count_missing_cells(entries, []).total()
+        for count in 0, len(reports) // 2, len(reports):
+            order = index.sort_records([*rows[:count], *placeholder_rows])
+            missing = index.table.find_missing_cells(order.rows)
+            expected = count_missing_cells(entries, reports[:count])
+            assert missing.by_worker_id | missing.by_trial == expected
+
+
+def test_columns_separate_the_records_from_the_placeholders():
+    records = [Record("w", scores={"a": 1}, trial="t", retry=2), Record("v", scores={"a": 0})]
+    roster = ValidRoster([{"trial": "t", "tests": ["a", "b"]}])
+    columns = LocalReduction(map(Record.to_stored, records), roster=roster).columns
+    assert sorted(zip(columns.trial_indexes, columns.retries, strict=True)) == [(-1, 0), (0, 2)]
+    assert not columns.is_placeholder.any()
+    all_columns = columns.with_placeholders
+    assert all_columns.trial_indexes[all_columns.is_placeholder].tolist() == [0]
