@@ -4,8 +4,7 @@ import sys
 import time
 from enum import StrEnum
 from itertools import islice
-from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
@@ -23,8 +22,12 @@ from forkline.cli.options import (
     require_confirmation,
 )
 from forkline.cli.output import print_explanation, print_outcome, print_result
+from forkline.cli.roster_files import RosterPath, read_roster_file
 from forkline.cli.text import format_count, print_diagnostic, print_json
-from forkline.errors import ConflictError, InvalidRequestError
+from forkline.errors import ConflictError
+
+if TYPE_CHECKING:
+    from forkline.schema import RunInfo
 
 MAX_TABLE_ROWS = 1000
 MAX_NAMED_WORKERS = 5
@@ -47,17 +50,6 @@ Labels = Annotated[
 ]
 
 
-def _read_roster(path: Path) -> list[str]:
-    data = sys.stdin.buffer.read() if str(path) == "-" else path.read_bytes()
-    try:
-        text = data.decode("utf-8-sig")
-        if path.suffix.lower() == ".json" or text.lstrip().startswith("["):
-            return msgspec.json.decode(text, type=list[str])
-    except ValueError as error:
-        raise InvalidRequestError(f"--roster {str(path)!r} is invalid: {error}") from None
-    return [name for line in text.split("\n") if (name := line.strip())]
-
-
 def create_run(
     run_id: RunId,
     connection: ConnectionOptions,
@@ -65,15 +57,10 @@ def create_run(
     expected_workers: Annotated[
         int | None, typer.Option(min=1, help="Refuse to seal with fewer workers.")
     ] = None,
-    roster: Annotated[
-        Path | None,
-        typer.Option(
-            metavar="FILE",
-            help="The expected worker IDs, one on each line or as a JSON array; - for stdin.",
-        ),
-    ] = None,
+    roster: RosterPath = None,
     auto_seal: Annotated[
-        bool, typer.Option("--auto-seal", help="Seal once all expected workers have reported.")
+        bool,
+        typer.Option("--auto-seal", help="Seal once all expected workers and tests are reported."),
     ] = False,
     require_scores: Annotated[
         bool, typer.Option("--require-scores", help="Refuse a record without per-test scores.")
@@ -91,7 +78,7 @@ def create_run(
             **method.build_arguments(),
             require_scores=require_scores,
             expected_workers=expected_workers,
-            roster=None if roster is None else _read_roster(roster),
+            roster=None if roster is None else read_roster_file(roster),
             auto_seal=auto_seal,
             labels=parse_assignments("--label", labels),
         )
@@ -172,20 +159,33 @@ def list_missing_workers(
     limit: Annotated[int | None, typer.Option(min=0, help="Default: all.")] = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Print the IDs on a run's roster that have no record, one on each line."""
+    """Print the workers on a run's roster that lack a record or a test, one on each line."""
     with connection.open_client() as client:
         workers = client.get_missing_workers(run_id, limit=limit)
     if as_json:
         print_json(workers)
         return
-    names = workers.missing_worker_ids
+    names = sorted({*workers.missing_worker_ids, *workers.missing_cells_by_worker_id})[:limit]
     sys.stdout.writelines(f"{name if name.isprintable() else ascii(name)}\n" for name in names)
     counts = f"{workers.missing_worker_count:,} of {workers.expected_workers:,}"
-    print_diagnostic(f"{counts} workers on the roster have not reported")
+    if workers.expected_workers:
+        print_diagnostic(f"{counts} workers on the roster have not reported")
+    if workers.missing_cell_count or not workers.expected_workers:
+        trials = ", ".join(map(repr, islice(workers.missing_cells_by_trial, MAX_NAMED_WORKERS)))
+        print_diagnostic(
+            f"the run lacks {format_count(workers.missing_cell_count, 'score')} that the roster "
+            f"lists{trials and f', such as of the trials {trials}'}"
+        )
     if workers.unexpected_worker_count:
         examples = ", ".join(map(repr, workers.unexpected_worker_ids[:MAX_NAMED_WORKERS]))
         workers_text = format_count(workers.unexpected_worker_count, "worker")
         print_diagnostic(f"{workers_text} not on the roster reported{examples and f': {examples}'}")
+
+
+def print_roster(run_id: RunId, connection: ConnectionOptions) -> None:
+    """Print a run's roster as the JSON that --roster reads."""
+    with connection.open_client() as client:
+        print_json(client.export_roster(run_id), indent=None)
 
 
 def watch_run(
@@ -210,9 +210,9 @@ def watch_run(
     started_at, digest = time.monotonic(), None
     with connection.open_client() as client:
         run = client.get_run(run_id)
-        with show_progress(run_id, run.expected_workers) as set_progress:
+        with show_progress(run_id, run.planned_cell_count or run.expected_workers) as set_progress:
             while run.state != "sealed":
-                set_progress(run.reported_worker_count or 0)
+                set_progress(_count_reported(run))
                 result = client.get_result(run_id) if estimates else None
                 if result and result.state != "sealed" and result.record_set_digest != digest:
                     digest = result.record_set_digest
@@ -230,6 +230,13 @@ def watch_run(
         print_json(result, indent=None)
     else:
         print_result(result, as_json=False)
+
+
+def _count_reported(run: "RunInfo") -> int:
+    """Return the reported cells if the roster lists tests, and otherwise the reported workers."""
+    if run.missing_cell_count is None:
+        return run.reported_worker_count or 0
+    return run.planned_cell_count - run.missing_cell_count
 
 
 def seal_run(

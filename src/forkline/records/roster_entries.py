@@ -72,6 +72,7 @@ class RosterPacker:
         for name in fields:
             if name not in ENTRY_FIELDS:
                 raise validation.build_unknown_field_error(name, ENTRY_FIELDS)
+        validation.check_distinct_names(fields, "{}")
         given = {name: value for name, value in fields.items() if value is not None}
         tests, tags = given.pop("tests", None), given.pop("tags", None)
         entry = validate_entry(PackedRosterEntry(test_indexes="", **given))
