@@ -105,7 +105,23 @@ ID_FORMS: dict[str, Callable[[str], str]] = {
     "names": convert_to_name,
 }
 SCORED_FORMS = ("pass/fail", "pass/fail, a tag", "graded")
+SINGLE_TASK_FORMS = ("one task", "one task, declared", "one task, errored")
 FORMS = (*ID_FORMS, "2 KB of metadata", *SCORED_FORMS)
+
+
+def build_single_task_record(
+    worker_id: str, test: str, form: str, rng: random.Random
+) -> dict[str, Any]:
+    """Return a record of one test with five metrics and three tags."""
+    scores: dict[str, Any] = {"resolved": rng.randrange(2), "cost": round(rng.random(), 4)}
+    scores |= {name: rng.randrange(10_000) for name in ("seconds", "steps", "tokens")}
+    record = {
+        "worker_id": worker_id,
+        "lineage": [f"snapshot-{test}"],
+        "scores": {test: dict.fromkeys(scores) if "errored" in form else scores},
+        "tags": {test: {"repo": test.partition("__")[0], "language": "python", "level": "hard"}},
+    }
+    return record | ({"trial": "seed-3", "retry": rng.randrange(3)} if "declared" in form else {})
 
 
 def convert_form(fields: dict[str, Any], form: str, rng: random.Random) -> dict[str, Any]:
@@ -113,6 +129,8 @@ def convert_form(fields: dict[str, Any], form: str, rng: random.Random) -> dict[
     digests = fields["evidence"]["test_case"]
     if form in ID_FORMS:
         return fields | {"evidence": {"test_case": list(map(ID_FORMS[form], digests))}}
+    if form in SINGLE_TASK_FORMS:
+        return build_single_task_record(fields["worker_id"], convert_to_name(digests[0]), form, rng)
     if form not in SCORED_FORMS:
         settings = {f"setting_{index}": rng.random() for index in range(12)}
         return fields | {"metadata": {"log": "step done\n" * 150, "settings": settings}}
@@ -183,7 +201,7 @@ def main() -> None:
     options = parser.parse_args()
     load_kernels()
     forms = [form for form in FORMS if not (options.unscored and form in SCORED_FORMS)]
-    report_parsing(forms)
+    report_parsing(forms if options.unscored else [*forms, *SINGLE_TASK_FORMS])
     report_batches("shared, in order", encode_records(generate_fields("shared", 2000, False)))
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         named_cases = [("shared", form) for form in forms if form in ("names", *SCORED_FORMS)]

@@ -1,15 +1,16 @@
 """Creation, progress, reads and seals of a run whose roster lists its tests, and of a plain one."""
 
+import argparse
 import contextlib
 import random
+import tempfile
 import time
 from collections.abc import Iterator
 from typing import Any
 
 import forkline
-from benchmarks.local_cluster import start_cluster
-from benchmarks.options import create_parser, prepare_process
-from benchmarks.report import Report, publish_report
+from benchmarks.report import print_figures
+from forkline.node.local_cluster import LocalCluster
 
 SHAPES = ("single-task", "shared-suite")
 TRIAL_COUNT = 8
@@ -80,18 +81,22 @@ def measure_shape(client: forkline.Client, shape: str, entry_count: int) -> dict
 
 
 def main() -> None:
-    parser = create_parser(__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--entries", type=int, default=40_000)
+    parser.add_argument("--processes", type=int, default=2, help="cores that a node is sized for")
+    parser.add_argument("--base-port", type=int)
     options = parser.parse_args()
-    prepare_process(options)
     figures: dict[str, Any] = {}
     with (
-        start_cluster(options) as system,
-        forkline.Client(system.urls, token=system.token, ca_file=system.ca_file) as client,
+        tempfile.TemporaryDirectory() as directory,
+        LocalCluster(
+            directory, 3, processes=options.processes, base_port=options.base_port
+        ) as cluster,
+        forkline.Client(cluster.urls) as client,
     ):
         for shape in SHAPES:
             figures |= measure_shape(client, shape, options.entries)
-    publish_report(options, Report(figures))
+    print_figures(figures)
 
 
 if __name__ == "__main__":

@@ -29,7 +29,7 @@ from forkline.records.roster_entries import (
     RosterLike,
     check_roster_size,
     convert_record_errors,
-    list_test_tags,
+    map_test_tags,
     merge_tags,
     pack_roster,
     parse_ranges,
@@ -158,14 +158,15 @@ class _TestTable:
         ranks_by_key = {key: rank for rank, key in enumerate(self.keys)}
         self._ranks = [ranks_by_key[key] for key, _ in resolved]  # by index in `roster.tests`
         self.encoded_tags = [_NIL] * len(self.keys)
-        for rank, tags in zip(self._ranks, list_test_tags(_validate_tags(roster)), strict=True):
+        all_tags = map_test_tags(_encode_tags, _validate_tags(roster))
+        for rank, tags in zip(self._ranks, all_tags, strict=True):
             if (known := self.encoded_tags[rank]) is not _NIL:  # another spelling of the test
-                tags = merge_tags(self.get_id(rank), msgspec.msgpack.decode(known), tags)
-            if tags:
-                self.encoded_tags[rank] = msgspec.Raw(msgspec.msgpack.encode(tags, order="sorted"))
+                decoded = (msgspec.msgpack.decode(item) or {} for item in (known, tags))
+                tags = _encode_tags(merge_tags(self.get_id(rank), *decoded))
+            self.encoded_tags[rank] = tags
         sizes = (
-            KEY_SIZE + len((self.names[rank] or "").encode()) + len(self.encoded_tags[rank])
-            for rank in self._ranks
+            KEY_SIZE + len((name or "").encode()) + len(self.encoded_tags[rank])
+            for rank, (_, name) in zip(self._ranks, resolved, strict=True)
         )
         self._cumulative_sizes = [0, *itertools.accumulate(sizes)]
 
@@ -227,9 +228,13 @@ def _describe_entry(entry: PackedRosterEntry) -> str:
     return f"the roster entry with {field}={validation.format_value(name)}"
 
 
+def _encode_tags(tags: dict[str, str]) -> msgspec.Raw:
+    return msgspec.Raw(msgspec.msgpack.encode(tags, order="sorted")) if tags else _NIL
+
+
 def _encode_section(values: list[Any], absent: object) -> bytes:
     """Return the names or the tags section, which a record omits if every key's is `absent`."""
-    return b"" if values.count(absent) == len(values) else msgspec.msgpack.encode(values)
+    return b"" if all(value is absent for value in values) else msgspec.msgpack.encode(values)
 
 
 @lru_cache(maxsize=4)

@@ -6,16 +6,18 @@ test and its tags once, and an entry refers to them by ranges of indexes.
 """
 
 import contextlib
+import functools
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain, compress
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.records import record_limits, score_validation, validation
 from forkline.records.validation import build_field_error, check_limit
 from forkline.schema import MAX_ROSTER_LENGTH, PackedRosterEntry, Roster
 
+T = TypeVar("T")
 RosterEntry: TypeAlias = str | Mapping[str, Any]
 RosterLike: TypeAlias = Iterable[RosterEntry] | Roster
 
@@ -111,10 +113,13 @@ class RosterPacker:
         if not tests.issuperset(tags):
             test = validation.format_value(next(test for test in tags if test not in tests))
             raise InvalidRecordError(f"tags[{test}] names a test case that tests lacks")
-        for test, members in tags.items():
-            if members != (known := self._tags.get(test, {})):
+        added = {test: members for test, members in tags.items() if members != self._tags.get(test)}
+        are_plain = score_validation.are_plain_tags(added.values())
+        for test, members in added.items():
+            if not are_plain:
                 members = score_validation.validate_test_tags(f"tags[{test!r}]", members)
-                self._tags[test] = merge_tags(test, known, members)
+            known = self._tags.get(test)
+            self._tags[test] = merge_tags(test, known, members) if known else dict(members)
 
     def build_roster(self) -> Roster:
         """Return the packed form of the entries so far."""
@@ -191,7 +196,7 @@ def unpack_roster(roster: Roster) -> list[Any]:
     """Return the entries of a valid `roster`: the IDs of workers without tests, then objects."""
     planned_ids = {entry.worker_id for entry in roster.entries}
     entries: list[Any] = [name for name in roster.worker_ids if name not in planned_ids]
-    tags_by_index = list_test_tags(roster)
+    tags_by_index = map_test_tags(dict, roster)
     for entry in roster.entries:
         indexes = list(chain.from_iterable(parse_ranges(entry.test_indexes, len(roster.tests))))
         fields = {
@@ -200,16 +205,19 @@ def unpack_roster(roster: Roster) -> list[Any]:
             "tests": list(map(roster.tests.__getitem__, indexes)),
             "repeats": entry.repeats if entry.repeats > 1 else None,
             "lineage": list(entry.lineage),
-            "tags": {roster.tests[i]: tags_by_index[i] for i in indexes if tags_by_index[i]},
+            "tags": {roster.tests[i]: dict(tags_by_index[i]) for i in indexes if tags_by_index[i]},
         }
         entries.append({name: value for name, value in fields.items() if value})
     return entries
 
 
-def list_test_tags(roster: Roster) -> list[dict[str, str]]:
-    """Return the tags of each of `roster.tests`."""
+def map_test_tags(convert: Callable[[dict[str, str]], T], roster: Roster) -> list[T]:
+    """Return `convert` of the tags of each of `roster.tests`. Equal tags share one call."""
+
+    @functools.cache
+    def convert_row(row: tuple[str | None, ...]) -> T:
+        pairs = zip(roster.tags, row, strict=True)
+        return convert({name: value for name, value in pairs if value is not None})
+
     rows = zip(*roster.tags.values(), strict=True) if roster.tags else [()] * len(roster.tests)
-    return [
-        {name: value for name, value in zip(roster.tags, row, strict=True) if value is not None}
-        for row in rows
-    ]
+    return list(map(convert_row, rows))

@@ -144,14 +144,19 @@ def validate_test_tags(field: str, members: object) -> dict[str, str]:
     }
 
 
+def are_plain_tags(all_members: Collection[Any]) -> bool:
+    """Return whether each of `all_members` is a dict whose names and values need no conversion."""
+    return set(map(type, all_members)) == {dict} and validation.are_plain_names(
+        [*chain(*all_members), *chain(*map(dict.values, all_members))]
+    )
+
+
 def validate_tags(tags: Any, scored_keys: Container[bytes]) -> dict[bytes, dict[str, str]]:
     """Return the non-empty tags of the field `tags` by key."""
     if tags is None:
         return {}
     keys = _resolve_tests("tags", tags)
-    is_plain = set(map(type, tags.values())) == {dict} and validation.are_plain_names(
-        [*chain(*tags.values()), *chain(*map(dict.values, tags.values()))]
-    )
+    is_plain = are_plain_tags(tags.values())
     tags_by_key: dict[bytes, dict[str, str]] = {}
     tag_names: set[str] = set()
     tag_count = 0

@@ -4,6 +4,7 @@ Pure Python can take seconds on a large record, and a thread would hold the GIL 
 process loads no compiled code, and exits after its one call.
 """
 
+import gc
 import pickle
 import subprocess
 import sys
@@ -62,6 +63,7 @@ def make_call(function: Callable[[bytes], Any], argument: bytes) -> Generator[Sl
 
 def serve_call() -> None:
     """Make the call of `SlowCall.run_in_subprocess`."""
+    gc.disable()  # A parser creates millions of objects and no cycles.
     function, argument = pickle.load(sys.stdin.buffer)
     outcome: tuple[Any, Any]
     try:

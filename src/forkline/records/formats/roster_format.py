@@ -9,6 +9,7 @@ import hashlib
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+import msgspec
 import zstandard
 
 from forkline.records import canonical
@@ -28,6 +29,7 @@ _FIXED_FIELDS = {
     "evidence": ["roster"],
 }
 _FRAME_BYTES = 2**21
+_ELEMENTS_DECODER = msgspec.msgpack.Decoder(list[msgspec.Raw])
 
 
 class CompressedRecords:
@@ -41,7 +43,7 @@ class CompressedRecords:
         """Add one stored record."""
         self._pending += stored
         if len(self._pending) >= _FRAME_BYTES:
-            self._frames.append(zstandard.compress(self._pending))
+            self._frames.append(zstandard.compress(self._pending, level=1))
             self._pending.clear()
 
     def __iter__(self) -> Iterator[bytes]:
@@ -106,20 +108,29 @@ def decode_roster_workers(buffers: Iterable[Buffer]) -> RosterWorkers:
 
 def decode_roster(buffers: Iterable[Buffer], workers: RosterWorkers) -> Roster:
     """Return the roster whose records are in `buffers`, given its `decode_roster_workers`."""
-    packer, record_ids = RosterPacker(), set()
+    packer, record_ids, known_tests = RosterPacker(), set[bytes](), set[str]()
     for stored in (stored for buffer in buffers for stored in split_records(buffer)):
         if not canonical.has_declaration(stored) or stored[:RECORD_ID_SIZE] in record_ids:
             continue
         record_ids.add(stored[:RECORD_ID_SIZE])
         sections = canonical.split_sections(stored)
         *lineage, name = canonical.decode_path(sections)
+        tests = canonical.decode_ids(sections)
+        # Every placeholder of a test has the same tags, so only the first are decoded.
+        encoded_tags = _ELEMENTS_DECODER.decode(sections.tags) if sections.tags else []
+        tags = {
+            test: msgspec.msgpack.decode(encoded) or {}
+            for test, encoded in zip(tests, encoded_tags, strict=False)
+            if test not in known_tests
+        }
+        known_tests.update(tags)
         fields = {
             "worker_id": name if name in workers.planned_worker_ids else None,
             "trial": canonical.decode_declaration(sections.declaration)[0],
-            "tests": canonical.decode_ids(sections),
+            "tests": tests,
             "repeats": COLUMN_HEADER.unpack_from(sections.scores)[1],
             "lineage": lineage,
-            "tags": canonical.decode_tags(sections),
+            "tags": tags,
         }
         packer.add_entry(fields)
     packer.worker_ids = workers.worker_ids
