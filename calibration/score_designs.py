@@ -182,6 +182,8 @@ class ScoreDesign:
             scores = self.convert_latent(latent, self.other_rate if is_other else self.rate)
             evidence = {"prompt": [f"p{prompts[worker]}"], "base_model": [f"m{models[worker]}"]}
             records.append(self._build_record(worker, tests, scores) | {"evidence": evidence})
+            if self.statistic == "pass_hat_2":  # It is exact only over declared trials.
+                records[-1]["trial"] = str(worker)
         return records + [records[0] | {"worker_id": f"clone{n}"} for n in range(self.clone_count)]
 
     def convert_latent(self, latent: Floats, rate: float) -> Floats:

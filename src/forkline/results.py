@@ -17,7 +17,8 @@ ResultWarning = Literal[
     "ambiguous_metric",  # records have several metrics, and no option says which is the headline
     "possible_worker_effects",  # workers without a lineage widen the interval by a quarter
     "informative_branch_size",  # a branch's size predicts its score
-    "unequal_repeats",  # some repeats do not count, or may be retries of failures
+    "unequal_repeats",  # some repeats do not count, because they may be retries of failures
+    "undeclared_trials",  # records without `trial` and `retry` widen the interval by a quarter
 ]
 # A client must be able to read the result of a later release, whose warnings it may not know.
 _AnyWarning = Annotated[str, msgspec.Meta(examples=[*get_args(ResultWarning)])]
@@ -187,6 +188,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     worker_effects_interval: Interval | None = None
     # Only SCORE_METHOD_VERSION sets the rest.
     metric: str | None = None  # of `estimate` and `interval`
+    # The lowest and the highest estimate without undeclared retries, if they differ.
+    estimate_range: tuple[float, ...] | None = None
     where: dict[str, str] = {}  # the slice that every statistic describes
     metrics: dict[str, MetricSummary] = {}  # at most 64, by name
     repeated_pass_rates: tuple[RepeatedPassRate, ...] = ()  # of a pass/fail `metric`, by k

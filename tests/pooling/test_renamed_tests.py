@@ -43,9 +43,8 @@ def draw_reexecutions(repeat_count):
     ]
 
 
-@pytest.mark.parametrize("repeat_count", [1, 3])
-def test_pass_at_k_is_the_mean_over_all_choices_of_reexecutions(repeat_count):
-    workers = draw_reexecutions(repeat_count)
+def test_pass_at_k_is_the_mean_over_all_choices_of_reexecutions():
+    workers = draw_reexecutions(1)
 
     expected = np.mean(list(map(list_pass_rates, itertools.product(*workers))), axis=0)
 

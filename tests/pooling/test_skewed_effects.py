@@ -75,8 +75,9 @@ def test_clusters_have_the_lower_bound_of_forks(cluster_by):
     result = pool([{"worker_id": "w", "scores": scores, "tags": tags}], cluster_by=cluster_by)
 
     expected = pool(build_forks(ROWS, has_scores=True)).interval.lower
-    assert result.interval.lower == pytest.approx(expected, abs=0.002)
-    assert result.interval.lower < 0.86
+    interval = result.interval if cluster_by else result.new_values_interval
+    assert interval.lower == pytest.approx(expected, abs=0.002)
+    assert interval.lower < 0.86
 
 
 @pytest.mark.parametrize("has_scores", [False, True])

@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.pooling.index import score_snapshot
+from forkline.pooling.index import selected_scores
 from forkline.pooling.pool import encode_records
-from forkline.pooling.scores import sample_fit, scored_run
+from forkline.pooling.scores import covered_fits, sample_fit
 from forkline.reduce import dispatch, index_cache
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.tree import TreeNode
@@ -95,8 +95,9 @@ def test_documents_do_not_depend_on_passes_spills_or_pages_of_groups(tmp_path, m
     monkeypatch.setattr(IndexCache, "plan_partition_count", lambda *_: config["partition_count"])
     monkeypatch.setattr(index_cache, "CLOSED_STREAM_EXPIRY_SECONDS", 600)
     monkeypatch.setattr(sample_fit, "_MAX_ROUND_BYTES", [50_000, 10_000][seed % 2])
-    monkeypatch.setattr(scored_run, "_MAX_FITTED_RECORD_COUNT", 500)
-    monkeypatch.setattr(score_snapshot, "_MAX_CACHED_CELL_COUNT", 0)
+    monkeypatch.setattr(covered_fits, "_MAX_FITTED_RECORD_COUNT", 500)
+    monkeypatch.setattr(selected_scores, "_MIN_CACHE_BYTES", 0)
+    monkeypatch.setattr(selected_scores, "_CACHE_BYTES_PER_LOG_BYTE", 0)
 
     async def read_documents():
         async with cluster.start() as client:

@@ -13,16 +13,16 @@ from forkline.pooling.means.mean_comparison import compute_mean_comparison
 from forkline.pooling.means.statistics import build_empty_result, pool_means
 from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.reference_intervals import compute_reference_intervals
-from forkline.pooling.scores.missing_scores import (
-    BoundedRun,
-    add_missing_differences,
-    add_missing_scores,
-)
-from forkline.pooling.scores.score_comparison import compare_scores
+from forkline.pooling.scores.score_comparison import compare_scores, pair_runs
 from forkline.pooling.scores.score_explanation import explain_scores
 from forkline.pooling.scores.score_scale import choose_scale
-from forkline.pooling.scores.scored_run import pool_scores
-from forkline.pooling.scores.subset_warnings import mark_informative_subsets
+from forkline.pooling.scores.scored_run import (
+    PooledRun,
+    ScoredRun,
+    design_run,
+    pool_metrics,
+    pool_scores,
+)
 from forkline.pooling.worker_layout import describe_forks, describe_scored_workers
 from forkline.records.record_layout import DEFAULT_METRIC, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range
@@ -49,10 +49,11 @@ def compute_result(columns: RecordColumns, options: PoolingOptions) -> Rounds[Re
         InvalidRequestError: `where` selects no test, or `score_range` does not hold the scores.
     """
     metric = _choose_metric(options, columns)
-    if result := (yield from _report_no_estimate(columns, options, metric)):
+    run = yield from _design_scored_run(columns, options, metric)
+    if result := (yield from _report_no_estimate(columns, options, metric, run)):
         return result
-    if _is_scored(columns):
-        return (yield from _pool_by_test(columns, options, metric)).result
+    if run:
+        return (yield from _pool_by_test(run)).result
     _, result = yield from pool_means(_get_means(columns, options, metric), options)
     return _label_means(result, columns, options, metric)
 
@@ -60,7 +61,8 @@ def compute_result(columns: RecordColumns, options: PoolingOptions) -> Rounds[Re
 def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Rounds[Explanation]:
     """Explain the result of `compute_result`. The caller fills in `most_shared_evidence`."""
     metric = _choose_metric(options, columns)
-    if result := (yield from _report_no_estimate(columns, options, metric)):
+    run = yield from _design_scored_run(columns, options, metric)
+    if result := (yield from _report_no_estimate(columns, options, metric, run)):
         return Explanation(
             result=result,
             variance_shares=None,
@@ -70,8 +72,8 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
             influential_records=[],
             recommendations=[],
         )
-    if _is_scored(columns):
-        pooled = yield from _pool_by_test(columns, options, metric)
+    if run:
+        pooled = yield from _pool_by_test(run)
         explanation = yield from explain_scores(pooled)
         result = explanation.result
     else:
@@ -120,20 +122,12 @@ def compute_comparison(
     for name, columns in (("records_a", a), ("records_b", b)):
         if not len(columns.estimates):
             raise InvalidRecordError(f"{name} must hold at least one record, got none")
-    runs = [union] if union and needs_union(a, b) else [a, b]
-    metric = _choose_metric(options, *runs)
-    for side, run in enumerate(runs):
-        if result := (yield from route_queries(side, _report_no_estimate(run, options, metric))):
-            check_metric(result, f"side {'AB'[side]} of the comparison: ")
     if not needs_union(a, b):
-        pooled = yield from gather_rounds(
-            route_queries(side, _pool_by_test(run, options.select_side(side), metric))
-            for side, run in enumerate((a, b))
-        )
-        comparison = yield from compare_scores(*pooled)
-        comparison = yield from mark_informative_subsets(comparison, *(item.run for item in pooled))
-        return (yield from add_missing_differences(comparison, *pooled))
+        return (yield from _compare_by_test(a, b, options))
     assert union
+    metric = _choose_metric(options, union)
+    if result := (yield from _report_no_estimate(union, options, metric, None)):
+        check_metric(result, "side A of the comparison: ")
     means_union, means_a, means_b = (_get_means(item, options, metric) for item in (union, a, b))
     comparison = yield from compute_mean_comparison(means_a, means_b, means_union, options)
     return msgspec.structs.replace(
@@ -141,6 +135,33 @@ def compute_comparison(
         a=_label_means(comparison.a, a, options, metric),
         b=_label_means(comparison.b, b, options, metric),
     )
+
+
+def _compare_by_test(
+    a: RecordColumns, b: RecordColumns, options: PoolingOptions
+) -> Rounds[Comparison]:
+    metric = _choose_metric(options, a, b)
+    runs = yield from gather_rounds(
+        route_queries(side, design_run(columns, options.select_side(side), metric))
+        for side, columns in enumerate((a, b))
+    )
+    for side, run in enumerate(runs):
+        rounds = _report_no_estimate(run.columns, run.options, metric, run)
+        if result := (yield from route_queries(side, rounds)):
+            check_metric(result, f"side {'AB'[side]} of the comparison: ")
+    sides = map(_pool_by_test, pair_runs(*runs))
+    return (
+        yield from compare_scores(*(yield from gather_rounds(map(route_queries, (0, 1), sides))))
+    )
+
+
+def _design_scored_run(
+    columns: RecordColumns, options: PoolingOptions, metric: str
+) -> Rounds[ScoredRun | None]:
+    """Return None unless `columns` has records, and all of them have scores."""
+    if not (len(columns.estimates) and _is_scored(columns)):
+        return None
+    return (yield from design_run(columns, options, metric))
 
 
 def _is_scored(columns: RecordColumns) -> bool:
@@ -169,7 +190,7 @@ def _is_ambiguous(columns: RecordColumns, options: PoolingOptions, metric: str) 
 
 
 def _report_no_estimate(
-    columns: RecordColumns, options: PoolingOptions, metric: str
+    columns: RecordColumns, options: PoolingOptions, metric: str, run: ScoredRun | None
 ) -> Rounds[Result | None]:
     """Return a result without an estimate if there are no records, or `metric` cannot be pooled.
 
@@ -180,9 +201,12 @@ def _report_no_estimate(
         return build_empty_result(columns)
     column = columns.metrics.by_name.get(metric)
     unscored_count = columns.metrics.unscored_record_count
-    required_count = len(columns.estimates) - unscored_count if unscored_count else 1
+    scored_count = len(column.positions) if column else 0
+    has_scores = (
+        metric in run.designs if run else scored_count + unscored_count == len(columns.estimates)
+    )
     is_ambiguous = unscored_count and _is_ambiguous(columns, options, metric)
-    if not is_ambiguous and (len(column.positions) if column else 0) >= required_count:
+    if has_scores and not is_ambiguous:
         return None
     result = msgspec.structs.replace(
         build_empty_result(columns),
@@ -194,20 +218,19 @@ def _report_no_estimate(
     if not is_ambiguous and metric in columns.metrics.attempted_test_counts:
         missing = MissingScores(count=columns.metrics.count_missing_scores(metric))
         result = msgspec.structs.replace(result, missing_scores=missing)
-    if not unscored_count and (names := list(columns.metrics.by_name)):
-        other = yield from pool_scores(columns, options, names[0])
-        result = msgspec.structs.replace(result, metrics=other.result.metrics)
+    if run:
+        metrics = yield from pool_metrics(run)
+        summaries = {name: metrics[name].build_summary() for name in sorted(metrics)}
+        result = msgspec.structs.replace(result, metrics=summaries)
     return result
 
 
-def _pool_by_test(
-    columns: RecordColumns, options: PoolingOptions, metric: str
-) -> Rounds[BoundedRun]:
-    pooled = yield from add_missing_scores((yield from pool_scores(columns, options, metric)))
+def _pool_by_test(run: ScoredRun) -> Rounds[PooledRun]:
+    columns, pooled = run.columns, (yield from pool_scores(run))
     result = pooled.result
     layout = describe_scored_workers(pooled) if columns.needs_worker_layout else None
     warnings = result.warnings
-    if _is_ambiguous(columns, options, metric):
+    if _is_ambiguous(columns, run.options, run.metric):
         warnings += ("ambiguous_metric",)
     result = msgspec.structs.replace(
         result, warnings=warnings, worker_layout=layout, fork_layout=describe_forks(pooled)

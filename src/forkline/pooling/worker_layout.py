@@ -31,8 +31,8 @@ _MIN_INDEPENDENT_WORKER_COUNT = 10
 def describe_scored_workers(pooled: "PooledRun", is_closed: bool = False) -> WorkerLayout:
     """Return the layout of a run that is pooled by test. With `is_closed`, no worker is added."""
     run, result = pooled.run, pooled.result
-    branches, *others = run.factors[run.metric][0]
-    positions, columns = branches.records.positions, run.columns
+    branches, *others = pooled.headline.design.hypotheses[0].factors
+    positions, columns = branches.records.positions, branches.records.columns
     workers = columns.worker_indexes[positions]
     # A worker's records on the same tests count once.
     pairs = workers * len(columns.estimates) + columns.test_set_indexes[positions]
@@ -40,7 +40,10 @@ def describe_scored_workers(pooled: "PooledRun", is_closed: bool = False) -> Wor
     sizes = (branches.records.test_counts / counts[indexes]).astype(np.float64)
     worker_sizes = sum_by_group(workers, sizes)
     unscored_count = (result.missing_scores and result.missing_scores.test_count) or 0
-    totals, largest_size = pooled.fit.sums.totals, float(worker_sizes.max())
+    totals, largest_size = (
+        pooled.headline.covered.fit.details.sums.totals,
+        float(worker_sizes.max()),
+    )
     test_count, pair_count = totals.test_count + unscored_count, sum_ordered(worker_sizes)
     # With the same overlap, the largest worker holds as many shared tests as the average one.
     worker_count = int(np.count_nonzero(worker_sizes))
@@ -65,11 +68,18 @@ def describe_scored_workers(pooled: "PooledRun", is_closed: bool = False) -> Wor
     if not is_closed:
         may_lack_groups = layout.may_lack_groups or result.cluster_count == 1
         return _add_private_tests(replace(layout, may_lack_groups=may_lack_groups), pooled)
-    top_forks = [term.effects for term in pooled.fit.terms if term.factor.kind == "fork"]
+    top_forks = [
+        term.effects
+        for term in pooled.headline.covered.fit.details.terms
+        if term.factor.kind == "fork"
+    ]
     if not (top_forks or layout.smallest_fork_sizes):
         return layout
     # An omitted test may be private, and then outweighs each test that its fork shares.
-    levels = [item.exposures[item.exposures > 0] for item in top_forks or [pooled.fit.branches]]
+    levels = [
+        item.exposures[item.exposures > 0]
+        for item in top_forks or [pooled.headline.covered.fit.details.branches]
+    ]
     if not (levels := [item for item in levels if len(item) > 1]):  # a slice within one fork
         return layout
     weights = np.sort(min(levels, key=np.min))
@@ -82,7 +92,7 @@ def describe_scored_workers(pooled: "PooledRun", is_closed: bool = False) -> Wor
 
 
 def _add_private_tests(layout: WorkerLayout, pooled: "PooledRun") -> WorkerLayout:
-    sums = pooled.fit.sums
+    sums = pooled.headline.covered.fit.details.sums
     if not 0 < (count := sums.test_count - sums.totals.shared_count) < sums.test_count:
         return layout
     shift = -sums.get_test_sum(moment_queries.SHARED_SUM) / count
@@ -99,7 +109,7 @@ def _add_private_tests(layout: WorkerLayout, pooled: "PooledRun") -> WorkerLayou
 
 def describe_forks(pooled: "PooledRun") -> WorkerLayout | None:
     """Return the layout by which a gate weighs omitted tests, or None if the run has no forks."""
-    branches, *others = pooled.run.factors[pooled.run.metric][0]
+    branches, *others = pooled.headline.design.hypotheses[0].factors
     has_forks = 1 < len(branches.labels) < pooled.result.worker_count
     has_forks |= any(factor.kind == "fork" for factor in others)
     return describe_scored_workers(pooled, is_closed=True) if has_forks else None

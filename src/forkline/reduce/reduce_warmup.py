@@ -46,6 +46,7 @@ def load_kernels() -> None:
         {"worker_id": "w", "scores": {str(n): n % 2 + gain for n in range(0, 40, 1 + bool(gain))}}
         for gain in (0, 0.25, 0.5)
     )
+    explain([{"worker_id": "w", "scores": {"a": None}}], missing_score=0)
     # Three distinct records on the same tests are compared with a reference.
     explain({"worker_id": str(w), "scores": {str(n): n > w for n in range(8)}} for w in range(3))
     # Records with equal means are ranked by their overlaps.

@@ -17,6 +17,11 @@ def name_scores(values: Sequence[Any], first: int = 0) -> dict[str, Any]:
     return {f"t{first + index}": value for index, value in enumerate(values)}
 
 
+def declare_trials(records: Records) -> Records:
+    """Return `records` with a trial of its own for each."""
+    return [record | {"trial": str(index)} for index, record in enumerate(records)]
+
+
 def get_bounds(interval: Interval) -> tuple[float, float]:
     return interval.lower, interval.upper
 

@@ -1,6 +1,7 @@
 """Null scores, the count of missing ones, and the choice of the headline metric."""
 
 import random
+import tracemalloc
 from collections import defaultdict
 from statistics import fmean
 
@@ -174,3 +175,18 @@ def test_metrics_named_by_worker_do_not_displace_the_common_ones():
     assert (result.metric, result.estimate) == ("resolved", 0.5)
     assert pool(records[::-1]) == result
     assert pool(records, metric="a-150").estimate == 150
+
+
+def test_memory_does_not_grow_with_tests_times_repeats():
+    scores = {f"t{index}": index % 2 for index in range(2000)} | {"t0": [0, 1] * 2000}
+    records = [{"worker_id": "w", "scores": scores}]
+    pool(records)  # compiles the kernels
+    tracemalloc.start()
+    try:
+        result = pool(records)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert result.missing_scores.count == 1999 * 3999
+    assert result.filled_estimates[0].estimate == pytest.approx(3000 / (2000 * 4000))
+    assert peak_bytes < result.missing_scores.count

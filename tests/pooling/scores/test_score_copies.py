@@ -105,7 +105,9 @@ def test_merged_record_with_more_tests_keeps_the_branches_of_its_parts():
     scores = {test: score for item in records for test, score in item["scores"].items()}
     without_last_branch = [*records[:-6], build_record("merged", scores, "snapshot", "setup")]
     interval, parts_interval = pool(without_last_branch).interval, pool(records[:-6]).interval
-    assert get_width(parts_interval) <= get_width(interval) < 1.5 * get_width(parts_interval)
+    declared = pool([record | {"trial": "0"} for record in without_last_branch]).interval
+    assert get_width(parts_interval) <= get_width(interval)
+    assert get_width(parts_interval) <= get_width(declared) < 1.5 * get_width(parts_interval)
 
 
 def test_copies_do_not_narrow_a_comparison():
@@ -175,3 +177,17 @@ def test_clones_of_half_of_the_records_in_the_sibling_fork_keep_the_coverage():
         interval = pool(records + copies).interval
         covered_count += interval.lower <= design.true_value <= interval.upper
     assert covered_count >= 184
+
+
+def test_copy_of_a_worker_does_not_narrow_a_comparison_of_costs():
+    rng, ratios = np.random.default_rng(0), []
+    for _ in range(100):
+        a, b = (
+            [build_record(n, name_scores(row)) for n, row in enumerate(rows)]
+            for rows in rng.lognormal(size=(2, 2, 20)).tolist()
+        )
+        copy = a[0] | {"worker_id": "copy"}
+        widths = [get_width(compare(run, b, branch_depth=0).interval) for run in (a, [*a, copy])]
+        ratios.append(widths[1] / widths[0])
+
+    assert min(ratios) >= 0.95

@@ -14,7 +14,7 @@ from scipy import stats
 from forkline import InvalidRecordError, InvalidRequestError, Partial, compare, explain, pool
 from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction, encode_records
-from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Explanation
+from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation
 from forkline.schema import PoolingOptions
 from tests.pooling.scores.score_builders import (
     build_record,
@@ -128,9 +128,11 @@ def test_seeds_without_lineage_are_replicates():
         build_record(n, name_scores([effect + score / 100 for score in SYMMETRIC]))
         for n, effect in enumerate(SYMMETRIC)
     ]
-    assert get_bounds(pool(records).interval) == pytest.approx(
-        compute_t_interval(SYMMETRIC), rel=0.01
-    )
+    # Each seed is nowhere worse than the last, so only a roster says that it is no retry.
+    roster = [{"worker_id": item["worker_id"], "tests": [*item["scores"]]} for item in records]
+    bounds = get_bounds(pool(records, roster=roster).interval)
+    assert bounds == pytest.approx(compute_t_interval(SYMMETRIC), rel=0.01)
+    assert get_width(pool(records).interval) > bounds[1] - bounds[0]
 
 
 def test_shards_that_disagree_warn_unless_branch_depth_says_why():
@@ -507,3 +509,36 @@ def test_extreme_scores_and_options_have_a_finite_explanation(seed):
     result = explanation.result
     assert result.interval.lower <= result.estimate <= result.interval.upper
     assert result.interval.lower < result.interval.upper
+
+
+def test_slice_counts_the_repeats_that_all_of_its_tests_have():
+    def build_task(name, scores):
+        return build_record(name, scores, tags={test: {"task": name} for test in scores})
+
+    four_epochs = build_task("a", {"a0": [1, 0, 0, 1], "a1": [1, 1, 0, 1]})
+    records = [four_epochs, build_task("b", {"b0": 0, "b1": 1})]
+
+    result = pool(records, where={"task": "a"})
+
+    assert result.estimate == explain(records).slices[0].estimate == 0.625
+    assert result.repeated_pass_rates == pool([four_epochs]).repeated_pass_rates
+    assert compare(records, [four_epochs], where={"task": "a"}).difference == 0
+    assert compare([four_epochs], records).slices[0].difference == 0
+
+
+@pytest.mark.parametrize("tiny_score", [1e-200, 5e-324])
+def test_scores_of_very_different_magnitudes_have_finite_intervals(tiny_score):
+    prompt = {"prompt": ["p1"]}
+    records = [
+        build_record(0, {"t0": -1}, "n1", "n0"),
+        build_record(1, {"t0": 1}, "n0", "n0", evidence=prompt),
+        build_record(2, {"t0": tiny_score}),
+        build_record(3, {"t0": 1}, "n1", "n1", evidence=prompt),
+        build_record(4, {"t0": -1}, "n0", "n1"),
+    ]
+    tiny_records = [build_record(n, {"t0": n * tiny_score}, "s") for n in range(2)]
+
+    documents = explain(records), compare(tiny_records, records), compare(records, tiny_records)
+
+    document_types = tuple[Explanation, Comparison, Comparison]
+    assert msgspec.json.decode(msgspec.json.encode(documents), type=document_types) == documents

@@ -5,7 +5,7 @@ import tracemalloc
 
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import DEFAULT_OPTIONS, LocalReduction, encode_records
-from forkline.pooling.scores import scored_run
+from forkline.pooling.scores import covered_fits
 
 WORKER_COUNT = 10_000
 
@@ -29,5 +29,5 @@ def measure_explanation_bytes(tag_count):
 
 
 def test_32_slices_take_less_than_twice_the_memory_of_4(monkeypatch):
-    monkeypatch.setattr(scored_run, "_MAX_FITTED_RECORD_COUNT", 4 * WORKER_COUNT)
+    monkeypatch.setattr(covered_fits, "_MAX_FITTED_RECORD_COUNT", 4 * WORKER_COUNT)
     assert measure_explanation_bytes(16) < 2 * measure_explanation_bytes(2)

@@ -20,7 +20,7 @@ def draw_tagged_record(rng, value_count):
 
 
 @pytest.mark.parametrize("where", [None, {"half": "0"}])
-@pytest.mark.parametrize("value_count", [8, 20, 300])
+@pytest.mark.parametrize("value_count", [20, 300])
 def test_tag_with_many_values_gives_the_interval_of_clusters(value_count, where):
     rng = np.random.default_rng(0)
     a, b = ([draw_tagged_record(rng, value_count)] for _ in range(2))

@@ -1,7 +1,11 @@
-"""The helpers with which kernels read a `ScoreLog` and `Cells`.
+"""The helpers with which kernels read entries and cells.
 
-`log` is (segments, keys, passes, values, repeats) of a `ScoreLog`, and for a metric's scores also
-the number of a test's repeats that count. `cells` is `Cells.get_arguments()`.
+An *entry* is what one record contributes to one test: the weighted total of its scores that count,
+their weight, and the weight of its missing scores. A *cell* is the sum of one group's entries.
+Imputing x for the missing scores gives (total + x * null weight) / (score weight + null weight).
+
+`log` is `ScoreLog.arrays`, `entries` is `Entries.get_arguments()`, and `cells` is
+`Cells.get_arguments()`. Each load overwrites the arrays that the previous one returned.
 """
 
 from typing import Any
@@ -9,27 +13,40 @@ from typing import Any
 import numpy as np
 
 from forkline.compiled import intrinsics
-from forkline.compiled.kernel_helpers import compile_inline_helper
+from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.pooling.index.score_index import (
     KEY_COUNT,
     KNOWN_COUNT,
     KNOWN_START,
     NEW_START,
+    NULL_COUNT,
+    NULL_PASS,
     PASSES_START,
     REPEATS_START,
     VALUES_START,
 )
 
-# Columns of `holders`: the groups and the workers that hold a test.
+# Columns of `holders`: the groups that hold a test, and the sum of their workers that do.
 GROUP_COUNT, WORKER_COUNT = range(2)
+# Columns of an entry. A cell has the first three. Tied attempts count whole in ATTEMPT_COUNT.
+# NULL_WEIGHT includes _OMITTED_WEIGHT, to which a declared null score does not apply.
+ENTRY_SIZE = 5
+TOTAL, SCORE_WEIGHT, NULL_WEIGHT, ATTEMPT_COUNT, _OMITTED_WEIGHT = range(ENTRY_SIZE)
+# Columns of `Entries.records`. A record that lacks the metric has the segment of another one.
+# TIES_START is -1 if no other record can have its slots. A list that is shorter than
+# EXPECTED_COUNT omits repeats. In a record without any score, one null stands for MIN_COUNT.
+SEGMENT, KIND, TIES_START, EXPECTED_COUNT, MIN_COUNT = range(5)
+HAS_METRIC, LACKS_METRIC, PLACEHOLDER, UNPLACED_PLACEHOLDER = range(4)  # values of KIND
+# Columns of `Entries.key_factors`: the share of a test's omitted repeats that is missing, and the
+# slots of unplaced placeholders for each of its other slots.
+OMITTED_SHARE, UNPLACED_RATIO = range(2)
 # Means that differ by less than this fraction of their magnitude differ by rounding only.
 EQUALITY_TOLERANCE = 1e-12
-_PREFETCH_DISTANCE = 3  # in segments
 _MAX_PREFETCHED_COUNT = 256
 
 
-# A compiled function cannot return a slice without reference counting, so these are inlined
-# before they are typed.
+# A compiled function cannot return a slice without reference counting, so the functions that
+# return one are inlined before they are typed.
 @intrinsics.compile_inline
 def get_known_keys(log: Any, segment: Any) -> Any:
     start = log[0][segment, KNOWN_START]
@@ -43,67 +60,112 @@ def get_new_keys(log: Any, segment: Any) -> Any:
 
 
 @intrinsics.compile_inline
-def load_means(log: Any, segment: Any, scratch: Any) -> Any:
-    """Return the mean of each key's first repeats in a metric's segment."""
-    segments, _, passes, values, repeats, repeat_limit = log
-    count, start = segments[segment, KEY_COUNT], segments[segment, VALUES_START]
-    bits, repeats_start = (
-        passes[segments[segment, PASSES_START] :],
-        segments[segment, REPEATS_START],
-    )
-    if repeats_start >= 0:
-        counts, scores, offset = repeats[repeats_start:], values[max(0, start) :], np.uint64(0)
-        for i in range(np.uint64(count)):
-            used_count, total, pass_count = np.uint64(min(counts[i], repeat_limit)), 0.0, 0
-            if start >= 0:
-                for j in range(offset, offset + used_count):
-                    total += scores[j]
-            else:
-                for j in range(offset, offset + used_count):
-                    pass_count += bits[j]
-            scratch[i], offset = (total + pass_count) / used_count, offset + np.uint64(counts[i])
-    elif start >= 0:
-        return values[start : start + count]
-    else:
-        for i in range(np.uint64(count)):
-            scratch[i] = bits[i]
-    return scratch[:count]
+def load_keys(entries: Any, record: Any) -> Any:
+    """Return the keys of the tests of `record`."""
+    return entries[5][0][: _write_keys(entries, record)]
+
+
+@intrinsics.compile_inline
+def load_entries(entries: Any, record: Any) -> Any:
+    """Return the keys of the tests of `record`, and an array whose row i is the entry of key i."""
+    return entries[5][0][: _write_entries(entries, record)], entries[5][1]
+
+
+@intrinsics.compile_inline
+def load_scores(entries: Any, record: Any) -> Any:
+    """Return the keys on which `record` has a score that counts or is imputed, and the scores."""
+    count = _write_scores(entries, record)
+    return entries[5][0][:count], entries[5][2][:count]
+
+
+@intrinsics.compile_inline
+def load_sums(cells: Any, group: Any) -> Any:
+    """Return the keys of the cells of `group`, and their rows, including those without a score."""
+    if cells[3][group] >= 0:
+        prefetch_records(cells[4], cells[3], group)
+        return load_entries(cells[4], cells[3][group])
+    start, end = cells[2][group], cells[2][group + 1]
+    return cells[0][start:end], cells[1][start:end]
 
 
 @intrinsics.compile_inline
 def load_group(cells: Any, group: Any) -> Any:
-    """Return the keys and the values of the cells of `group`. The next call overwrites them."""
-    cell_keys, cell_values, bounds, group_segments, log, key_buffer, value_buffer = cells
-    segment = group_segments[group]
-    if segment < 0:
-        start, end = bounds[group], bounds[group + 1]
-        return cell_keys[start:end], cell_values[start:end]
-    prefetch_segments(log, group_segments, group)
-    known_keys, new_keys = get_known_keys(log, segment), get_new_keys(log, segment)
-    copy_values(known_keys, key_buffer)
-    copy_values(new_keys, key_buffer[len(known_keys) :])
-    return key_buffer[: len(known_keys) + len(new_keys)], load_means(log, segment, value_buffer)
+    """Return the keys and the values of the cells of `group` that have a value."""
+    count = _write_group(cells, group)
+    return cells[4][5][0][:count], cells[4][5][2][:count]
+
+
+@intrinsics.compile_inline
+def load_weights(cells: Any, group: Any) -> Any:
+    """Return the number of slots in each cell of `group`. `load_group` must have loaded it last."""
+    return cells[4][5][3][: cells[5][group]]
 
 
 @compile_inline_helper
-def copy_values(source: Any, target: Any) -> None:
-    for i in range(len(source)):
-        target[i] = source[i]
+def get_repeat_count(entries: Any, record: Any, i: Any) -> Any:
+    """Return the number of attempts of `record` at its key `i`."""
+    log, row = entries[0], entries[1][record]
+    start = log[0][row[SEGMENT], REPEATS_START]
+    return 1 if start < 0 or row[KIND] == LACKS_METRIC else np.int64(log[4][start + i])
 
 
 @compile_inline_helper
-def prefetch_segments(log: Any, order: Any, index: Any) -> None:
-    """The segments of a group are scattered over the log, so the hardware cannot predict them."""
-    segments, keys, passes, values = log[:4]
-    if index + 3 * _PREFETCH_DISTANCE >= len(order):
+def get_score(entries: Any, record: Any, attempt: Any) -> Any:
+    """Return a score of `record`, or NaN. Its attempts are numbered in the order of its keys."""
+    log, row = entries[0], entries[1][record]
+    segment = log[0][row[SEGMENT]]
+    if row[KIND] != HAS_METRIC:
+        return np.nan
+    if segment[VALUES_START] >= 0:
+        return log[3][segment[VALUES_START] + attempt]
+    score = log[2][segment[PASSES_START] + attempt]
+    return np.nan if score == NULL_PASS else np.float64(score)
+
+
+@compile_inline_helper
+def get_attempt_weight(entries: Any, record: Any, attempt: Any) -> Any:
+    """Return an attempt's share of its slot, which is 0 if another one replaces it."""
+    start = entries[1][record, TIES_START]
+    tie_count = 1 if start < 0 else entries[2][start + attempt]
+    return 1 / tie_count if tie_count > 1 else np.float64(tie_count)
+
+
+@compile_inline_helper
+def has_any_score(entries: Any, record: Any, start: Any, count: Any) -> Any:
+    """Return whether `record` has a score in the `count` attempts from `start`."""
+    end = start + count
+    while start < end and np.isnan(get_score(entries, record, start)):
+        start += 1
+    return start < end
+
+
+@compile_inline_helper
+def find_run_end(values: Any, start: Any) -> Any:
+    """Return the end of the equal `values` from `start`."""
+    end = start + 1
+    while end < len(values) and values[end] == values[start]:
+        end += 1
+    return end
+
+
+@compile_inline_helper
+def is_at_mean(value: Any, mean: Any) -> Any:
+    return abs(value - mean) <= EQUALITY_TOLERANCE * abs(mean)
+
+
+@compile_helper
+def prefetch_records(entries: Any, order: Any, index: Any) -> None:
+    """Prefetch the records after `order[index]`, which are scattered over the log."""
+    (segments, keys, passes, values, _), records = entries[0], entries[1]
+    if index + 6 >= len(order):
         return
-    row_start = order[index + 3 * _PREFETCH_DISTANCE] * segments.shape[1]
+    intrinsics.prefetch(records, np.int64(order[index + 6]) * records.shape[1])
+    row_start = records[order[index + 4], SEGMENT] * segments.shape[1]
     intrinsics.prefetch(segments, row_start)
     intrinsics.prefetch(segments, row_start + segments.shape[1] - 1)
-    segment = segments[order[index + 2 * _PREFETCH_DISTANCE]]
+    segment = segments[records[order[index + 2], SEGMENT]]
     count = min(segment[KEY_COUNT], _MAX_PREFETCHED_COUNT)
     intrinsics.prefetch(keys, segment[NEW_START])
-    intrinsics.prefetch(keys, segment[NEW_START] + 16)
     for i in range(0, count, 16):
         intrinsics.prefetch(keys, segment[KNOWN_START] + i)
     if segment[VALUES_START] < 0:
@@ -115,26 +177,131 @@ def prefetch_segments(log: Any, order: Any, index: Any) -> None:
 
 
 @compile_inline_helper
-def prefetch_new_keys(log: Any, order: Any, index: Any, means: Any, holders: Any) -> None:
-    """Follow `prefetch_segments` with the rows of a segment's new keys, which are adjacent."""
-    new_keys = get_new_keys(log, order[min(index + _PREFETCH_DISTANCE, len(order) - 1)])
-    if len(new_keys):
-        first = np.int64(new_keys[0])
-        for key in range(first, first + min(len(new_keys), _MAX_PREFETCHED_COUNT) + 7, 8):
-            intrinsics.prefetch(means, key)
-            intrinsics.prefetch(holders, key * holders.shape[1])
+def _copy_values(source: Any, target: Any) -> None:
+    for i in range(len(source)):
+        target[i] = source[i]
+
+
+@compile_helper
+def _write_keys(entries: Any, record: Any) -> Any:
+    log, segment, keys = entries[0], entries[1][record, SEGMENT], entries[5][0]
+    _copy_values(get_known_keys(log, segment), keys)
+    _copy_values(get_new_keys(log, segment), keys[log[0][segment, KNOWN_COUNT] :])
+    return log[0][segment, KEY_COUNT]
 
 
 @compile_inline_helper
-def have_same_known_keys(log: Any, segment: int, other: int) -> Any:
-    rows = log[0]
-    return (
-        other >= 0
-        and rows[segment, KNOWN_START] == rows[other, KNOWN_START]
-        and rows[segment, KNOWN_COUNT] == rows[other, KNOWN_COUNT]
+def _write_plain_scores(entries: Any, record: Any) -> bool:
+    """If each test of `record` is one whole slot, write its scores or NaN, and return True."""
+    log, row, scores = entries[0], entries[1][record], entries[5][2]
+    segment = log[0][row[SEGMENT]]
+    if row[KIND] or row[TIES_START] >= 0 or row[EXPECTED_COUNT] > 1 or len(entries[3]):
+        return False
+    if segment[VALUES_START] >= 0:
+        _copy_values(log[3][segment[VALUES_START] :][: segment[KEY_COUNT]], scores)
+    else:
+        passes = log[2][segment[PASSES_START] :][: segment[KEY_COUNT]]
+        for i in range(len(passes)):
+            scores[i] = np.nan if passes[i] == NULL_PASS else np.float64(passes[i])
+    return True
+
+
+@compile_helper
+def _write_entries(entries: Any, record: Any) -> Any:
+    key_count, (keys, rows, scores, _) = _write_keys(entries, record), entries[5]
+    key_factors, null_score, start = entries[3], entries[4][1], 0
+    if _write_plain_scores(entries, record):
+        for i in range(np.uint64(key_count)):
+            is_null = np.isnan(scores[i])
+            rows[i, TOTAL], rows[i, SCORE_WEIGHT] = 0.0 if is_null else scores[i], not is_null
+            rows[i, NULL_WEIGHT], rows[i, ATTEMPT_COUNT] = is_null, 1.0
+    else:
+        for index in range(key_count):
+            count, row = get_repeat_count(entries, record, index), rows[index]
+            share = key_factors[keys[index], OMITTED_SHARE] if len(key_factors) else 0.0
+            length = max(count, entries[1][record, MIN_COUNT])
+            omitted_count = length - count + share * (entries[1][record, EXPECTED_COUNT] - length)
+            _sum_repeats(entries, record, start, count, omitted_count, row)
+            start += count
+            ratio = key_factors[keys[index], UNPLACED_RATIO] if len(key_factors) else 0.0
+            if ratio and entries[1][record, KIND] == UNPLACED_PLACEHOLDER:
+                ratio = -1.0  # the test's other entries have its weight
+            row[NULL_WEIGHT] += ratio * (row[SCORE_WEIGHT] + row[NULL_WEIGHT])
+            row[ATTEMPT_COUNT] *= 1 + ratio
+    for index in range(0 if np.isnan(null_score) else key_count):
+        row = rows[index]
+        row[TOTAL] += null_score * row[NULL_WEIGHT]
+        row[SCORE_WEIGHT], row[NULL_WEIGHT] = row[SCORE_WEIGHT] + row[NULL_WEIGHT], 0.0
+    for index in range(key_count if len(key_factors) else 0):
+        rows[index, NULL_WEIGHT] += rows[index, _OMITTED_WEIGHT]
+    return key_count
+
+
+@compile_inline_helper
+def _sum_repeats(
+    entries: Any, record: Any, start: Any, count: Any, omitted_count: float, row: Any
+) -> None:
+    """Write the entry of one list of repeats to `row`.
+
+    The positions of omitted repeats are unknown, so they come first, where they always count. A
+    list without a score is null in each of them. If missing scores are left out, they do not count
+    toward the repeat limit.
+    """
+    repeat_limit, null_score, imputed_score, _ = entries[4]
+    is_imputed, has_score = (
+        not np.isnan(imputed_score),
+        has_any_score(entries, record, start, count),
     )
+    omitted_count = min(omitted_count, repeat_limit) * (is_imputed or not has_score)
+    omitted_weight = omitted_count * get_attempt_weight(entries, record, start)
+    total, score_weight, null_weight = 0.0, 0.0, omitted_weight * (not has_score)
+    attempt_count, remaining = omitted_count * (null_weight > 0), repeat_limit - omitted_count
+    for attempt in range(start, start + count):
+        if remaining <= 0:
+            break
+        score = get_score(entries, record, attempt)
+        weight = min(1.0, remaining) * get_attempt_weight(entries, record, attempt)
+        attempt_count += weight > 0
+        if np.isnan(score):
+            null_weight += weight
+            remaining -= is_imputed or not np.isnan(null_score) or weight == 0
+        else:
+            total, score_weight = total + weight * score, score_weight + weight
+            remaining -= 1
+    row[TOTAL], row[SCORE_WEIGHT], row[NULL_WEIGHT] = total, score_weight, null_weight
+    row[ATTEMPT_COUNT], row[_OMITTED_WEIGHT] = attempt_count, omitted_weight * has_score
 
 
-@compile_inline_helper
-def is_at_mean(value: Any, mean: Any) -> Any:
-    return abs(value - mean) <= EQUALITY_TOLERANCE * abs(mean)
+@compile_helper
+def _write_values(entries: Any, keys: Any, rows: Any) -> Any:
+    """Write the key, the value and the weight of each of `rows` that has a value."""
+    (_, _, imputed_score, score_factor), (used_keys, _, values, weights) = entries[4], entries[5]
+    null_factor, count = 0.0 if np.isnan(imputed_score) else 1.0, np.uint64(0)
+    imputed_score = imputed_score if null_factor else 0.0
+    for i in range(len(keys)):  # branch-free
+        weight = rows[i, SCORE_WEIGHT] + null_factor * rows[i, NULL_WEIGHT]
+        total = score_factor * rows[i, TOTAL] + imputed_score * rows[i, NULL_WEIGHT]
+        used_keys[count], values[count], weights[count] = keys[i], total / weight, weight
+        count += np.uint64(weight > 0)
+    return np.int64(count)
+
+
+@compile_helper
+def _write_scores(entries: Any, record: Any) -> Any:
+    keys, rows, _, weights = entries[5]
+    has_nulls = entries[0][0][entries[1][record, SEGMENT], NULL_COUNT] > 0
+    if has_nulls or entries[4][3] == 0 or not _write_plain_scores(entries, record):
+        return _write_values(entries, keys[: _write_entries(entries, record)], rows)
+    key_count = _write_keys(entries, record)
+    for i in range(np.uint64(key_count)):
+        weights[i] = 1.0
+    return key_count
+
+
+@compile_helper
+def _write_group(cells: Any, group: Any) -> Any:
+    keys, sums, bounds, group_records, entries, _ = cells
+    if group_records[group] >= 0:
+        prefetch_records(entries, group_records, group)
+        return _write_scores(entries, group_records[group])
+    return _write_values(entries, keys[bounds[group] : bounds[group + 1]], sums[bounds[group] :])

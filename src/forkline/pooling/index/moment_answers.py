@@ -91,7 +91,7 @@ def _compute_moments(source: CellSource, query: queries.MomentsQuery) -> queries
         (np.array(query.max_copy_counts, np.int64), get_fixed_point_scale(query.cell_counts)),
         (*center, square_factor),
         group_sums,
-        (np.zeros(len(cluster_sums), np.int64), np.empty((3, cells.max_segment_size))),
+        np.zeros(len(cluster_sums), np.int64),
         blocks,
     )
     block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])

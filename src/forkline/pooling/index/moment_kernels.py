@@ -10,17 +10,10 @@ from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index.cell_access import (
     GROUP_COUNT,
     WORKER_COUNT,
-    get_known_keys,
-    have_same_known_keys,
     is_at_mean,
     load_group,
-    prefetch_new_keys,
-)
-from forkline.pooling.index.score_index import (
-    KNOWN_COUNT,
 )
 from forkline.pooling.scores import moment_queries as queries
-from forkline.pooling.scores.score_queries import NO_HOLDER_COUNT
 
 _CELL_PREFETCH_DISTANCE = np.uint64(48)
 
@@ -149,38 +142,16 @@ def sum_shifts(
     score that at most `max_copy_counts` groups have alike is private to each, because any of them
     may be its origin. SHIFT_SQUARES has only the tests without a cluster. Returns the block count.
     """
-    group_segments, log = cells[3], cells[4]
     means, values, holders, clusters = columns
     max_copy_counts, group_scales = groups
     mean, inverse_unit, private_square_factor = scales
-    last_blocks, dense = scratch
-    block_count, min_holder_count, dense_segment, previous_segment = 0, 0, -1, -1
-    for group in range(len(group_segments)):
+    last_blocks, block_count = scratch, 0
+    for group in range(len(cells[3])):
         scale, first_block = group_scales[group], block_count
-        max_copy_count, segment = max_copy_counts[group], group_segments[group]
-        shift_sum = square_sum = weight_sum = private_count = start = 0
+        max_copy_count = max_copy_counts[group]
+        shift_sum = square_sum = weight_sum = private_count = 0
         keys, cell_values = load_group(cells, group)
-        if segment >= 0:
-            prefetch_new_keys(log, group_segments, group, values, holders)
-        # Known keys that many groups list alike are gathered once, and summed in vectors.
-        if segment >= 0 and len(clusters) == 0:
-            if not have_same_known_keys(log, segment, dense_segment) and have_same_known_keys(
-                log, segment, previous_segment
-            ):
-                known_keys, dense_segment = get_known_keys(log, segment), segment
-                min_holder_count = _gather_shared_tests(known_keys, means, holders, dense)
-            previous_segment = segment
-            if (
-                have_same_known_keys(log, segment, dense_segment)
-                and min_holder_count > max_copy_count
-            ):
-                start = log[0][segment, KNOWN_COUNT]
-                for i in range(start):
-                    shift = (cell_values[i] - dense[0, i]) * inverse_unit * dense[1, i]
-                    shift_sum += int(shift * scale)
-                    square_sum += int(shift * shift * scale)
-                    weight_sum += int(dense[2, i] * scale)
-        for cell in range(np.uint64(start), np.uint64(len(keys))):
+        for cell in range(np.uint64(len(keys))):
             intrinsics.prefetch(holders, _get_later_key(keys, cell) * holders.shape[1])
             intrinsics.prefetch(values, _get_later_key(keys, cell))
             key = keys[cell]
@@ -220,14 +191,3 @@ def _compute_shift_factors(holder_count: Any) -> tuple[float, float]:
     other_count = holder_count - 1
     ratio = 1 / (np.float64(holder_count) * other_count)
     return ratio * holder_count, ratio * other_count
-
-
-@compile_inline_helper
-def _gather_shared_tests(keys: Any, means: Any, holders: Any, dense: Any) -> int:
-    """Fill `dense` with the means and the shift factors of `keys`. Return their fewest holders."""
-    min_holder_count = NO_HOLDER_COUNT
-    for i in range(len(keys)):
-        holder_count, dense[0, i] = holders[keys[i], GROUP_COUNT], means[keys[i]]
-        dense[1, i], dense[2, i] = _compute_shift_factors(holder_count)
-        min_holder_count = min(min_holder_count, holder_count)
-    return min_holder_count

@@ -12,7 +12,9 @@ class PairSnapshot:
 
     def __init__(self, a: RunSnapshot, b: RunSnapshot, union: RunSnapshot | None = None) -> None:
         self._sides = [
-            RunSnapshot(run.evidence, ScoreSnapshot(run.scores.selection, other.scores.selection))
+            RunSnapshot(
+                run.evidence, ScoreSnapshot(run.scores.selection.pair_with(other.scores.selection))
+            )
             for run, other in ((a, b), (b, a))
         ]
         self._sides += [union] if union else []

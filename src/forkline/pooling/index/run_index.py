@@ -8,7 +8,6 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.index.arrays import Array, GrowingArray
-from forkline.pooling.index.cell_table import SelectedScores
 from forkline.pooling.index.chunk_keys import intern_chunk_keys
 from forkline.pooling.index.evidence_index import EvidenceIndex
 from forkline.pooling.index.evidence_snapshot import EvidenceSnapshot
@@ -16,6 +15,7 @@ from forkline.pooling.index.key_table import KeyTable
 from forkline.pooling.index.record_chunk import RETRY, RecordChunk, iterate_chunks
 from forkline.pooling.index.score_index import ScoreIndex
 from forkline.pooling.index.score_snapshot import ScoreSnapshot
+from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.means.holder_queries import LargestSetsQuery, SetMembersQuery
 from forkline.pooling.queries import MergedQuery, Query, RecordColumns
 from forkline.pooling.record_table import RecordTable

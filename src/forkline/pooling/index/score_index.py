@@ -4,8 +4,8 @@ The index is an append-only log of segments. A segment is one record's list of k
 subject: a metric, the tags, or the context (the IDs of one kind that are not tests). The list has
 two parts, the known keys and then the new ones (see `ChunkKeys`), and equal parts are stored once.
 
-A metric's segment omits null scores. If no metric has a score for every test of a record, one more
-segment, of a metric with an empty name and no scores, lists the tests.
+A metric's segment lists each test of its record, with at least one attempt. An attempt without
+a score is NaN in `values` and NULL_PASS in `passes`. A placeholder's metric has an empty name.
 """
 
 from dataclasses import dataclass
@@ -28,6 +28,7 @@ from forkline.pooling.index.record_chunk import (
     PRESENT_MASKS,
     REFERENCES_END,
     REFERENCES_START,
+    RETRY,
     SCORES_END,
     SCORES_OFFSET,
     TAGS_SIZE,
@@ -39,6 +40,7 @@ from forkline.records.record_layout import (
     ALL_KINDS_MASK,
     KEY_SIZE,
     NULLABLE_VERSION,
+    PLACEHOLDER_RETRY,
     TEST_CASE_MASK,
 )
 from forkline.records.record_limits import MAX_REPEATS
@@ -47,8 +49,9 @@ from forkline.records.record_limits import MAX_REPEATS
 # kind mask. KEY_COUNT includes KNOWN_COUNT, and TOTAL_COUNT counts the keys of all partitions.
 ROW, SUBJECT, KNOWN_START, KNOWN_COUNT, NEW_START, KEY_COUNT, TOTAL_COUNT = range(7)
 # The scores of a metric start in `passes` or in `values`, and the other start is -1.
-# REPEATS_START is -1 if every test has one score. ATTEMPTS_START is the same with null scores.
-PASSES_START, VALUES_START, REPEATS_START, ATTEMPTS_START = range(7, 11)
+# REPEATS_START is -1 if every test has one attempt. The last two count this partition's attempts.
+PASSES_START, VALUES_START, REPEATS_START, STORED_COUNT, NULL_COUNT = range(7, 12)
+NULL_PASS = 2
 TAGS = CONTEXT = -1
 # Columns of `summaries`, which describe a metric's segment over all partitions. Only the first
 # three count null scores. FINGERPRINT and the next three are of the tests' means.
@@ -56,12 +59,13 @@ ATTEMPTED_TEST_COUNT, MIN_REPEAT_COUNT, MAX_REPEAT_COUNT, IS_PASS_FAIL, SCORE_CO
 LOWEST, HIGHEST, FINGERPRINT, MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(5, 11)
 # The same as the last three, of each test's first score.
 FIRST_SUM, FIRST_SQUARED_DEVIATIONS, FIRST_SPREAD = range(11, 14)
+SCORED_TEST_COUNT = 14
 # Indexes of the arrays whose lengths the kernels advance, and of the other sizes of a chunk.
 _SEGMENTS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _NAMES = range(6)
 _LISTED_KEY_COUNT, _METRIC_NAMES_SIZE, _MAX_KEY_COUNT, _MAX_VALUE_COUNT = range(6, 10)
 # Rows of the integer scratch array. The first three have an element for each key of a record: its
 # number of scores, where they start, and the indexes of the keys that a segment lists, in order.
-_COUNTS, _STARTS, _ORDER, _NEW_ORDER, _ATTEMPT_COUNTS, _LIST = range(6)
+_COUNTS, _STARTS, _ORDER, _NEW_ORDER, _LIST = range(5)
 _KEY_INDEX_SIZE = 4
 _NO_TAGS, _FIRST_TAGS = -2, -1  # of an entry; any other has the index of its text
 
@@ -88,6 +92,11 @@ class ScoreLog:
     key_words: Array
     key_slots: Array
 
+    @property
+    def arrays(self) -> tuple[Array, Array, Array, Array, Array]:
+        """The `log` argument of kernels."""
+        return self.segments, self.keys, self.passes, self.values, self.repeats
+
     def get_text(self, index: int) -> bytes:
         """Return a metric's name in UTF-8, or a test's tags in MessagePack."""
         start, end = self.text_spans[index]
@@ -112,10 +121,10 @@ class ScoreIndex:
     def __init__(self, keys: KeyTable, fixed_mask: int) -> None:
         self._keys, self._fixed_mask = keys, fixed_mask
         self._texts, self._key_lists = TextTable(), TextTable()
-        self._summaries = GrowingArray(np.float64, FIRST_SPREAD + 1)
+        self._summaries = GrowingArray(np.float64, SCORED_TEST_COUNT + 1)
         self._key_columns = GrowingArray(np.int64), GrowingArray(np.bool_), GrowingArray(np.int32)
         self._arrays = (
-            GrowingArray(np.int64, ATTEMPTS_START + 1),
+            GrowingArray(np.int64, NULL_COUNT + 1),
             GrowingArray(np.uint8),
             GrowingArray(np.float64),
             GrowingArray(np.uint16),
@@ -227,7 +236,7 @@ def _measure_records(data: Any, records: Any, sizes: Any) -> None:
         if offset == record[SCORES_END]:
             continue
         tagged_count = key_count if record[TAGS_SIZE] else 0
-        sizes[_SEGMENTS] += 2
+        sizes[_SEGMENTS] += 1
         for mask in range(2, ALL_KINDS_MASK + 1, 2):
             sizes[_SEGMENTS] += record[PRESENT_MASKS] >> mask & 1
         sizes[_LISTED_KEY_COUNT] += key_count + tagged_count
@@ -239,10 +248,9 @@ def _measure_records(data: Any, records: Any, sizes: Any) -> None:
             sizes[_MAX_VALUE_COUNT] = max(sizes[_MAX_VALUE_COUNT], value_count)
             sizes[_SEGMENTS] += 1
             sizes[_METRIC_NAMES_SIZE] += name_size
-            sizes[_LISTED_KEY_COUNT] += min(key_count, value_count)
-            sizes[_REPEATS] += min(key_count, value_count) * (1 + has_null)
-            sizes[_PASSES] += value_count * (is_pass_fail or has_null)
-            sizes[_VALUES] += value_count * (has_null or not is_pass_fail)
+            sizes[_REPEATS] += key_count
+            sizes[_PASSES] += (value_count + key_count) * (is_pass_fail or has_null)
+            sizes[_VALUES] += (value_count + key_count) * (has_null or not is_pass_fail)
 
 
 @compile_kernel
@@ -294,32 +302,32 @@ def _append_records(
         if record[TAGS_SIZE]:
             _append_tags(log, holder, all_references[start:end], entry_tags)
         has_null = load_layout(data, record[HEADER_OFFSET]) == NULLABLE_VERSION
-        max_total_count, test_count = -1, 0
         for i in range(len(masks)):
-            test_count += masks[i] & TEST_CASE_MASK
+            counts[i] = masks[i] & TEST_CASE_MASK
+        first_segment = segment_index = _append_segment(log, holder, 0)
         while offset < record[SCORES_END]:
-            name_offset, name_size, is_pass_fail, _, next_offset = read_column(
+            name_offset, name_size, is_pass_fail, value_count, next_offset = read_column(
                 data, offset, len(keys)
             )
             expand_column(data, offset, masks, counts, values)
-            subject = intern_text(texts, 0, data, name_offset, name_offset + name_size)
-            summary = summaries[lengths[_SEGMENTS]]
+            segment, summary = arrays[_SEGMENTS][segment_index], summaries[segment_index]
+            for column in range(PASSES_START):
+                segment[column] = arrays[_SEGMENTS][first_segment, column]
+            name_end = name_offset + name_size * (record[RETRY] != PLACEHOLDER_RETRY)
+            segment[SUBJECT] = intern_text(texts, 0, data, name_offset, name_end)
             _count_attempts(counts, values, has_null, summary)
-            for i in range(len(counts) if has_null else 0):
-                log[4][_ATTEMPT_COUNTS, i] = counts[i]
-            summary[IS_PASS_FAIL] = _drop_nulls(counts, values) if has_null else is_pass_fail
-            segment = arrays[_SEGMENTS][_append_segment(log, holder, subject)]
-            _append_scores(log, segment, counts, values, summary, roots)
-            if 0 < segment[TOTAL_COUNT] < test_count:
+            summary[ATTEMPTED_TEST_COUNT] *= record[RETRY] != PLACEHOLDER_RETRY
+            summary[IS_PASS_FAIL] = (
+                _is_pass_fail(values[:value_count]) if has_null else is_pass_fail
+            )
+            _append_scores(log, segment, counts, values, summary)
+            if has_null:
+                _drop_nulls(counts, values)
+            _summarize_scores(log[4][_STARTS], counts, values, summary, roots)
+            if 0 < summary[SCORED_TEST_COUNT] < segment[TOTAL_COUNT]:
                 _fingerprint_partial_metric(values, counts, masks, roots, summary)
-            _append_attempt_counts(log, segment, has_null and summary[MAX_REPEAT_COUNT] > 1)
-            max_total_count, offset = max(max_total_count, segment[TOTAL_COUNT]), next_offset
-        if max_total_count != test_count:
-            for i in range(len(masks)):
-                counts[i] = masks[i] & TEST_CASE_MASK
-            summary = summaries[_append_segment(log, holder, intern_text(texts, 0, data, 0, 0))]
-            for column in range(len(summary)):
-                summary[column] = 0
+            segment_index, offset = segment_index + 1, next_offset
+        lengths[_SEGMENTS] = segment_index
         for mask in range(2, ALL_KINDS_MASK + 1, 2):  # without TEST_CASE_MASK
             if record[PRESENT_MASKS] >> mask & 1 and mask & ~fixed_mask:
                 for i in range(len(masks)):
@@ -346,19 +354,24 @@ def _count_attempts(counts: Any, values: Any, has_null: bool, summary: Any) -> N
 
 
 @compile_inline_helper
-def _drop_nulls(counts: Any, values: Any) -> bool:
-    """Remove the null scores of an expanded column. Return whether the others are all 0 or 1."""
-    start = present_count = 0
+def _is_pass_fail(values: Any) -> bool:
     is_pass_fail = True
+    for value in values:
+        is_pass_fail &= (value == 0) | (value == 1) | np.isnan(value)
+    return is_pass_fail
+
+
+@compile_inline_helper
+def _drop_nulls(counts: Any, values: Any) -> None:
+    """Remove the null scores of an expanded column."""
+    start = present_count = 0
     for i in range(len(counts)):
         repeats, first = values[start : start + counts[i]], present_count
         for value in repeats:
             if not np.isnan(value):
                 values[present_count] = value
                 present_count += 1
-                is_pass_fail &= value == 0 or value == 1
         start, counts[i] = start + counts[i], present_count - first
-    return is_pass_fail
 
 
 @compile_helper
@@ -391,21 +404,9 @@ def _append_segment(log: Any, holder: Any, subject: int) -> Any:
     segment[KNOWN_START] = lists[2][known_list] // _KEY_INDEX_SIZE
     segment[NEW_START] = lists[2][new_list] // _KEY_INDEX_SIZE
     segment[KEY_COUNT], segment[TOTAL_COUNT] = key_count, total_count
-    segment[PASSES_START] = segment[VALUES_START] = segment[REPEATS_START] = -1
-    segment[ATTEMPTS_START] = -1
+    for column in range(PASSES_START, len(segment)):
+        segment[column] = 0
     return index
-
-
-@compile_inline_helper
-def _append_attempt_counts(log: Any, segment: Any, may_have_null_repeats: bool) -> None:
-    """Store the _ATTEMPT_COUNTS of the latest segment's keys, unless they equal its repeats."""
-    segment[ATTEMPTS_START] = segment[REPEATS_START]
-    if may_have_null_repeats:
-        arrays, lengths, scratch = log[0], log[1], log[4]
-        segment[ATTEMPTS_START] = start = lengths[_REPEATS]
-        lengths[_REPEATS] += segment[KEY_COUNT]
-        for i in range(segment[KEY_COUNT]):
-            arrays[_REPEATS][start + i] = scratch[_ATTEMPT_COUNTS, scratch[_ORDER, i]]
 
 
 @compile_inline_helper
@@ -422,60 +423,66 @@ def _append_tags(log: Any, holder: Any, references: Any, entry_tags: Any) -> Non
 
 
 @compile_inline_helper
-def _append_scores(
-    log: Any, segment: Any, counts: Any, values: Any, summary: Any, roots: Any
-) -> None:
-    """Store the repeats of the latest segment's keys. The tests' means overwrite `values`."""
+def _append_scores(log: Any, segment: Any, counts: Any, values: Any, summary: Any) -> None:
+    """Store the attempts at the keys in _ORDER, which are those of `segment`."""
     arrays, lengths, scratch = log[0], log[1], log[4]
-    order, starts, score_count = scratch[_ORDER][: segment[KEY_COUNT]], scratch[_STARTS], 0
+    order, starts, value_count = scratch[_ORDER][: segment[KEY_COUNT]], scratch[_STARTS], 0
     for i in range(len(counts)):
-        starts[i], score_count = score_count, score_count + counts[i]
-    has_repeats = score_count > segment[TOTAL_COUNT]
+        starts[i], value_count = value_count, value_count + counts[i]
+    segment[PASSES_START] = segment[VALUES_START] = segment[REPEATS_START] = -1
+    source = values, order, starts, counts
     if summary[IS_PASS_FAIL]:
         segment[PASSES_START] = start = lengths[_PASSES]
-        stored = arrays[_PASSES][start:]
-        lengths[_PASSES] += _copy_scores(values, order, starts, counts, has_repeats, stored)
+        lengths[_PASSES] += _copy_scores(source, float(NULL_PASS), segment, arrays[_PASSES][start:])
     else:
         segment[VALUES_START] = start = lengths[_VALUES]
-        lengths[_VALUES] += _copy_scores(
-            values, order, starts, counts, has_repeats, arrays[_VALUES][start:]
-        )
-    lowest = highest = values[0]
-    if has_repeats:
+        lengths[_VALUES] += _copy_scores(source, np.nan, segment, arrays[_VALUES][start:])
+    if summary[MAX_REPEAT_COUNT] > 1:
         segment[REPEATS_START] = start = lengths[_REPEATS]
         lengths[_REPEATS] += len(order)
         for i in range(len(order)):
-            arrays[_REPEATS][start + i] = counts[order[i]]
-        _summarize_first_scores(values, starts, counts, segment[TOTAL_COUNT], summary)
-        mean_count = 0
+            arrays[_REPEATS][start + i] = max(1, counts[order[i]])
+
+
+@compile_inline_helper
+def _summarize_scores(starts: Any, counts: Any, values: Any, summary: Any, roots: Any) -> None:
+    """Describe an expanded column without nulls. The tests' means overwrite `values`."""
+    score_count = test_count = 0
+    for i in range(len(counts)):
+        score_count, test_count = score_count + counts[i], test_count + (counts[i] > 0)
+    lowest, highest, has_repeats = np.inf, -np.inf, score_count > test_count
+    if has_repeats:
+        start = mean_count = 0
+        for i in range(len(counts)):
+            starts[i], start = start, start + counts[i]
+        _summarize_first_scores(values, starts, counts, test_count, summary)
         for i in range(len(counts)):
             total = 0.0
             for value in values[starts[i] : starts[i] + counts[i]]:
                 total, lowest, highest = total + value, min(lowest, value), max(highest, value)
             if counts[i]:
                 values[mean_count], mean_count = total / counts[i], mean_count + 1
-    lowest_mean, highest_mean = _summarize_means(values[: segment[TOTAL_COUNT]], roots, summary)
+    lowest_mean, highest_mean = _summarize_means(values[:test_count], roots, summary)
     if not has_repeats:
         summary[FIRST_SUM], summary[FIRST_SPREAD] = summary[MEAN_SUM], summary[MEAN_SPREAD]
         summary[FIRST_SQUARED_DEVIATIONS] = summary[SQUARED_DEVIATIONS]
-    summary[SCORE_COUNT] = score_count
-    summary[LOWEST] = lowest if has_repeats else min(lowest, lowest_mean)
-    summary[HIGHEST] = highest if has_repeats else max(highest, highest_mean)
+    summary[SCORE_COUNT], summary[SCORED_TEST_COUNT] = score_count, test_count
+    summary[LOWEST] = lowest if has_repeats else lowest_mean
+    summary[HIGHEST] = highest if has_repeats else highest_mean
 
 
 @compile_inline_helper
-def _copy_scores(
-    values: Any, order: Any, starts: Any, counts: Any, has_repeats: bool, stored: Any
-) -> int:
-    """Copy the scores of the keys in `order`, and return their number."""
-    if not has_repeats:
-        for i in range(len(order)):
-            stored[i] = values[np.uint32(starts[np.uint32(order[i])])]
-        return len(order)
-    stored_count = 0
-    for index in order:
-        for value in values[starts[index] : starts[index] + counts[index]]:
-            stored[np.uint64(stored_count)], stored_count = value, stored_count + 1
+def _copy_scores(source: Any, null: float, segment: Any, stored: Any) -> int:
+    """Copy the attempts at each key, or one `null` if it has none. Return their number."""
+    values, order, starts, counts = source
+    stored_count = null_count = 0
+    for i in range(len(order)):
+        start, count = starts[np.uint32(order[i])], counts[np.uint32(order[i])]
+        for repeat in range(max(1, count)):
+            value = values[np.uint64(start + repeat)] if count else np.nan
+            stored[np.uint64(stored_count)] = null if np.isnan(value) else value
+            stored_count, null_count = stored_count + 1, null_count + np.isnan(value)
+    segment[STORED_COUNT], segment[NULL_COUNT] = stored_count, null_count
     return stored_count
 
 

@@ -8,8 +8,16 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, copy_bytes, multiply_fold
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.cell_access import get_known_keys, get_new_keys
 from forkline.pooling.index.key_table import TABLE_SEED
-from forkline.pooling.index.score_index import ScoreLog, compare_texts
+from forkline.pooling.index.score_index import (
+    KNOWN_START,
+    ROW,
+    SUBJECT,
+    TAGS,
+    ScoreLog,
+    compare_texts,
+)
 from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.scores.metric_columns import select_most_common
 from forkline.records.kernels.message_pack import read_container, read_string
@@ -78,7 +86,10 @@ class TagTable:
     and the tests' variants. So a tag whose value differs between all workers slows no other.
     """
 
-    def __init__(self, log: ScoreLog, has_first_tags: Array, row_positions: Array) -> None:
+    def __init__(self, log: ScoreLog, row_positions: Array) -> None:
+        has_first_tags = np.zeros(len(log.key_words), np.bool_)
+        is_tags = (log.segments[:, SUBJECT] == TAGS) & (row_positions[log.segments[:, ROW]] >= 0)
+        _mark_keys(log.arrays, np.flatnonzero(is_tags), has_first_tags)
         self._log, self._row_positions = log, row_positions
         self._first_texts = np.full(len(has_first_tags), -1, np.int32)
         tagged_count = len(log.first_tags)
@@ -189,3 +200,15 @@ def _choose_smallest(data: Any, spans: Any, variants: Any, texts: Any, has_confl
             has_conflict[key] |= order != 0
         if order < 0:
             texts[key] = text
+
+
+@compile_kernel
+def _mark_keys(log: Any, segments: Any, is_marked: Any) -> None:
+    """Mark the keys of `segments`. Equal lists of known keys have the same start."""
+    marked_start = -1
+    for segment in segments:
+        if log[0][segment, KNOWN_START] != marked_start:
+            for key in get_known_keys(log, segment):
+                is_marked[key], marked_start = True, log[0][segment, KNOWN_START]
+        for key in get_new_keys(log, segment):
+            is_marked[key] = True

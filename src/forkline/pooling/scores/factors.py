@@ -4,7 +4,6 @@ The branches are the first factor, and weight the estimate. The others only wide
 further forks, and the prompts and other IDs that some records share (`context_factors.py`).
 """
 
-import hashlib
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal
@@ -26,7 +25,7 @@ from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.score_overlaps import ComparedScoreOverlaps, ScoreOverlaps
-from forkline.pooling.scores.score_queries import AttemptRule, Grouping, Sample
+from forkline.pooling.scores.score_queries import Grouping, Sample, Selection
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
 # for each distinct lineage or worker, and adds no term; see `fork_sizes.py`.
@@ -44,7 +43,7 @@ class RecordSet:
     columns: RecordColumns
     positions: Integers
     branch_depth: int | None
-    attempt_rule: AttemptRule | None = None
+    selection: Selection
     # Of each record in `columns`: the most holders with which its scores may still be copies.
     max_copy_counts: Integers | None = None
     # The cache of `rank_records`, which all readings of a run share.
@@ -93,7 +92,7 @@ class RecordSet:
         return replace(self, _ranks_by_metric={metric: ranking})
 
     def _build_overlaps(self, metric: str) -> ScoreOverlaps:
-        run = RecordSet(self.columns, np.arange(len(self.columns.estimates)), self.branch_depth)
+        run = replace(self, positions=np.arange(len(self.columns.estimates)))
         grouping = run.build_factor("branches", np.zeros_like(run.positions)).grouping
         return ScoreOverlaps(self.columns, Sample(metric, grouping, {}, None))
 
@@ -120,21 +119,10 @@ class RecordSet:
 
     def build_factor(self, kind: FactorKind, labels: Integers, relevance: float = 1.0) -> "Factor":
         """Group the records that have equal `labels`, which are small and not negative."""
-        # A worker is a path, because worker IDs may be unique only within a fork.
-        is_used, workers = np.bincount(labels) > 0, self.columns.node_indexes[self.positions]
-        groups, count = (np.cumsum(is_used) - 1)[labels], int(np.count_nonzero(is_used))
-        # Workers are nearly sorted already, and NumPy sorts narrow integers by radix.
-        order = np.lexsort((workers, groups.astype(np.min_scalar_type(count))))
-        arrays = np.array([self.positions[order], groups[order], workers[order]], np.int32)
-        rule = self.attempt_rule
-        digest = hashlib.sha256(arrays.data).digest() + (rule.digest if rule else b"")
-        grouping = Grouping(arrays[0], arrays[1], arrays[2], count, rule, digest)
+        is_used, workers = np.bincount(labels) > 0, self.selection.executions.trials[self.positions]
+        groups = (np.cumsum(is_used) - 1)[labels]
+        grouping = Grouping.from_groups(self.positions, groups, workers, self.selection)
         return Factor(kind, self, grouping, np.flatnonzero(is_used), groups, relevance)
-
-    def group_attempts(self, attempts: Integers, positions: Integers) -> Grouping:
-        """Return one group of the records at `positions`, with `attempts` in place of workers."""
-        records = RecordSet(replace(self.columns, node_indexes=attempts), positions, None)
-        return records.build_factor("branches", np.zeros_like(positions)).grouping
 
 
 @dataclass(frozen=True)

@@ -111,6 +111,27 @@ def is_widened_by_workers(fit: ScoreFit) -> bool:
     return fit.scale.is_widened_by_workers(fit.details)
 
 
+def estimate_correlation(*fits: ScoreFit) -> float:
+    """Return the correlation that the common tests give to the two runs' estimates.
+
+    `fits` are those of run A, of run B and of their difference.
+    """
+    a, b, difference = (fit.details for fit in fits)
+    unit = max(a.unit, b.unit, difference.unit)
+    deviation_a, deviation_b, deviation = (
+        math.sqrt(fit.test_variance * fit.sums.test_count) * (fit.unit / unit)
+        for fit in (a, b, difference)
+    )
+    error_a, error_b = (math.sqrt(fit.total_square) for fit in (a, b))
+    if not (deviation_a * deviation_b and error_a and error_b):
+        return 0.0
+    squares = deviation_a * deviation_a + deviation_b * deviation_b - deviation * deviation
+    test_correlation = min(1.0, max(-1.0, squares / (2 * deviation_a * deviation_b)))
+    overlap = difference.sums.test_count / math.sqrt(a.sums.test_count * b.sums.test_count)
+    floor_fraction = math.sqrt(a.floor_square * b.floor_square) / (error_a * error_b)
+    return test_correlation * overlap * min(1.0, floor_fraction)
+
+
 def describe_private_tests(fit: ScoreFit) -> tuple[float, float, float]:
     """Return the private tests' share, their mean less the estimate, and its standard error.
 
@@ -269,16 +290,17 @@ def list_influential_records(score_fit: ScoreFit) -> Rounds[list[InfluentialReco
     effects, column = estimate_effects(sums, factor), columns.metrics.by_name[sample.metric]
     complements = np.maximum(1 - effects.weights, np.finfo(np.float64).eps)
     influences = effects.weights * effects.deviations / complements * sums.query.unit
-    estimates = np.zeros(len(influences))
+    estimates = np.zeros(len(columns.estimates))
     estimates[column.positions] = column.compute_estimates()
     ranks = np.lexsort((-effects.weights, -np.abs(influences)))[:_MAX_OUTLIER_COUNT]
     return [
         InfluentialRecord(
-            record_id=columns.record_ids[row].tobytes().hex(),
-            worker_id=columns.node_names[columns.node_indexes[row]],
-            estimate=float(estimates[row]),
+            record_id=columns.record_ids[position].tobytes().hex(),
+            worker_id=columns.node_names[columns.node_indexes[position]],
+            estimate=float(estimates[position]),
             weight=float(effects.weights[row]),
             influence=float(influences[row]),
         )
-        for row in ranks[effects.weights[ranks] > 0]
+        for row, position in zip(ranks, records.positions[ranks], strict=True)
+        if effects.weights[row] > 0
     ]

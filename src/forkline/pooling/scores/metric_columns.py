@@ -44,15 +44,28 @@ class MetricColumn:
         return bool(self.is_repeated.any())
 
     @property
+    def min_repeat_count(self) -> int:
+        """The length of the shortest list of repeats that starts with a score."""
+        return int(self.summaries[:, score_index.MIN_REPEAT_COUNT].min())
+
+    @property
+    def max_repeat_counts(self) -> Array:
+        """The length of each record's longest list of repeats."""
+        return self.summaries[:, score_index.MAX_REPEAT_COUNT].astype(np.int64)
+
+    @property
     def has_unequal_repeats(self) -> bool:
-        columns = [score_index.MIN_REPEAT_COUNT, score_index.MAX_REPEAT_COUNT]
-        min_counts, max_counts = self.summaries[:, columns].T
-        return bool(min_counts.min() < max_counts.max())
+        return bool(self.min_repeat_count < self.max_repeat_counts.max())
 
     @property
     def observed_range(self) -> tuple[float, float]:
         lowest, highest = self.summaries[:, [score_index.LOWEST, score_index.HIGHEST]].T
         return float(lowest.min()), float(highest.max())
+
+    def count_common_repeats(self) -> int:
+        """Return the fewest repeats that any record with a score has in its longest list."""
+        has_score = self.summaries[:, score_index.SCORE_COUNT] > 0
+        return int(self.max_repeat_counts[has_score].min())
 
     def compute_estimates(self, first_only: bool = False) -> Array:
         """Return each record's mean over its tests' means, or over their first scores."""
@@ -90,7 +103,8 @@ class _ColumnsByName(Mapping[str, MetricColumn]):
         if name not in self._columns:
             log = self._log
             segments = np.flatnonzero(log.segments[:, SUBJECT] == log.find_subject(name))
-            test_counts, positions = log.segments[segments, TOTAL_COUNT], self._positions[segments]
+            test_counts = log.summaries[segments, score_index.SCORED_TEST_COUNT].astype(np.int64)
+            positions = self._positions[segments]
             is_scored = (test_counts > 0) & (positions >= 0)
             summaries = np.take(log.summaries, segments[is_scored], axis=0)
             self._columns[name] = MetricColumn(
@@ -119,7 +133,9 @@ class MetricColumns:
     attempted_test_counts: dict[str, int]  # (record, test) pairs, null or not
     test_counts: Array  # of each record; 0 if it has only a mean
     fingerprints: Array  # of each record: equal for equal scores on the same tests
+    score_counts: Array  # of each record, in all metrics
     max_context_size: int  # the most IDs that a record has of one kind other than tests
+    has_repeats: bool  # some list has several attempts, in any metric
 
     @property
     def unscored_record_count(self) -> int:
@@ -142,7 +158,7 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
     positions = row_positions[log.segments[:, ROW]]
     segments = np.flatnonzero((subjects >= 0) & (positions >= 0))
     test_counts = np.zeros(record_count, np.int64)
-    np.maximum.at(test_counts, positions[segments], total_counts[segments])
+    test_counts[positions[segments]] = total_counts[segments]
     attempted = log.summaries[:, score_index.ATTEMPTED_TEST_COUNT][segments]
     totals = np.bincount(subjects[segments], attempted).astype(np.int64)
     listed = np.empty(MAX_METRICS_PER_RECORD + 1, np.int64)
@@ -156,8 +172,16 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
     weights = np.sqrt(1 + np.pi * metric_indexes)
     fingerprints = log.summaries[:, score_index.FINGERPRINT][segments] * weights
     fingerprints = np.bincount(positions[segments], fingerprints, record_count)
+    score_counts = log.summaries[:, score_index.SCORE_COUNT][segments]
+    score_counts = np.bincount(positions[segments], score_counts, record_count)
     return MetricColumns(
-        by_name, counts, test_counts, fingerprints, int(context_sizes.max(initial=0))
+        by_name,
+        counts,
+        test_counts,
+        fingerprints,
+        score_counts,
+        int(context_sizes.max(initial=0)),
+        bool((log.summaries[:, score_index.MAX_REPEAT_COUNT][segments] > 1).any()),
     )
 
 

@@ -53,7 +53,8 @@ class ScoreOverlaps:
         lowest, highest = self.columns.metrics.by_name[self.sample.metric].observed_range
         min_unit = max(EQUALITY_TOLERANCE * abs(lowest), sys.float_info.min)
         unit = max((highest - lowest) / LEVEL_COUNT, min_unit)
-        return NeighborHashesQuery(self.sample.metric, colors, lowest, unit)
+        metric, selection = self.sample.metric, self.sample.grouping.selection
+        return NeighborHashesQuery(metric, selection, colors, lowest, unit)
 
 
 @dataclass(frozen=True)

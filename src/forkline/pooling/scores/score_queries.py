@@ -4,15 +4,17 @@ A test lies in one partition, which visits its scores in an order that the root 
 across tests is an integer. Only `ChangedTestsQuery` returns test IDs, and only a few.
 """
 
+import hashlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal
 
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import Integers, MergedQuery, register_query_type
 from forkline.records.record_layout import KIND_MASKS
+from forkline.records.record_limits import MAX_REPEATS
 
 MAX_SLICED_TAG_COUNT = 64  # the first by name
 MAX_SLICES_PER_TAG = 256  # a tag with more values names tests and does not slice them
@@ -22,7 +24,10 @@ LABEL_HASH_BITS = 36
 MAX_HOLDER_SET_COUNT = 2**16
 MAX_EDGE_COUNT = 2**16  # of the graph that orders tied records
 FULL_CONTEXT_SHARE = 2**20
-NO_HOLDER_COUNT = 2**31 - 1
+PLACEHOLDER_RANK = 2**31 - 1
+NO_ATTEMPT_LIMIT = 2**53
+RECORD_SUM_SCALE = 2**40  # a record has fewer than 2**23 tests, so its sums fit in int64
+MISSING_COUNT_SCALE = 2**20
 
 
 def get_fixed_point_scale(term_count: Any) -> Any:
@@ -47,6 +52,12 @@ class KeyedSums:
         return cls(keys[order[starts]], sums)
 
     @classmethod
+    def count_keys(cls, keys: Array) -> "KeyedSums":
+        """Return the number of occurrences of each of `keys`."""
+        distinct, counts = np.unique(keys, return_counts=True)
+        return cls(distinct, counts[:, None])
+
+    @classmethod
     def merge(cls, parts: Sequence["KeyedSums"]) -> "KeyedSums":
         """Return the sums over all `parts`."""
         if len(parts) == 1:
@@ -57,61 +68,72 @@ class KeyedSums:
 
 @register_query_type
 @dataclass(frozen=True)
+class Executions:
+    """What the declarations say about each record. Equal digests imply equal arrays."""
+
+    trials: Array = field(compare=False)  # int32; a record without `trial` has that of its worker
+    # int32: twice the rank of `retry`, plus 1 for an exact copy; or PLACEHOLDER_RANK.
+    ranks: Array = field(compare=False)
+    # int32: the worker ID if it has a placeholder without a trial, and otherwise -1.
+    planned_workers: Array = field(compare=False)
+    is_unplaced: Array = field(compare=False)  # a placeholder whose fork is unknown
+    digest: bytes
+
+
+@register_query_type
+@dataclass(frozen=True)
+class Selection:
+    """Which attempts count, and what an attempt without a score is worth.
+
+    A *slot* is a test, a trial and an index in the list of repeats. In each slot, the attempts of
+    the lowest rank share a weight of 1. A repeat is *omitted* if its list is shorter than the
+    longest of its record.
+    """
+
+    executions: Executions
+    null_score: float | None = None  # the declared score of a null
+    replaces_nulls: bool = False  # a score of any rank precedes a null
+    repeat_limit: int = MAX_REPEATS  # only so many repeats of each list count
+    max_attempt_count: int = 0  # a test's omitted repeats are missing up to this many slots
+    other: "Selection | None" = None  # of the compared run, whose omitted repeats are not missing
+    imputed_score: float | None = None  # of every missing score; None leaves them out
+    is_indicator: bool = False  # every score that is not imputed is 0
+
+
+@register_query_type
+@dataclass(frozen=True)
 class Grouping:
     """Disjoint groups of records. The arrays are sorted by group, worker and record."""
 
     positions: Array  # int32: of the records, in record ID order; any other record is left out
     groups: Array  # int32, from 0 to group_count - 1
-    workers: Array  # int32
+    workers: Array  # int32: `Executions.trials`
     group_count: int
-    attempt_rule: "AttemptRule | None"
-    digest: bytes  # of the fields above
-    repeat_limit: int = 0  # the repeats of a test that count; 0 for the fewest in the run
+    selection: Selection
+    digest: bytes  # of the arrays
+    repeat_limit: int = 0  # if positive, it overrides that of `selection`
+
+    @classmethod
+    def from_groups(
+        cls, positions: Array, groups: Array, workers: Array, selection: Selection
+    ) -> "Grouping":
+        """Sort the records at `positions` by their `groups` and `workers`."""
+        count = int(groups.max()) + 1
+        # Workers are nearly sorted already, and NumPy sorts narrow integers by radix.
+        order = np.lexsort((workers, groups.astype(np.min_scalar_type(count))))
+        arrays = np.array([positions[order], groups[order], workers[order]], np.int32)
+        digest = hashlib.sha256(arrays.data).digest()
+        return cls(arrays[0], arrays[1], arrays[2], count, selection, digest)
 
     @property
-    def cache_key(self) -> tuple[bytes, int]:
-        return self.digest, self.repeat_limit
+    def limited_selection(self) -> Selection:
+        """`selection` with the repeat limit that applies."""
+        limit = self.repeat_limit
+        return replace(self.selection, repeat_limit=limit) if limit else self.selection
 
     @property
-    def has_retries(self) -> bool:
-        """Whether each test has one score, which replaces that of all its records."""
-        return isinstance(self.attempt_rule, RetryRule)
-
-
-@register_query_type
-@dataclass(frozen=True)
-class RetryRule:
-    """A test has its mean in `records` if `min_worker_count` of their workers hold it.
-
-    Any other test has its lowest score in the run, or with `is_highest` its highest. If
-    `score_limit` is set, it has its mean with that score for each worker that it lacks instead.
-    """
-
-    records: Grouping
-    min_worker_count: int
-    is_highest: bool = False
-    score_limit: float | None = None
-
-    @property
-    def digest(self) -> bytes:
-        values = self.records.digest, self.is_highest, self.min_worker_count, self.score_limit
-        return b"%b %d %d %r" % values
-
-
-@register_query_type
-@dataclass(frozen=True)
-class ReexecutionRule:
-    """A test has its lowest score, or its highest, in all records of one group of `records`."""
-
-    records: Grouping
-    is_highest: bool
-
-    @property
-    def digest(self) -> bytes:
-        return b"%b %d" % (self.records.digest, self.is_highest)
-
-
-AttemptRule: TypeAlias = RetryRule | ReexecutionRule
+    def cache_key(self) -> tuple[bytes, Selection]:
+        return self.digest, self.limited_selection
 
 
 @register_query_type
@@ -143,69 +165,6 @@ class Sample:
 
 @register_query_type
 @dataclass(frozen=True)
-class MinHoldersQuery(MergedQuery):
-    """For each record, the fewest workers that hold a test of one kind, or NO_HOLDER_COUNT.
-
-    In row 0 the record has the test's mean, and in row 1 it differs. Row 0 is 1 if the record has
-    a private test, and row 1 is then undefined. Otherwise row 0 is exact if it is below row 1.
-    """
-
-    sample: Sample
-
-    def merge_answers(self, answers: Sequence[Array]) -> Any:
-        return np.minimum.reduce(answers)
-
-
-@register_query_type
-@dataclass(frozen=True)
-class NewScoresQuery(MergedQuery):
-    """For each record, the number of its scores that no record of an earlier group has."""
-
-    metric: str
-    order: Grouping
-
-    def merge_answers(self, answers: Sequence[Integers]) -> Any:
-        return np.sum(answers, axis=0)
-
-
-@register_query_type
-@dataclass(frozen=True)
-class DifferingScoresQuery(MergedQuery):
-    """Compares each record with the others of its group, test by test.
-
-    Row 0 counts their scores that differ from its own, row 1 its scores above their lowest, and
-    row 2 their lowest scores on those tests.
-    """
-
-    metric: str
-    records: Grouping
-
-    def merge_answers(self, answers: Sequence[Integers]) -> Any:
-        return np.sum(answers, axis=0)
-
-
-@register_query_type
-@dataclass(frozen=True)
-class ReferenceScoresQuery(MergedQuery):
-    """Compares each record with each reference of its group, with all scores times `sign`.
-
-    The answer is indexed by row, record and reference. Where the reference reaches its threshold,
-    row 0 counts the record's lower scores, and row 1 its equal ones. Row 2 counts its higher
-    scores that reach the threshold.
-    """
-
-    metric: str
-    records: Grouping  # the records of a group have the same tests
-    references: Integers  # positions, by group and reference
-    thresholds: Array  # by group and reference
-    sign: int
-
-    def merge_answers(self, answers: Sequence[Array]) -> Any:
-        return np.sum(answers, axis=0, dtype=np.int32)
-
-
-@register_query_type
-@dataclass(frozen=True)
 class NeighborHashesQuery(MergedQuery):
     """For each record, a sum of hashes over its IDs, modulo 2**64. No name enters them.
 
@@ -213,6 +172,7 @@ class NeighborHashesQuery(MergedQuery):
     """
 
     metric: str
+    selection: Selection
     colors: Integers  # of each record; one with 0 is left out
     lowest: float
     unit: float  # scores are rounded to multiples of it, above `lowest`
@@ -246,17 +206,6 @@ class ScoreEdgesQuery(MergedQuery):
         return np.column_stack([rows[starts, :3], np.add.reduceat(rows[:, 3], starts)])
 
 
-@register_query_type
-@dataclass(frozen=True)
-class RepeatLimitQuery(MergedQuery):
-    """The fewest repeats that a test of `sample` has in any record."""
-
-    sample: Sample
-
-    def merge_answers(self, answers: Sequence[int]) -> int:
-        return min(answers)
-
-
 class KeyedSumsQuery(MergedQuery):
     """A query whose answer is `KeyedSums`."""
 
@@ -264,29 +213,79 @@ class KeyedSumsQuery(MergedQuery):
         return KeyedSums.merge(answers)
 
 
+class ArraySumQuery(MergedQuery):
+    """A query whose answer is an array of integers that add."""
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Any:
+        return np.sum(answers, axis=0)
+
+
 @register_query_type
 @dataclass(frozen=True)
-class AttemptsQuery(KeyedSumsQuery):
-    """By the number of attempts: the tests, their passes, and the tests that never fail."""
+class SlotCountsQuery(ArraySumQuery):
+    """The numbers of reported slots that no placeholder plans, that tie, and whose ties differ."""
+
+    metric: str
+    selection: Selection
+
+
+@register_query_type
+@dataclass(frozen=True)
+class RecordSumsQuery(ArraySumQuery):
+    """For each record: its tests that count, those with a score, and their sums of x and x**2.
+
+    x is (the record's score on a test - `lowest`) / `unit`. The sums are times RECORD_SUM_SCALE.
+    """
+
+    metric: str
+    selection: Selection
+    lowest: float
+    unit: float
+
+
+@register_query_type
+@dataclass(frozen=True)
+class RepeatsQuery(KeyedSumsQuery):
+    """Counts the reported tests with the tags of `sample`, including those without a score.
+
+    The key is a test's number of slots times (MAX_REPEATS + 1), plus the length of its shortest
+    list that starts with a score.
+    """
 
     sample: Sample
 
 
 @register_query_type
 @dataclass(frozen=True)
-class AttemptSumsQuery(KeyedSumsQuery):
-    """Sums over tests, by their workers in `firsts` times 2**32 plus their workers in `attempts`.
+class MissingCountsQuery(ArraySumQuery):
+    """The missing scores of an imputed `sample` times MISSING_COUNT_SCALE; its unscored tests."""
 
-    The columns are the count, and in fixed point m, m**2, d and d**2. Here m is a test's mean in
-    `attempts` less `center`, and d its mean in `firsts` less that in `attempts`, both over `unit`.
-    """
+    sample: Sample
 
-    metric: str
-    attempts: Grouping
-    firsts: Grouping
-    center: float
-    unit: float
-    scale: float
+
+@register_query_type
+@dataclass(frozen=True)
+class CellCountsQuery(ArraySumQuery):
+    """The number of tests of `sample` in each group."""
+
+    sample: Sample
+
+
+@register_query_type
+@dataclass(frozen=True)
+class TagSizesQuery(KeyedSumsQuery):
+    """The number of tests of `sample` by the hash of their value of `tag`."""
+
+    sample: Sample
+    tag: str
+
+
+@register_query_type
+@dataclass(frozen=True)
+class AttemptsQuery(KeyedSumsQuery):
+    """The number of tests of `sample` by their number of slots with a score."""
+
+    sample: Sample
 
 
 @register_query_type
@@ -302,7 +301,7 @@ class TagConflictsQuery(MergedQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class SliceAgreementQuery(MergedQuery):
+class SliceAgreementQuery(ArraySumQuery):
     """Counts the tests of a comparison's `sample` by each run's own value of `tag`.
 
     The counts are of tests that have `value` in exactly one run, any value in this run, and any
@@ -312,9 +311,6 @@ class SliceAgreementQuery(MergedQuery):
     sample: Sample
     tag: str
     value: str
-
-    def merge_answers(self, answers: Sequence[Integers]) -> Any:
-        return np.sum(answers, axis=0)
 
 
 @register_query_type

@@ -1,4 +1,4 @@
-"""A tag that describes a run's outcomes neither selects a winner nor marks clusters."""
+"""Only a tag with 20 effective values marks clusters, and a tag of outcomes selects no winner."""
 
 import numpy as np
 import pytest
@@ -79,7 +79,7 @@ def test_retagged_test_leaves_the_verdicts_of_other_slices():
     assert compare_stored(*stored, options, 7) == compare_stored(*stored, options)
 
 
-@pytest.mark.parametrize("tag", ["failed_tests", "exitCode", "Error type", "STATUS"])
+@pytest.mark.parametrize("tag", ["failed_tests", "mistakes"])
 def test_outcome_tag_that_determines_the_scores_marks_no_clusters(tag):
     result = pool(draw_failure_counts(tag))
 
@@ -106,17 +106,15 @@ def test_null_score_with_its_own_outcome_value_adds_no_clusters():
     assert [get_bounds(item.interval) for item in result.filled_estimates] == [expected] * 2
 
 
-def assert_is_clustered(records, tag):
+def assert_has_interval_of_new_values(records, tag):
     result, expected = pool(records), pool(records, cluster_by=tag)
-    assert get_bounds(result.interval) == pytest.approx(get_bounds(expected.interval))
-    [warning] = list_warnings(result)
-    assert warning.startswith(f"the tag {tag!r} ")
-    assert "--cluster-by none" in warning
+    assert get_bounds(result.new_values_interval) == pytest.approx(get_bounds(expected.interval))
+    assert (result.interval, list(result.fixed_tags)) == (result.floor_interval, [tag])
 
 
 @pytest.mark.parametrize("tag", ["repo", "passage", "reasoning_type"])
 def test_clusters_that_pass_or_fail_whole_are_covered_and_named(tag):
-    assert_is_clustered(draw_failure_counts(tag), tag)
+    assert_has_interval_of_new_values(draw_failure_counts(tag), tag)
 
 
 @pytest.mark.parametrize("rates", [[0.1, 0.9] * 6, [0, 1] * 6, [0] + [1] * 11, [1] * 12])
@@ -124,7 +122,7 @@ def test_equally_large_clusters_under_an_outcome_name_are_covered(rates):
     rng, values = np.random.default_rng(0), np.arange(1200) % 12
     passes = rng.random(1200) < np.take(rates, values)
 
-    assert_is_clustered(build_tagged_run(passes, "error_type", values), "error_type")
+    assert_has_interval_of_new_values(build_tagged_run(passes, "error_type", values), "error_type")
 
 
 @pytest.mark.parametrize("usual_score", [0, 1])
@@ -132,7 +130,7 @@ def test_one_differing_score_in_the_largest_cluster_keeps_the_clusters(usual_sco
     values = np.repeat(range(10), [30] + [20] * 9)
     scores = np.where(np.arange(210) > 0, usual_score, 1 - usual_score)
 
-    assert_is_clustered(build_tagged_run(scores, "error_type", values), "error_type")
+    assert_has_interval_of_new_values(build_tagged_run(scores, "error_type", values), "error_type")
 
 
 def test_pass_at_k_covers_undeclared_clusters():
@@ -149,3 +147,59 @@ def test_pass_at_k_covers_undeclared_clusters():
         for name in "pass_at_k", "pass_hat_k":
             bounds = get_bounds(getattr(expected, name).interval)
             assert get_bounds(getattr(rate, name).interval) == pytest.approx(bounds)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "is_fixed"),
+    [([10] * 19, True), ([10] * 20, False), ([200] + [5] * 40, True), ([2] * 1100 + [1500], True)],
+)
+def test_effective_number_of_values_decides_whether_a_tag_is_fixed(sizes, is_fixed):
+    rng, values = np.random.default_rng(0), np.repeat(range(len(sizes)), sizes)
+    a, b = (
+        build_tagged_run(rng.normal(rng.normal(size=len(sizes))[values]), "repo", values)
+        for _ in range(2)
+    )
+
+    for function, runs in (pool, [a]), (compare, [a, b]):
+        result, plain, clustered = (function(*runs, cluster_by=x) for x in (None, "none", "repo"))
+
+        assert result.fixed_tags == ({"repo": len(sizes)} if is_fixed else {})
+        assert (result.interval == plain.interval) == bool(result.new_values_interval) == is_fixed
+        interval = result.new_values_interval or result.interval
+        assert get_bounds(interval) == pytest.approx(get_bounds(clustered.interval))
+        assert plain.fixed_tags == clustered.fixed_tags == {}
+
+
+def test_warning_names_the_tag_that_widens_the_interval():
+    values = np.arange(1200) % 30
+    [warning] = list_warnings(pool(build_tagged_run(values % 2, "repo", values)))
+    assert warning.startswith("the tag 'repo' ")
+    assert "--cluster-by none" in warning
+
+
+def test_tag_with_few_values_has_a_valid_interval_for_those_and_for_new_values():
+    rng, values, outcomes = np.random.default_rng(0), np.arange(600) % 6, []
+    for _ in range(100):
+        effects = rng.normal(0, 0.3, 6)
+        result = pool(build_tagged_run(rng.normal(effects[values]), "repo", values))
+        pairs = (result.interval, effects.mean()), (result.new_values_interval, 0)
+        outcomes.append([item.lower <= value <= item.upper for item, value in pairs])
+    assert np.mean(outcomes, axis=0).min() >= 0.88
+
+
+def test_tag_with_a_dominant_value_adds_no_width():
+    values = np.repeat(range(11), [800] + [20] * 10)
+    result = pool(build_tagged_run(np.random.default_rng(0).random(1000) < 0.7, "language", values))
+    assert result.interval == result.floor_interval
+
+
+def test_failure_in_the_largest_cluster_does_not_raise_the_lower_bound():
+    tag = "error_type"
+    tags = name_scores([{tag: str(max(0, index - 10) // 20)} for index in range(610)])
+
+    def compute_lower_bound(failure_count):
+        scores = name_scores([int(index >= failure_count) for index in range(610)])
+        return pool([build_record(0, scores, tags=tags)]).interval.lower
+
+    bounds = compute_lower_bound(10), compute_lower_bound(9)
+    assert bounds[0] <= bounds[1]

@@ -10,26 +10,29 @@ from forkline.pooling.means.cloned_forks import assign_ranges, find_cloned_forks
 from forkline.pooling.scores.factors import Factor, RecordSet
 
 
-def find_hidden_forks(run: RecordSet, readings: list[RecordSet], metric: str) -> list[list[Factor]]:
-    """Return, for each of `readings`, the factor that groups its records by their means, or none.
+def find_hidden_forks(run: RecordSet, subsets: list[RecordSet], metric: str) -> list[list[Factor]]:
+    """Return, for each of `subsets`, the factor that groups its records by their means, or none.
 
-    There is one only if `find_cloned_forks` finds forks, or if no reading without copies spans two
+    There is one only if `find_cloned_forks` finds forks, or if no subset without copies spans two
     branches of `run`.
     """
-    branches, factors = run.tree_factors[0], [list[Factor]() for _ in readings]
+    branches, factors = run.tree_factors[0], [list[Factor]() for _ in subsets]
     reduced = [
-        (n, item) for n, item in enumerate(readings) if len(item.positions) < len(run.positions)
+        (n, item) for n, item in enumerate(subsets) if len(item.positions) < len(run.positions)
     ]
     if run.branch_depth is not None or branches.is_flat or len(branches.labels) < 2:
         return factors
-    spans_branches = any(np.ptp(branches.record_groups[item.positions]) for _, item in reduced)
+    spans_branches = any(
+        np.ptp(branches.record_groups[np.isin(run.positions, item.positions)])
+        for _, item in reduced
+    )
     sizes = np.sort(np.bincount(branches.record_groups, run.test_counts))
     # If most records have no clone, they show their fork.
     if spans_branches or all(2 * sizes[-2] <= item.test_counts.sum() for _, item in reduced):
         has_clones = run.clone_branch_counts.max() > 1
         if not (has_clones and len(find_cloned_forks(run.columns, run.fingerprints))):
             return factors
-        reduced = reduced or [(0, readings[0])]
+        reduced = reduced or [(0, subsets[0])]
     column, fork_count = run.columns.metrics.by_name[metric], len(branches.labels)
     for index, records in reduced:
         _, rows, column_rows = np.intersect1d(

@@ -1,0 +1,92 @@
+"""pass@k and pass^k of a pass/fail metric. They are exact over repeats and declared trials."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from forkline.pooling.queries import Rounds
+from forkline.pooling.scores.covered_fits import CoveredFit
+from forkline.pooling.scores.fitting import fit_pass_rates
+from forkline.pooling.scores.metric_design import MetricDesign
+from forkline.pooling.scores.score_fit import ScoreFit, compute_hull
+from forkline.pooling.scores.score_queries import AttemptsQuery, KeyedSums
+from forkline.pooling.scores.tag_clusters import ClusterTags
+from forkline.results import Interval, RepeatedPassRate
+
+_ATTEMPT_COUNTS = (2, 3, 4, 5, 6, 7, 8, 10, 16, 20, 32, 50, 64, 100)
+
+
+def list_pass_rates(
+    runs: Sequence[tuple[MetricDesign, CoveredFit]], tags: ClusterTags
+) -> Rounds[tuple[RepeatedPassRate, ...]]:
+    """Return the rates of `runs[0]` for each k that half of its tests have scores for.
+
+    The intervals also cover the other `runs`, which have its missing scores imputed.
+    """
+    design, covered = runs[0]
+    has_attempts = design.column.max_repeat_counts.max() > 1 or covered.fit.totals.shared_count
+    if design.scale.model != "pass_fail" or not has_attempts:
+        return ()
+    histogram: KeyedSums
+    [histogram] = yield [AttemptsQuery(design.sample)]
+    has_half = 2 * np.cumsum(histogram.sums[::-1, 0]) >= covered.fit.test_count
+    counts = [k for k in _ATTEMPT_COUNTS if k <= histogram.keys[::-1][has_half].max()]
+    rows = []
+    for run in runs if counts else ():
+        rows.append((yield from _fit_rates(*run, tags, counts)))
+    rates = [fit.cover_fits(*others).build_summary() for fit, *others in zip(*rows, strict=True)]
+    return tuple(
+        RepeatedPassRate(k=k, pass_at_k=any_passes, pass_hat_k=all_pass)
+        for k, any_passes, all_pass in zip(counts, rates[::2], rates[1::2], strict=True)
+    )
+
+
+def _fit_rates(
+    design: MetricDesign, covered: CoveredFit, tags: ClusterTags, attempt_counts: list[int]
+) -> Rounds[list[ScoreFit | None]]:
+    """Return the fits of pass@k and pass^k for each k of `attempt_counts`."""
+    samples = [
+        replace(design.sample, attempt_count=k, needs_all_attempts=needs_all, cluster_by=tag)
+        for tag in (design.sample.cluster_by, *tags.drawn)
+        for k in attempt_counts
+        for needs_all in (False, True)
+    ]
+    fits = yield from fit_pass_rates(samples, design.hypotheses[0].factors[0], covered.widest_fit)
+    count = 2 * len(attempt_counts)
+    return [
+        fit and _cover_undeclared_attempts(fit.cover_fits(*fits[index::count]), design, covered)
+        for index, fit in enumerate(fits[:count])
+    ]
+
+
+def _cover_undeclared_attempts(fit: ScoreFit, design: MetricDesign, mean: CoveredFit) -> ScoreFit:
+    """Widen a rate whose attempts may be copies or retries, given the fit of the pass rate p.
+
+    Copies move both rates toward p. By Jensen's inequality, pass^k is at least p**k, and pass@k at
+    most 1 - (1 - p)**k. Retries may move a rate either way, up to k times as far as they move p.
+    """
+    k, bounds = fit.sample.attempt_count, mean.fit.interval
+    if fit.sample.needs_all_attempts:
+        limit = math.prod([bounds.lower] * k)
+        lowest, highest = limit, bounds.upper
+    else:
+        limit = 1 - math.prod([1 - bounds.upper] * k)
+        lowest, highest = bounds.lower, limit
+    has_undeclared_workers = mean.fit.totals.shared_count and not design.selected.is_declared
+    values = [fit.estimate]
+    if len(design.hypotheses) > 1 or (
+        has_undeclared_workers and k > design.column.min_repeat_count
+    ):
+        values.append(limit)
+    if mean.is_widened_by_retries:  # Retries then select the tests that have k attempts.
+        values += [lowest, highest]
+    elif mean.estimate_range:
+        below, above = (k * (value - mean.fit.estimate) for value in mean.estimate_range)
+        values += [
+            max(lowest, fit.interval.lower + below),
+            min(highest, fit.interval.upper + above),
+        ]
+    covered = Interval(lower=min(values), upper=max(values), confidence=bounds.confidence)
+    return replace(fit, interval=compute_hull(fit.interval, covered))

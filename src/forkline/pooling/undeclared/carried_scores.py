@@ -1,0 +1,105 @@
+"""Finds the records that may be retries which carry the good scores of an earlier record over.
+
+Among records on the same tests, one *may continue* another if it is nowhere worse, or keeps all of
+the other's best scores. Independent records on short shards do so by chance, so nothing is
+concluded from it: the carry-over bound only covers the means without such records.
+"""
+
+import numpy as np
+
+from forkline.pooling.index import score_index
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.numerics.arithmetic import hash_keys
+from forkline.pooling.queries import Floats, Integers, Rounds
+from forkline.pooling.scores.factors import RecordSet
+from forkline.pooling.scores.score_queries import Grouping
+from forkline.pooling.undeclared import queries
+from forkline.pooling.undeclared.queries import CarriedRecords
+
+_MAX_PAIR_COUNT = 2**20  # every pair of up to 1,024 records is compared
+_MIN_REFERENCE_COUNT = 4
+
+
+def find_carried_records(
+    records: RecordSet, metric: str, is_declared: bool
+) -> Rounds[CarriedRecords | None]:
+    """Return the groups of `records` in which some record may continue another, if there are any.
+
+    A declared record, or one with a single test, continues only records of its own trial.
+    """
+    columns, column = records.columns, records.select_column(metric)
+    positions, means = column.positions, column.compute_estimates()
+    has_own_trial = is_declared | (columns.metrics.test_counts[positions] == 1)
+    has_own_trial |= (columns.is_placeholder | (columns.trial_indexes >= 0))[positions]
+    trials = (records.selection.executions.trials[positions] + 1) * has_own_trial
+    keys = trials.astype(np.int64) * len(columns.estimates) + columns.test_set_indexes[positions]
+    _, groups, sizes = np.unique(keys, return_inverse=True, return_counts=True)
+    if sizes.max(initial=0) < 2:
+        return None
+    # A clone continues its original, and needs no comparison.
+    fingerprints = column.summaries[:, score_index.FINGERPRINT].view(np.int64)
+    rows = np.unique(hash_keys(groups, fingerprints, means.view(np.int64)), return_index=True)[1]
+    is_varied = np.bincount(groups[rows])[groups] > 1
+    if not is_varied.any():
+        return None
+
+    def group_rows(rows: Integers) -> tuple[Integers, Grouping]:
+        """Return `rows` in the order of their groups and means, and their grouping."""
+        rows = rows[np.lexsort((positions[rows], means[rows], groups[rows]))]
+        numbers = np.unique(groups[rows], return_inverse=True)[1]
+        ranks = np.arange(len(rows))
+        return rows, Grouping.from_groups(positions[rows], numbers, ranks, records.selection)
+
+    rows, grouping = group_rows(rows[is_varied[rows]])
+    best_scores = np.zeros((2, len(columns.estimates)))
+    best_scores[:, positions] = column.summaries[:, [score_index.HIGHEST, score_index.LOWEST]].T
+    count = max(_MIN_REFERENCE_COUNT, _MAX_PAIR_COUNT // len(rows))
+    count = min(count, int(np.bincount(grouping.groups).max()) - 1)
+    [flags] = yield [queries.RecordPairsQuery(metric, grouping, best_scores, count)]
+    is_first = np.zeros((2, len(positions)), np.bool_)
+    for side, sign in enumerate((1, -1)):
+        order = rows[::sign]
+        is_first[side, order] = ~_may_continue(
+            groups[order], sign * means[order], flags[side, ::sign]
+        )
+    is_affected = is_varied & (np.bincount(groups, ~is_first.all(axis=0))[groups] > 0)
+    if not is_affected.any():
+        return None
+    rows, grouping = group_rows(np.flatnonzero(is_affected))
+    is_kept = [
+        _keep_lowest_mean(groups[order], sign * means[order], is_first[side, order])[::sign]
+        for side, (sign, order) in enumerate([(1, rows), (-1, rows[::-1])])
+    ]
+    return CarriedRecords(grouping, np.array(is_kept))
+
+
+def _find_groups(groups: Integers) -> tuple[Integers, Integers]:
+    """Return the start of each run of equal `groups`, and the run of each element."""
+    is_start = np.diff(groups, prepend=-1) != 0
+    return np.flatnonzero(is_start), np.cumsum(is_start) - 1
+
+
+def _may_continue(groups: Integers, means: Floats, flags: Array) -> Array:
+    """Return whether each record may continue one with a lower mean. `means` ascend in a group."""
+    (starts, groups), reference_count = _find_groups(groups), flags.shape[1]
+    references = np.minimum(
+        starts[groups, None] + np.arange(reference_count), np.arange(len(means))[:, None]
+    )
+    best_flags = flags & (queries.HAS_BEST_SCORE | queries.CHANGES_BEST_SCORE)
+    is_pair = (flags & queries.HAS_WORSE_SCORE == 0) | (best_flags == queries.HAS_BEST_SCORE)
+    may_continue: Array = (is_pair & (means[references] < means[:, None])).any(axis=1)
+    # If a large group continues its references, its other records may continue each other.
+    is_large = np.bincount(groups) > reference_count + 1
+    is_suspect = (is_large & (np.bincount(groups, may_continue) > 0))[groups]
+    may_continue |= is_suspect & (means > means[references[:, -1]])
+    return may_continue
+
+
+def _keep_lowest_mean(groups: Integers, means: Floats, is_first: Array) -> Array:
+    """Return the records that give each group its lowest mean, among them all that `is_first`."""
+    groups, is_kept = _find_groups(groups)[1], np.ones_like(is_first)
+    while True:  # Dropping the optional records above the mean lowers it, until none is left.
+        kept_means = np.bincount(groups, means * is_kept) / np.bincount(groups, is_kept)
+        if not (is_dropped := is_kept & ~is_first & (means >= kept_means[groups])).any():
+            return is_kept
+        is_kept &= ~is_dropped

@@ -1,0 +1,100 @@
+"""What the bounds for undeclared retries and copies ask of the partitions."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.queries import MergedQuery, register_query_type
+from forkline.pooling.scores.score_queries import ArraySumQuery, Grouping, KeyedSumsQuery, Sample
+
+NO_HOLDER_COUNT = 2**31 - 1
+# The bits of the answer to `RecordPairsQuery`.
+HAS_WORSE_SCORE, HAS_BEST_SCORE, CHANGES_BEST_SCORE = 1, 2, 4
+# The columns of the answer to `RetrySumsQuery`. Each of the last three is followed by its
+# counterpart for the upper bound.
+TEST_COUNT, VALUE_SUM, VALUE_SQUARES, ATTEMPT_MEAN_SUM = range(4)
+GOOD_COUNT, EXTREME_SUM, CARRIED_SUM = range(4, 10, 2)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class MinHoldersQuery(MergedQuery):
+    """For each record, the fewest workers that hold a test of one kind, or NO_HOLDER_COUNT.
+
+    In row 0 the record has the test's mean, and in row 1 it differs. Row 0 is 1 if the record has
+    a private test, and row 1 is then undefined. Otherwise row 0 is exact if it is below row 1.
+    """
+
+    sample: Sample
+
+    def merge_answers(self, answers: Sequence[Array]) -> Any:
+        return np.minimum.reduce(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class NewScoresQuery(ArraySumQuery):
+    """For each record, the number of its scores that no record of an earlier group has."""
+
+    metric: str
+    order: Grouping
+
+
+@register_query_type
+@dataclass(frozen=True)
+class RecordPairsQuery(MergedQuery):
+    """Compares records on the same tests with the lowest and the highest of them.
+
+    The answer is indexed by side, row of `records` and reference. On side 0 the references are the
+    first `reference_count` records of a group, and higher scores are better. On side 1 they are the
+    last ones, from the end, and lower scores are better. HAS_BEST_SCORE says that the reference has
+    its `best_scores` on some test, and CHANGES_BEST_SCORE that the record differs on such a test.
+    """
+
+    metric: str
+    records: Grouping  # `workers` rank the records of a group by their means
+    best_scores: Array  # by side and record position
+    reference_count: int
+
+    def merge_answers(self, answers: Sequence[Array]) -> Any:
+        return np.bitwise_or.reduce(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class CarriedRecords:
+    """Groups of records on the same tests, some of which may continue others."""
+
+    records: Grouping
+    is_kept: Array  # by side and row of `records`: the records of the lowest and the highest mean
+
+
+@register_query_type
+@dataclass(frozen=True)
+class RetrySumsQuery(KeyedSumsQuery):
+    """Sums over the tests of `sample`, by their slots times 2**32 plus their attempts.
+
+    The columns count the tests, and sum their values, those squared, and the plain means of their
+    attempts, all less `lowest`. For the lower bound, they count the tests without a score below
+    `threshold`, and sum the distances to the lowest scores and to the means of the kept records.
+    Scores are divided by `unit`, and multiplied by `scale`.
+    """
+
+    sample: Sample
+    carried: CarriedRecords | None
+    threshold: float
+    lowest: float
+    unit: float
+    scale: float
+
+
+@register_query_type
+@dataclass(frozen=True)
+class OwnTestsQuery(ArraySumQuery):
+    """For each record, the number of its tests that no record of another group has."""
+
+    metric: str
+    records: Grouping

@@ -1,0 +1,167 @@
+"""Bounds how far retries that no field declares may have moved an estimate.
+
+If low scores cause fresh attempts, the mean over tests is too high. The mean over attempts is not,
+by Wald's identity, because it only gives hard tests more weight. So the expected score lies between
+the two, and the *retry bound* is their distance. In a sound run that distance is noise. The
+*carry-over bound* adds the distance to the mean without the records of `carried_scores.py`.
+"""
+
+import math
+from collections.abc import Hashable
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from forkline.pooling.numerics.arithmetic import round_quantile, sum_ordered
+from forkline.pooling.queries import Floats, Rounds
+from forkline.pooling.scores.factors import RecordSet
+from forkline.pooling.scores.sample_fit import compute_unit
+from forkline.pooling.scores.score_queries import KeyedSums, Sample, get_fixed_point_scale
+from forkline.pooling.undeclared import queries
+from forkline.pooling.undeclared.carried_scores import find_carried_records
+from forkline.pooling.undeclared.queries import CarriedRecords, RetrySumsQuery
+
+# A test with more slots than this times the fewest is in a shared suite, and was not retried.
+_MAX_ATTEMPT_RATIO = 8
+
+
+class Shifts(NamedTuple):
+    """How much lower and higher a run's mean on some tests may be without its retries."""
+
+    below: float = 0.0
+    above: float = 0.0
+    standard_error: float = 0.0  # of that mean, if the tests are independent
+
+
+@dataclass(frozen=True)
+class RetryBounds:
+    """The two bounds for the reported scores of `records`."""
+
+    records: RecordSet
+    carried: CarriedRecords | None
+    has_planned_slots: bool  # only the attempts within a slot may be retries
+    # Imputed scores are no retries, so a sample has the same shifts with and without them.
+    _shifts: dict[Hashable, Shifts] = field(default_factory=dict)
+
+    def compute_shifts(self, sample: Sample) -> Rounds[Shifts]:
+        """Return the shifts of this run on the tests of `sample`."""
+        tags = frozenset(sample.where.items()), frozenset(sample.slice_tags.items())
+        key = *tags, sample.sharing, sample.other_grouping is None
+        groupings = filter(None, (sample.grouping, sample.other_grouping))
+        if key not in self._shifts and all(x.selection.imputed_score is None for x in groupings):
+            self._shifts[key] = yield from self._query_shifts(sample)
+        return self._shifts.get(key, Shifts())
+
+    def _query_shifts(self, sample: Sample) -> Rounds[Shifts]:
+        column = self.records.columns.metrics.by_name[sample.metric]
+        (lowest, highest), grouping = column.observed_range, self.records.tree_factors[0].grouping
+        unit, scale = compute_unit(lowest, highest), get_fixed_point_scale(column.test_counts.sum())
+        # Every threshold between a failure and a pass gives the same sums.
+        threshold = (lowest + highest) / 2
+        query = RetrySumsQuery(
+            sample.regroup(grouping), self.carried, threshold, lowest, unit, scale
+        )
+        answer: KeyedSums
+        [answer] = yield [query]
+        if not (test_count := int(answer.sums[:, queries.TEST_COUNT].sum())):
+            return Shifts()
+        means = answer.sums.sum(axis=0) / (scale * test_count)
+        shifts, weights = means[queries.CARRIED_SUM :][:2].clip(0), self._weigh_tests(answer)
+        if np.ptp(weights):
+            if not column.is_pass_fail or column.has_repeats:
+                [answer] = yield [
+                    replace(query, threshold=lowest + unit * means[queries.VALUE_SUM])
+                ]
+            shifts += _compute_retry_shifts(weights, answer.sums.T.astype(float), scale)
+        # A deterministic agent pays nothing: no retry can hide more than the tests' extreme scores.
+        below, above = np.minimum(shifts, means[queries.EXTREME_SUM :][:2]).clip(0).tolist()
+        variance = max(0, means[queries.VALUE_SQUARES] - np.square(means[queries.VALUE_SUM]))
+        error = math.sqrt(variance / test_count)
+        return Shifts(below * unit, above * unit, error * unit)
+
+    def _weigh_tests(self, answer: KeyedSums) -> Floats:
+        """Return the number of attempts that may be retries, for the tests of each row."""
+        slot_counts, attempt_counts = divmod(answer.keys, 2**32)
+        min_count = slot_counts.min()
+        is_planned = self.has_planned_slots | (slot_counts > _MAX_ATTEMPT_RATIO * min_count)
+        return np.where(is_planned, attempt_counts * min_count / slot_counts, attempt_counts)
+
+
+def bound_retries(
+    subsets: list[RecordSet], metric: str, is_declared: bool, has_planned_slots: bool
+) -> Rounds[tuple[list[RetryBounds], list[RecordSet]]]:
+    """Return the bounds of a run and of its `subsets` without copies, and further subsets to cover.
+
+    A copy can hide retries, so each subset has bounds of its own. Retries of good scores by a
+    stronger agent escape the shifts, so once a shift exceeds the standard error, the interval also
+    covers the records that may be the first attempts.
+    """
+    all_bounds, further = list[RetryBounds](), {}
+    for records in subsets:
+        carried = yield from find_carried_records(records, metric, is_declared)
+        bounds = RetryBounds(records, carried, has_planned_slots)
+        sample = Sample(metric, records.tree_factors[0].grouping, {}, None)
+        below, above, standard_error = yield from bounds.compute_shifts(sample)
+        if max(below, above) > standard_error:
+            firsts = yield from _find_first_records(records, metric)
+            if all_bounds and _are_mostly_seeds(records, firsts):
+                bounds = RetryBounds(records, carried, has_planned_slots=True)
+            else:
+                further[firsts.positions.tobytes()] = firsts
+        all_bounds.append(bounds)
+    known = {records.positions.tobytes() for records in subsets}
+    return all_bounds, [records for key, records in further.items() if key not in known]
+
+
+def _find_first_records(records: RecordSet, metric: str) -> Rounds[RecordSet]:
+    """Return the records whose set of tests has one of its own.
+
+    The records with a test that none of those has are added, so that every test keeps a score.
+    """
+    labels = records.columns.test_set_indexes[records.positions]
+    is_first = np.zeros(len(labels), np.bool_)
+    for _ in range(2):
+        [counts] = yield [
+            queries.OwnTestsQuery(metric, records.build_factor("branches", labels).grouping)
+        ]
+        is_first |= counts[records.positions] > 0
+        labels = is_first.astype(np.int64)
+    return replace(records, positions=records.positions[is_first])
+
+
+def _are_mostly_seeds(records: RecordSet, firsts: RecordSet) -> bool:
+    """Return whether most repeated scores of `records` are in `firsts` that repeat a whole shard.
+
+    A subset without copies keeps one seed of each deterministic shard, so the others look retried.
+    """
+    _, rows = np.unique(firsts.columns.test_set_indexes[firsts.positions], return_index=True)
+    first_count = firsts.test_counts.sum()
+    return bool(
+        first_count - firsts.test_counts[rows].sum() >= records.test_counts.sum() - first_count
+    )
+
+
+def _compute_retry_shifts(weights: Floats, sums: Floats, scale: float) -> list[float]:
+    """Return the retry bound of each side. `sums` has a column for each of `weights`.
+
+    Retries may also be stronger than first attempts. If a share p of the least repeated tests has
+    no bad score, then by Jensen's inequality at least p**n of those with n times as many random
+    attempts have none. The relative shortfall moves the bound toward the tests' extreme scores.
+    """
+    counts, is_repeated = sums[queries.TEST_COUNT], weights > weights.min()
+    test_count, exponents = counts.sum(), (weights / weights.min())[is_repeated].tolist()
+    attempt_total = sum_ordered(weights * sums[queries.ATTEMPT_MEAN_SUM])
+    excess = sum_ordered(sums[queries.VALUE_SUM]) / test_count
+    excess -= attempt_total / sum_ordered(weights * counts)
+    shifts = []
+    for side, sign in enumerate((1, -1)):
+        good_counts = sums[queries.GOOD_COUNT + side]
+        rate = good_counts[~is_repeated].sum() / (counts[~is_repeated].sum() + 2)
+        powers = np.array([round_quantile(math.pow(rate, exponent)) for exponent in exponents])
+        expected_count = sum_ordered(counts[is_repeated] * powers)
+        good_count = good_counts[is_repeated].sum()
+        shortfall = 1 - good_count / expected_count if good_count < expected_count else 0.0
+        distance = sum_ordered(sums[queries.EXTREME_SUM + side, is_repeated]) / test_count
+        shifts.append(max(0.0, sign * excess, shortfall * distance) / scale)
+    return shifts

@@ -1,0 +1,91 @@
+"""pass@k is always reported. Over undeclared workers, it also covers copies and retries."""
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from forkline import pool
+from tests.pooling.scores.score_builders import build_record, name_scores
+
+
+def build_single_attempts(passes):
+    """Return a record for each shard and attempt. `passes` is by shard, attempt and test."""
+    return [
+        build_record(f"{shard}-{attempt}", name_scores(row, len(row) * shard))
+        for shard, rows in enumerate(passes.tolist())
+        for attempt, row in enumerate(rows)
+    ]
+
+
+@pytest.mark.parametrize("shape", [(50, 4, 1), (50, 2, 1), (30, 2, 2)])
+def test_reported_pass_rate_of_single_attempt_workers_is_unbiased(shape):
+    rng, errors = np.random.default_rng(0), []
+    for _ in range(200):
+        passes = rng.random(shape) < rng.beta(3, 1, (shape[0], 1, shape[2]))
+
+        rates = pool(build_single_attempts(passes)).repeated_pass_rates
+
+        assert [rate.k for rate in rates] == list(range(2, shape[1] + 1))
+        errors.append(rates[0].pass_hat_k.estimate - 0.6)
+    assert abs(np.mean(errors)) < 3 * stats.sem(errors)
+
+
+def test_pass_rates_of_copied_single_attempts_are_covered():
+    passes = np.random.default_rng(0).random((50, 1, 1)) < 0.5
+
+    [rate] = pool(build_single_attempts(passes.repeat(2, axis=1))).repeated_pass_rates
+
+    assert rate.pass_hat_k.interval.lower < 0.25 < 0.75 < rate.pass_at_k.interval.upper
+
+
+def test_pass_rates_are_covered_if_most_second_attempts_are_copies():
+    passes = np.resize([0, 0, 0, 1, 1, 0, 1, 1], (400, 2, 1))
+    passes[20:, 1] = passes[20:, 0]
+
+    [rate] = pool(build_single_attempts(passes)).repeated_pass_rates
+
+    assert rate.pass_hat_k.interval.lower < 0.25 < rate.pass_hat_k.interval.upper
+    assert rate.pass_at_k.interval.lower < 0.75 < rate.pass_at_k.interval.upper
+
+
+def test_seeds_with_few_flaky_tests_have_pass_rates():
+    passes = np.resize([0, 1], (5, 2, 20))
+    flaky_shard_count = 2
+    passes[:flaky_shard_count, 1, :2] = 1, 0
+
+    rates = pool(build_single_attempts(passes)).repeated_pass_rates
+    assert len(rates) == 1
+
+
+def test_pass_rates_of_copied_short_records_are_covered():
+    passes = np.random.default_rng(0).random((80, 4, 5)) < 0.5
+    passes[:, 2:] = passes[:, :2]
+
+    for rate in pool(build_single_attempts(passes)).repeated_pass_rates:
+        interval = rate.pass_hat_k.interval
+        assert interval.lower <= 0.5**rate.k <= interval.upper
+
+
+def test_copy_is_no_attempt_of_pass_at_k():
+    passes = (np.random.default_rng(0).random((2, 400)) < 0.5).tolist()
+    records = [build_record(n, name_scores(row), "s", f"f{n}") for n, row in enumerate(passes)]
+    copies = [item | {"worker_id": f"c{n}", "lineage": []} for n, item in enumerate(records * 3)]
+
+    [rate, *_], [expected] = (pool(run).repeated_pass_rates for run in (records + copies, records))
+
+    assert rate.pass_at_k.interval.upper > expected.pass_at_k.estimate
+
+
+def test_pass_rates_of_tests_that_were_retried_until_a_pass_are_covered():
+    passes = np.random.default_rng(0).random((1000, 4)) < 0.3
+    records = [
+        build_record(f"{test}-{attempt}", {f"t{test}": int(row[attempt])})
+        for test, row in enumerate(passes)
+        for attempt in range(4)
+        if not row[:attempt].any()
+    ]
+
+    rate = pool(records).repeated_pass_rates[0]
+
+    assert rate.pass_at_k.interval.lower < 0.51 < rate.pass_at_k.interval.upper
+    assert rate.pass_hat_k.interval.lower < 0.09 < rate.pass_hat_k.interval.upper
