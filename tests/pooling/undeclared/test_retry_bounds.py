@@ -365,16 +365,16 @@ def test_retries_with_private_tests_and_a_small_bias_are_covered():
     assert_coverage(draw_records, 0.5, branch_depth=0)
 
 
-def test_preempted_worker_beside_unequal_seeds_shows_no_retries():
+def test_preempted_worker_beside_unequal_seeds_adds_little_width():
     rng, records = np.random.default_rng(0), []
     for task, seed_count in enumerate([5, 5, 1, 3, 8, 5]):
         for seed in range(seed_count):
             passes = np.arange(100) < 75 if task < 4 else rng.random(100) < 0.5
             scores = name_scores(passes.tolist(), 100 * task)
             records.append(build_record(f"{task}-{seed}", scores))
+    complete_width = get_width(pool(records).interval)
     records[0]["scores"] = dict(list(records[0]["scores"].items())[:15])
-    result = pool(records)
-    assert "undeclared_trials" not in result.warnings
+    assert get_width(pool(records).interval) < 1.1 * complete_width
 
 
 def test_interval_covers_the_attempts_that_a_failure_prevented():
