@@ -14,7 +14,7 @@ import forkline
 from calibration.score_designs import Effects, ScoreDesign
 from calibration.score_scenarios import SCORE_SCENARIOS
 from calibration.trials import Measurement
-from forkline.pooling.repeated_looks import add_sequential_interval
+from forkline.gates.repeated_looks import add_sequential_interval
 
 LOOK_DESIGNS = {
     name: SCORE_SCENARIOS[name]

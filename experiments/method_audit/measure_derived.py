@@ -17,7 +17,7 @@ from numpy.random import Generator
 from scipy.special import ndtr
 
 import forkline
-from forkline.pooling.repeated_looks import add_sequential_interval
+from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.results import Interval
 
 

@@ -29,8 +29,9 @@ from forkline.errors import (
 
 if TYPE_CHECKING:
     from forkline.client import AsyncClient, Client
+    from forkline.gates.gate_schema import GateReport
     from forkline.importers import read_records
-    from forkline.pooling.comparison import compare
+    from forkline.pooling.comparison import compare, evaluate_gate
     from forkline.pooling.partial import Partial
     from forkline.pooling.planning import plan
     from forkline.pooling.pool import explain, pool
@@ -47,6 +48,7 @@ __all__ = [
     "Explanation",
     "ForbiddenError",
     "ForklineError",
+    "GateReport",
     "Interval",
     "InvalidRecordError",
     "InvalidRequestError",
@@ -67,6 +69,7 @@ __all__ = [
     "UnavailableError",
     "UnreachableError",
     "compare",
+    "evaluate_gate",
     "explain",
     "plan",
     "pool",
@@ -78,12 +81,14 @@ _MODULES_BY_NAME = {
     "Client": "client",
     "Comparison": "results",
     "Explanation": "results",
+    "GateReport": "gates.gate_schema",
     "Interval": "results",
     "Partial": "pooling.partial",
     "Record": "records",
     "Result": "results",
     "RunInfo": "schema",
     "compare": "pooling.comparison",
+    "evaluate_gate": "pooling.comparison",
     "explain": "pooling.pool",
     "plan": "pooling.planning",
     "pool": "pooling.pool",

@@ -118,18 +118,23 @@ class FilledEstimate(msgspec.Struct, frozen=True, kw_only=True):
     new_values_interval: Interval | None = None
 
 
+class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """How a run's attempts, null or not, are spread. A gate weighs absent scores by it."""
+
+    test_count: int  # of means: the distinct IDs
+    pair_count: int  # of a worker and a test
+    max_worker_count: int | None  # on one test; None for means
+    # The effective number of the forks, clusters or shared IDs of which the run has fewest. None if
+    # its tests are independent.
+    group_count: float | None
+    critical_value: float  # Student's t for `group_count`, or else for `test_count`
+
+
 class WorkerLayout(msgspec.Struct, frozen=True, kw_only=True):
-    """The sizes and groups of a run's workers, by which a gate weighs what the run lacks."""
+    """The workers of a run that lacks some, by which a gate weighs the missing ones."""
 
     largest_weight: float  # of the largest worker on tests of its own, over that of the whole run
-    largest_share: float  # the same if it shares tests as the others do
-    # Student's t for the effects of single workers, and the largest for those of forks, shared IDs
-    # or clusters. Each is 0 if the run has no such effects.
-    worker_critical_value: float = 0.0
-    group_critical_value: float = 0.0
-    branch_count: int = 1
-    effective_branch_count: float = 1.0  # 1 over the sum of the branches' squared shares
-    smallest_fork_sizes: list[float] = []  # at most 32, in units of the largest worker
+    largest_share: float  # the weight of the heaviest worker in the estimate
     may_be_one_fork: bool = False  # the workers may all be in one of several forks
     may_lack_groups: bool = False  # further workers may have other prompts, models or clusters
     # Of scores with both kinds of test: the share of those that one worker holds, their mean minus
@@ -179,7 +184,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # With `missing_scores` of known share and a `score_range`: at its lowest and its highest value.
     filled_estimates: tuple[FilledEstimate, ...] = ()
     worker_layout: WorkerLayout | None = None  # only if workers are missing
-    fork_layout: WorkerLayout | None = None  # of scores with forks; weighs tests that they omit
+    design: DesignSummary | None = None  # with an estimate
+    fork_layout: WorkerLayout | None = None  # only in results that release 0.4.0 sealed
     sensitivity: Sensitivity | None = None  # only METHOD_VERSION sets it
     # Only while provisional and incomplete. All such intervals of a run hold simultaneously.
     sequential_interval: Interval | None = None
@@ -311,6 +317,8 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     has_unscored_ids: bool = False  # a mean names more tests than samples, other than episodes
     has_equal_tests: bool = False  # all records have the same tests
     has_equal_worker_totals: bool = False  # summed over its records, each has as many tests
+    # By the tests that a worker's records name and score, summed over its distinct sets of IDs.
+    worker_counts_by_size: dict[int, int] = {}
     order_z_score: float = 0.0  # how well a worker's position in storage predicts its score
 
 
@@ -357,7 +365,8 @@ class OmittedTests(msgspec.Struct, frozen=True, kw_only=True):
 
     count: int
     share: float  # of the other run's weight; for means an upper bound
-    worker_layout: WorkerLayout  # of the run that omits them
+    # Trivial bounds. No gate reads them, but the client of release 0.4.0 requires the field.
+    worker_layout: WorkerLayout = WorkerLayout(largest_weight=1.0, largest_share=1.0)
 
 
 class Comparison(msgspec.Struct, frozen=True, kw_only=True):
@@ -393,3 +402,10 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     # The largest difference first: `changed_test_limit` tests from `changed_test_offset` on.
     a_higher_tests: list[ChangedTest] = []
     b_higher_tests: list[ChangedTest] = []
+
+
+def get_verdict(interval: Interval) -> Verdict:
+    """Return which run is higher, if the `interval` of their difference excludes 0."""
+    if interval.lower > 0:
+        return "a_higher"
+    return "b_higher" if interval.upper < 0 else "inconclusive"

@@ -1,15 +1,13 @@
 """A gate with `expected_worker_tests` covers the run in which no worker omits an attempt."""
 
-import dataclasses
 import random
 
 import pytest
 
 import forkline
-from forkline.pooling.gate_intervals import GateInput, compute_difference_interval
-from tests.cli.test_gate_fill_property import ASSUMPTIONS, cover_filled_runs, gate_records
 from tests.cli.test_gate_readings import client
 from tests.cli.test_gate_rule import convert_to_mean
+from tests.gates.builders import gate_difference, gate_records
 
 __all__ = ["client"]
 
@@ -41,11 +39,7 @@ def omit_attempts(records, score, fraction, rng):
 
 
 def gate_comparison(a, b, **options):
-    assumptions = dataclasses.replace(ASSUMPTIONS, expected_worker_tests=TEST_COUNT, **options)
-    item = forkline.compare(a, b, score_range=(0, 1))
-    sides = GateInput("a", item.a), GateInput("b", item.b)
-    gated = compute_difference_interval(item, *sides, assumptions)
-    return cover_filled_runs(gated, [a, b], [item.a, item.b], assumptions).interval
+    return gate_difference(a, b, expected_worker_tests=TEST_COUNT, **options).interval
 
 
 @pytest.mark.parametrize("convert", [dict, convert_to_mean])
@@ -68,7 +62,7 @@ def test_comparison_with_other_workers_covers_omitted_attempts(design):
     assert gate_comparison(omit_attempts(a, 0, 0.8, rng), b).lower <= lower + 1e-9
 
 
-@pytest.mark.parametrize("design", DESIGNS)
+@pytest.mark.parametrize("design", ["shards", "pairs", "replicated_shards"])
 def test_few_omitted_attempts_leave_a_clear_winner(design):
     rng = random.Random(0)
     a, b = (generate_records(design, rate, rng) for rate in (0.85, 0.55))
@@ -103,9 +97,9 @@ def test_flat_ids_beyond_the_sample_count_are_omitted_attempts(sample_count, omi
         for w in range(20)
     ]
     gated = gate_records(records, expected_worker_tests=TEST_COUNT)
-    assert bool(gated.missing_parts) == bool(omitted_count)
+    assert bool(gated.parts) == bool(omitted_count)
     if omitted_count:
-        assert f"lacks {omitted_count} attempts" in gated.missing_parts[0].description
+        assert f"lacks {omitted_count} attempts" in gated.parts[0].description
         assert gated.interval.lower < 0.5
 
 

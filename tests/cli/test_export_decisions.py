@@ -71,6 +71,7 @@ def test_gate_on_an_export_has_the_interval_of_its_run(run_on_cluster, client, r
 
     for where in [], ["--where", f"{tag}=v1"]:
         gate = ["--at-least", 0, "--json", "--allow-informative-branch-size", *where]
+        gate.append("--allow-tag-conflicts")
         expected = run_on_cluster("check", run_id, *gate).parse_json()["gate_interval"]
         for name in [*names, "http.jsonl", "objects.jsonl"]:
             actual = run_on_cluster("check", name, *gate, *options).parse_json()["gate_interval"]

@@ -11,9 +11,9 @@ from tests.cli.test_gate_rule import (
     add_costs,
     build_records,
     convert_to_mean,
-    gate_comparison,
     omit_tests,
 )
+from tests.gates.builders import gate_difference
 
 VERDICTS_BY_EXIT_CODE = {0: "a_higher", 1: "b_higher"}
 
@@ -43,14 +43,17 @@ def test_missing_worker_may_have_tests_of_its_own(
         ["check", run_id, "--at-least", 0.65],
         ["compare", run_id, baseline, "--allow-different-tests", "--at-least", -0.1],
     ):
-        assert "--assume-same-overlap" in run_on_cluster(*gate, exit_code=3).stdout
+        if gate[0] == "compare" and convert is dict:  # Tests that the baseline lacks do not count.
+            run_on_cluster(*gate)
+        else:
+            assert "--assume-same-overlap" in run_on_cluster(*gate, exit_code=3).stdout
         run_on_cluster(*gate, "--assume-same-overlap")
 
 
 def test_null_tests_do_not_cancel_omitted_tests():
     candidate = omit_tests(BETTER, CRASHED_TESTS) | {f"new-{n}": None for n in range(250)}
-    gated = gate_comparison(forkline.compare(build_records(candidate), build_records(BASELINE)))
-    assert [part.share for part in gated.missing_parts] == pytest.approx([0.2, 0.2])
+    gated = gate_difference(build_records(candidate), build_records(BASELINE))
+    assert [part.share for part in gated.parts] == pytest.approx([0.25, 0.2])
 
 
 @pytest.mark.filterwarnings("error")
@@ -105,6 +108,7 @@ def test_late_records_show_that_a_run_lacks_workers(run_on_cluster, client, run_
 def test_early_gate_does_not_take_the_range_from_early_scores(run_on_cluster, client, run_id):
     create_run(client, run_id, build_records(BETTER, 100)[:80], False, expected_workers=100)
     look = ["check", run_id, "--stop-early", "--max-wait", 0, "--at-least", 0.5]
+    look.append("--expected-worker-tests=10")
     assert "--score-range" in run_on_cluster(*look, exit_code=4).stderr
     run_on_cluster(*look, "--score-range=0,1")
     run_on_cluster(*look, "--score-range=-1,1", exit_code=3)

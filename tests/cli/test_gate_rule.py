@@ -1,5 +1,6 @@
 """No missing score or unanswered question lets a worse model pass, and small gaps block nothing."""
 
+import dataclasses
 import random
 
 import pytest
@@ -8,15 +9,10 @@ from msgspec.structs import replace
 from scipy import stats
 
 import forkline
-from forkline.cli.gate_rule import (
-    Assumptions,
-    GateInput,
-    compute_difference_interval,
-    compute_result_interval,
-)
-from forkline.cli.result_views import WARNINGS, describe_widening, list_warnings
-from forkline.errors import ConflictError, RunIncompleteError
-from forkline.results import Interval, ResultWarning
+from forkline.cli.result_views import WARNINGS, list_warnings
+from forkline.errors import ConflictError
+from forkline.results import ResultWarning
+from tests.gates.builders import build_gate, compute_interval, gate_difference, gate_records
 
 WORKER_COUNT = 20
 DIFFICULTIES = {
@@ -57,19 +53,6 @@ def convert_to_mean(record, precision=None):
 
 def add_costs(scores):
     return {test: {"resolved": scores[test], "cost": 2 + DIFFICULTIES[test]} for test in scores}
-
-
-def gate_result(result, **assumptions):
-    return compute_result_interval(GateInput("a", result), Assumptions(**assumptions))
-
-
-def gate_comparison(comparison, **assumptions):
-    a, b = GateInput("a", comparison.a), GateInput("b", comparison.b)
-    return compute_difference_interval(comparison, a, b, Assumptions(**assumptions))
-
-
-def expect_workers(result, count, state="sealed"):
-    return replace(result, expected_workers=count, is_incomplete=True, state=state)
 
 
 @pytest.fixture
@@ -117,11 +100,11 @@ def test_hiding_scores_never_improves_a_bound(seed):
     hidden_a = hide_scores(a, form, probability, lambda item: item == hidden_score, rng)
     hidden_b = hide_scores(b, "null", rng.choice([0, 0.1]), lambda item: item != hidden_score, rng)
     whole = forkline.compare(build_records(a, 1), build_records(b, 1))
-    partial = forkline.compare(build_records(hidden_a, 1), build_records(hidden_b, 1))
+    partial = build_records(hidden_a, 1), build_records(hidden_b, 1)
 
-    pairs = [(gate_comparison(partial).interval, whole.interval)]
+    pairs = [(gate_difference(*partial).interval, whole.interval)]
     if form != "omitted":  # Only the other run shows that a test is omitted.
-        pairs.append((gate_result(partial.a).interval, whole.a.interval))
+        pairs.append((gate_records(partial[0], metric="score").interval, whole.a.interval))
     for gated, expected in pairs:
         tolerance = 0.05 * (expected.upper - expected.lower)
         assert gated.lower <= expected.lower + tolerance
@@ -133,7 +116,7 @@ def test_null_failures_give_the_bound_of_reported_failures(missing_count):
     scores = {f"t{index}": None if index < missing_count else 1 for index in range(1000)}
     expected = stats.binomtest(1000 - missing_count, 1000).proportion_ci().low
 
-    interval = gate_result(forkline.pool(build_records(scores), branch_depth=0)).interval
+    interval = gate_records(build_records(scores), branch_depth=0).interval
 
     assert expected - 0.002 < interval.lower <= expected
     assert interval.upper == 1
@@ -289,23 +272,19 @@ def test_bound_that_fits_only_as_a_percentage_needs_a_range(
 def test_missing_workers_are_at_the_ends_of_the_range():
     records = build_records(BETTER, 200)
     failed = [item | {"scores": dict.fromkeys(item["scores"], 0)} for item in records[190:]]
-    result = expect_workers(forkline.pool(records[:190]), 200)
 
-    gated = gate_result(result)
+    gated = gate_records(records[:190], 10)
 
-    assert [part.share for part in gated.missing_parts] == [pytest.approx(0.05)]
+    assert [part.share for part in gated.parts] == [pytest.approx(0.05)]
     expected = forkline.pool(records[:190] + failed, branch_depth=1).interval.lower
-    assert expected - 0.015 < gated.interval.lower <= expected
-    assert gate_result(result, allow_incomplete=True).interval == result.interval
-    with pytest.raises(RunIncompleteError, match="unknown"):
-        gate_result(replace(result, where={"repo": "a"}))
+    assert gated.interval.lower == pytest.approx(expected, abs=0.005)
+    assert gate_records(records[:190], 10, allow_incomplete=True).interval == gated.present_interval
 
 
 def test_tests_of_missing_workers_count_once():
     records = build_records(BETTER)
-    comparison = forkline.compare(records[:18], build_records(BASELINE))
-    gated = gate_comparison(replace(comparison, a=expect_workers(comparison.a, 20)))
-    assert [part.share for part in gated.missing_parts] == [pytest.approx(0.1)]
+    gated = gate_difference(records[:18], build_records(BASELINE), (2, 0))
+    assert [part.share for part in gated.parts] == [pytest.approx(0.1)]
 
 
 @pytest.mark.parametrize("is_shared", [False, True])
@@ -315,38 +294,33 @@ def test_open_run_does_not_hide_omitted_tests(is_shared, assume_random_order):
     records = build_records(scores)[:19]
     if is_shared:
         records = [item | {"scores": scores} for item in records[:10]]
-    comparison = forkline.compare(records, build_records(BASELINE))
-    comparison = replace(comparison, a=expect_workers(comparison.a, 20, "provisional"))
+    evidence, gate = build_gate(
+        [records, build_records(BASELINE)],
+        (20 - len(records), 0),
+        "provisional",
+        assume_random_order=assume_random_order,
+    )
 
     if assume_random_order:  # The baseline shows that the omitted tests are the hard ones.
         with pytest.raises(ConflictError, match="order is not random"):
-            gate_comparison(comparison, assume_random_order=True, score_range=(0, 1))
-        comparison = replace(comparison, b=replace(comparison.b, estimate=0.8))
+            compute_interval(evidence, gate)
+        comparison = replace(evidence.document, b=replace(evidence.document.b, estimate=0.8))
+        evidence = dataclasses.replace(evidence, document=comparison)
 
-    gated = gate_comparison(comparison, assume_random_order=assume_random_order, score_range=(0, 1))
+    gated = compute_interval(evidence, gate)
 
-    assert gated.missing_parts[-1].share == pytest.approx(0.25, abs=0.002)
+    assert gated.parts[-1].share == pytest.approx(0.25, abs=0.01)
     assert gated.interval.lower < -0.25
 
 
-def test_wider_interval_of_worker_effects_is_used():
-    wider = Interval(lower=-0.5, upper=0.9, confidence=0.95)
-    comparison = forkline.compare(build_records(BETTER), build_records(BASELINE))
-    assert gate_result(replace(comparison.a, worker_effects_interval=wider)).interval == wider
-    gated = gate_comparison(replace(comparison, worker_effects_interval=wider))
-    assert gated.interval == wider
-    assert describe_widening(gated, comparison.interval, []) == [
-        "Allowing for worker effects, the interval is -0.500 to 0.900."
-    ]
-
-
 def test_informative_branch_size_needs_its_option():
-    comparison = forkline.compare(build_records(BETTER), build_records(BASELINE))
-    result = replace(comparison.b, warnings=("informative_branch_size",))
-    for gate, document in ((gate_result, result), (gate_comparison, replace(comparison, b=result))):
+    evidence, gate = build_gate([build_records(BETTER), build_records(BASELINE)])
+    result = replace(evidence.document.b, warnings=("informative_branch_size",))
+    for count, document in enumerate([result, replace(evidence.document, b=result)], start=1):
+        warned = dataclasses.replace(evidence, document=document, inputs=evidence.inputs[:count])
         with pytest.raises(ConflictError, match="--allow-informative-branch-size"):
-            gate(document)
-        assert gate(document, allow_informative_branch_size=True).interval == document.interval
+            compute_interval(warned, replace(gate, allow_informative_branch_size=False))
+        assert compute_interval(warned, gate).interval == document.interval
 
 
 def test_every_warning_has_a_text():

@@ -182,7 +182,14 @@ def test_early_gate_uses_the_interval_for_repeated_looks_in_a_declared_order(
 
 def test_early_gate_holds_if_failures_report_last(run_on_cluster, cluster, run_id):
     records = [{"worker_id": f"w{n}", "scores": {f"t{n}": n < 300}} for n in range(500)]
-    look = ["check", run_id, "--stop-early", "--max-wait", 0, "--at-least"]
+    look = [
+        "check",
+        run_id,
+        "--stop-early",
+        "--max-wait=0",
+        "--expected-worker-tests=1",
+        "--at-least",
+    ]
     with forkline.Client(cluster.urls) as client:
         client.create_run(run_id, expected_workers=500, score_range=(0, 1))
         client.submit_many(run_id, records[:150])
@@ -226,7 +233,7 @@ def test_missing_workers_may_be_as_large_as_the_largest(run_on_cluster, cluster,
     document = run_on_cluster("check", run_id, *options, exit_code=3).parse_json()
     assert document["missing"]["parts"][0]["share"] == pytest.approx(2700 / 3900)
     document = run_on_cluster("compare", run_id, run_id, *options, exit_code=3).parse_json()
-    assert document["missing"]["parts"][1]["share"] == pytest.approx(2700 / 3900)
+    assert document["missing"]["parts"][0]["share"] == pytest.approx(2700 / 3900)
 
 
 def test_result_of_an_earlier_release_is_pooled_again(run_on_cluster, run_id, monkeypatch):

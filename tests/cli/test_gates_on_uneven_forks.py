@@ -5,8 +5,8 @@ import random
 import pytest
 
 import forkline
-from tests.cli import test_gate_fill_property as fill_property
-from tests.cli.test_gate_fill_property import gate_difference, gate_records
+from tests.gates import test_bounds
+from tests.gates.builders import gate_difference, gate_records
 
 
 def build_forked_run(fork_sizes, shared_count, private_count, draw_score):
@@ -36,8 +36,8 @@ def assert_covers_omitted_failures(fork_sizes, shared_count, omitted_count, rate
 
     gated = gate_records(partial, expected_tests=expected.distinct_evidence.count)
 
-    assert gated.interval.lower <= expected.interval.lower
-    expected_lower = forkline.compare(filled, baseline).interval.lower
+    assert gated.interval.lower <= expected.evidence_interval.lower
+    expected_lower = forkline.compare(filled, baseline, branch_depth=0).interval.lower
     assert gate_difference(partial, baseline).interval.lower <= expected_lower
 
 
@@ -48,7 +48,7 @@ def test_gates_cover_failures_that_the_smallest_fork_omits(fork_sizes, shared_co
 
 
 def test_comparison_covers_omitted_tests_that_outweigh_their_fork():
-    fill_property.test_comparison_covers_filled_omitted_tests(1114, list)
+    test_bounds.test_comparison_covers_filled_omitted_tests(1114, list)
 
 
 @pytest.mark.parametrize(("slope", "expected"), [(0, "a_higher"), (0.03, "inconclusive")])

@@ -13,7 +13,7 @@ def test_every_changed_slice_of_an_untagged_baseline_is_shown(run_command):
     command = ["compare", "a.json", "b.json"]
 
     rows = [line for line in run_command(*command).stdout.splitlines() if "repo=" in line]
-    assert [row.split()[-1] for row in rows] == ["inconclusive"] * 12
+    assert ["inconclusive: the runs disagree" in row for row in rows] == [True] * 12
     for options, verdict in ([], "inconclusive"), (["--allow-different-tests"], "b_higher"):
         document = json.loads(run_command(*command, "--json", *options).stdout)
         assert {item["verdict"] for item in document["slices"]} == {verdict}

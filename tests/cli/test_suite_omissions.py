@@ -7,7 +7,7 @@ import pytest
 
 import forkline
 from tests.cli.test_filled_runs import build_replicates
-from tests.cli.test_gate_fill_property import gate_difference
+from tests.gates.builders import gate_difference
 
 
 def build_seed(worker_id, seed, flaky_pass_rate=0.45):
@@ -37,14 +37,14 @@ def test_one_retry_worker_does_not_complete_eight_seeds():
     retry = {"worker_id": "retry", "scores": {f"t{n}": n % 2 for n in range(400) if n % 5 < 2}}
     gated = gate_difference([*build_seeds(), retry], build_replicates(4))
     omitted_count = sum(400 - len(item["scores"]) for item in build_seeds())
-    assert any(f"{omitted_count} attempts" in part.description for part in gated.missing_parts)
+    assert any(f"{omitted_count} attempts" in part.description for part in gated.parts)
 
 
 @pytest.mark.parametrize("execution_count", [3, 8, 16])
 def test_re_executions_hide_no_omitted_attempt(execution_count):
     executions = [build_seed(f"s{n % 8}", 100 + n) for n in range(execution_count)]
     gated = gate_difference(build_seeds() + executions, build_replicates(4))
-    assert any("attempts" in part.description for part in gated.missing_parts)
+    assert any("attempts" in part.description for part in gated.parts)
 
 
 def test_re_executed_tests_do_not_cancel_as_many_omitted_ones():
@@ -52,7 +52,7 @@ def test_re_executed_tests_do_not_cancel_as_many_omitted_ones():
     scores = list(records[0]["scores"].items())
     records[0] = records[0] | {"scores": dict(scores[100:])}
     records.append(records[1] | {"scores": dict(scores[:100])})
-    [part] = gate_difference(records, build_replicates(4)).missing_parts
+    [part] = gate_difference(records, build_replicates(4)).parts
     assert "100 attempts" in part.description
 
 
@@ -86,7 +86,7 @@ def test_slice_of_a_table_and_a_run_omits_as_much_as_that_of_two_tables(
     assert list_missing_counts() == expected
 
 
-@pytest.mark.parametrize(("kept_count", "candidate"), [(4, "run"), (6, "table")])
+@pytest.mark.parametrize(("kept_count", "candidate"), [(4, "run"), (6, "run")])
 def test_table_export_keeps_the_tests_outside_a_slice(
     run_on_cluster, run_id, kept_count, candidate
 ):

@@ -17,7 +17,6 @@ import pytest
 from forkline import AsyncClient, Client, UnauthenticatedError
 from forkline.client import connection_pool, delivery
 from forkline.client.batches import RequestBatch, encode_batches
-from forkline.pooling.record_survey import RecordSurvey
 from forkline.server.http.responses import build_problem_response
 from forkline.settings import MIB
 from forkline.tokens import Claims
@@ -309,29 +308,6 @@ def test_expiry_is_final_only_if_the_clock_of_the_client_agrees(
     with client, pytest.raises(UnauthenticatedError, match="expired"):
         client.submit("r1", RECORD)
     assert sum(node.count_submissions() for node in nodes) == expected_attempt_count
-
-
-@pytest.mark.parametrize("warnings", [[], ["later_warning"]])
-def test_gate_refuses_a_warning_of_a_later_release(start_node, warnings):
-    result = msgspec.to_builtins(RESULT) | {"warnings": warnings, "state": "sealed"}
-    run = build_run_document(state="sealed", sealed_at=2.0)
-    survey = msgspec.to_builtins(RecordSurvey([]).build_summary())
-    documents = {"r1": run, "result": result, "survey": survey}
-    node = start_node(
-        lambda request: encode_reply(200, documents[request.path.partition("?")[0].split("/")[-1]])
-    )
-    command = [
-        sys.executable,
-        "-m",
-        "forkline",
-        "check",
-        "r1",
-        "--at-least=-1e9",
-        "--url",
-        node.url,
-    ]
-    process = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
-    assert process.returncode == (4 if warnings else 0), process.stderr
 
 
 def test_retry_warning_does_not_wait_for_the_lock_of_a_log_handler(start_node):

@@ -7,9 +7,10 @@ import pytest
 
 import forkline
 from forkline.documents import build_pooling_options
-from forkline.pooling.gate_intervals import GateInput
-from forkline.pooling.pool import encode_records
-from forkline.pooling.verdicts import apply_default_gate
+from forkline.gates.completeness import Completeness
+from forkline.gates.evidence import GateEvidence, GateInput
+from forkline.gates.gate_schema import GateOptions
+from forkline.gates.verdicts import decide_verdicts
 from tests.cluster.helpers import assert_pools, get_statistics, send_request
 
 LANGUAGES = ("go", "C++", "objective c", "a=b&c")
@@ -74,12 +75,9 @@ def test_reads_equal_offline_pooling(client, options):
     expected = forkline.compare(RECORDS_A, RECORDS_B, **CONFIG | options)
     # Only the cluster knows that a worker is missing, which the verdicts allow for.
     incomplete = msgspec.structs.replace(expected, a=comparison.a, b=comparison.b)
-    assert comparison == apply_default_gate(
-        incomplete,
-        build_pooling_options(**CONFIG | options),
-        [GateInput("A", comparison.a), GateInput("B", comparison.b)],
-        lambda side: encode_records([RECORDS_A, RECORDS_B][side]),
-    )
+    inputs = [GateInput(name.upper(), Completeness(run_id=name)) for name in "ab"]
+    evidence = GateEvidence(incomplete, build_pooling_options(**CONFIG | options), inputs)
+    assert comparison == decide_verdicts(evidence, GateOptions())
     for actual, offline in (comparison.a, expected.a), (comparison.b, expected.b):
         assert get_statistics(actual) == get_statistics(offline)
     assert (comparison.a.run_id, comparison.a.state) == ("a", "sealed")

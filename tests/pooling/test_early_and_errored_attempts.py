@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 import forkline
-from forkline.pooling.repeated_looks import add_sequential_interval
-from tests.cli.test_gate_fill_property import pool_incomplete_run
+from forkline.gates.repeated_looks import add_sequential_interval
+from tests.gates.builders import pool_incomplete_run
 
 
 def compute_early_interval(records, expected_count, **options):

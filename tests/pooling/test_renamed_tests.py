@@ -10,7 +10,7 @@ from forkline import compare, pool
 from forkline.pooling.comparison import compare_stored
 from forkline.pooling.index.score_index import FIRST_SUM, MEAN_SUM
 from forkline.pooling.pool import DEFAULT_OPTIONS, LocalReduction, encode_records
-from tests.cli.test_gate_fill_property import gate_records
+from tests.gates.builders import gate_records
 from tests.pooling.scores.score_builders import build_record, get_bounds, name_scores
 from tests.pooling.test_ambiguous_designs import build_shard
 from tests.pooling.test_renamed_evidence import FORMS, draw_run
@@ -143,16 +143,15 @@ def test_renaming_tests_changes_no_hidden_fork(rows):
             for fork in "ab"
             for n, row in enumerate(rows)
         )
-        return [*get_bounds(result.interval), *result.fork_layout.smallest_fork_sizes]
+        return [*get_bounds(result.interval), result.design.group_count]
 
     expected, *others = map(list_figures, FIRST_TESTS)
 
     assert others == [pytest.approx(expected)] * len(others)
 
 
-def test_renaming_tests_changes_no_fork_layout_of_a_run_with_equal_means():
-    layouts = [pool(draw_run(2241, "scores", prefix)).fork_layout for prefix in "abcd"]
-    assert len({layout.branch_count for layout in layouts}) == 1
+def test_renaming_tests_changes_no_design_of_a_run_with_equal_means():
+    assert len({pool(draw_run(2241, "scores", prefix)).design for prefix in "abcd"}) == 1
 
 
 def test_renaming_tests_changes_no_difference_whose_readings_have_equal_margins():

@@ -27,7 +27,7 @@ from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.reduce.reduce_warmup import load_kernels
 from forkline.reduce.reducer_process import run_archiver, run_reducer
 from forkline.replication import replica_messages
-from forkline.replication.reducers import Selection
+from forkline.replication.reducers import GateRequest, Selection
 from forkline.rpc.liveness import Ping
 from forkline.rpc.peer_connection import derive_key
 from forkline.rpc.peers import Peers
@@ -220,3 +220,8 @@ async def wait_until(condition: Callable[[], object]) -> None:
     async with asyncio.timeout(30):
         while not condition():
             await asyncio.sleep(0.01)
+
+
+async def compare_selections(client, a, b, options) -> bytes:
+    """Return the comparison of two selections as JSON."""
+    return await client.evaluate_gate(GateRequest((a, b), options, needs_verdicts_only=True))

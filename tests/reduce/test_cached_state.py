@@ -12,7 +12,13 @@ from forkline.pooling.index.key_table import KeyTable
 from forkline.pooling.index.run_index import RunIndex
 from forkline.reduce.stream_index import StreamIndex
 from forkline.replication.reducers import RecordCounts
-from tests.reduce.harness import ORIGINS, STREAM, ReduceCluster, generate_records
+from tests.reduce.harness import (
+    ORIGINS,
+    STREAM,
+    ReduceCluster,
+    compare_selections,
+    generate_records,
+)
 
 
 def select_prefix(cluster, batch_count, **arguments):
@@ -54,7 +60,7 @@ def test_documents_do_not_depend_on_spills_or_lost_indexes(tmp_path, monkeypatch
             explanation = await client.compute_explanation(selection, "provisional")
             assert explanation == cluster.pool_offline(selection, is_explained=True)
             options = selection.config.get_pooling_options()
-            comparison = await client.compute_comparison(selection, baseline, options)
+            comparison = await compare_selections(client, selection, baseline, options)
             assert comparison == cluster.compare_offline(selection, baseline)
 
     asyncio.run(run())

@@ -14,7 +14,14 @@ from forkline.records.formats.batch import pack_raw_batch
 from forkline.reduce import stream_reader
 from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.schema import PoolingOptions
-from tests.reduce.harness import ORIGINS, STREAM, ReduceCluster, generate_records, wait_until
+from tests.reduce.harness import (
+    ORIGINS,
+    STREAM,
+    ReduceCluster,
+    compare_selections,
+    generate_records,
+    wait_until,
+)
 
 STREAM_A = replace(STREAM, replicas=("a",))
 STREAM_B = replace(STREAM, stream_id="other#0", replicas=("b", "c"))
@@ -52,7 +59,7 @@ def test_comparison_equals_offline_comparison(tmp_path, records):
             for stream_a, stream_b, partition_count, options in layouts:
                 a = cluster.select(BATCHES_A, stream_a)
                 b = cluster.select(BATCHES_B, stream_b, partition_count=partition_count)
-                comparison = await client.compute_comparison(a, b, PoolingOptions(**options))
+                comparison = await compare_selections(client, a, b, PoolingOptions(**options))
                 assert comparison == cluster.compare_offline(a, b, **options)
                 assert await client.compute_result(a, "provisional") == cluster.pool_offline(a)
 
@@ -82,12 +89,12 @@ def test_a_stream_of_another_group_is_read_from_its_next_replica(tmp_path, fault
         async with cluster.start() as client:
             if fault == "killed":
                 cluster.send_signal(FIRST_SOURCE, "reducer-0", signal.SIGKILL)
-            comparison = await client.compute_comparison(a, b, PoolingOptions())
+            comparison = await compare_selections(client, a, b, PoolingOptions())
             assert msgspec.json.decode(comparison) == expected
             if fault != "killed":
                 await wait_until(lambda: damaged.corruption_reports)
             cluster.send_signal(SECOND_SOURCE, "reducer-0", signal.SIGKILL)
             with pytest.raises(UnavailableError):
-                await client.compute_comparison(a, b, PoolingOptions(fixed_kinds=("prompt",)))
+                await compare_selections(client, a, b, PoolingOptions(fixed_kinds=("prompt",)))
 
     asyncio.run(run())

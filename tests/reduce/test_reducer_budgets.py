@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 import multiprocessing
 import os
 import random
@@ -19,7 +18,7 @@ from forkline.errors import UnavailableError
 from forkline.pooling import methods
 from forkline.pooling.index.arrays import MappingPool
 from forkline.pooling.pool import encode_records
-from forkline.reduce import dispatch, index_cache, reducer_heap, run_verdicts
+from forkline.reduce import dispatch, index_cache, reducer_heap
 from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.settings import MIB
 from tests.reduce.harness import (
@@ -166,41 +165,6 @@ def test_run_that_exceeds_the_budget_of_all_reducers_stays_within_it(tmp_path, m
     if 2 * BUDGET_BYTES < peak_bytes <= 2.5 * BUDGET_BYTES:
         pytest.xfail(f"the peak varies between runs, and was {peak_bytes:,} bytes")
     assert peak_bytes <= 2 * BUDGET_BYTES
-
-
-@pytest.mark.parametrize(
-    ("batch_count", "late_batch_count", "missing_count", "is_refused"),
-    [(52, 0, 1, False), (100, 0, 1, True), (30, 70, 1, True), (52, 0, 4, True)],
-)
-def test_verdict_fills_in_runs_only_within_the_memory_budget(
-    tmp_path, monkeypatch, batch_count, late_batch_count, missing_count, is_refused
-):
-    """Two runs of 52 workers have 0.4 MB of records, and are estimated at 2.9 of 3.1 MB."""
-    monkeypatch.setattr(run_verdicts, "MIN_INDEX_LIMIT_BYTES", 2 * MIB)
-    records = (
-        {"worker_id": f"w{i}", "scores": {f"t{i}-{test}": score for test in range(100)}}
-        for i in range(100)
-        for score in (1, 0)
-    )
-    stored = list(encode_records(records))
-    cluster = ReduceCluster(tmp_path, stored, batch_size=1, memory_budget_bytes=1)
-
-    def select_run(name, side, start, count):
-        batches, stream = {ORIGINS[side]: [start, start + count]}, replace(STREAM, state="closed")
-        stream = replace(stream, stream_id=name)
-        selection = cluster.select(batches, stream, expected_workers=batch_count + missing_count)
-        return replace(selection, run_id="ab"[side])
-
-    async def compare_runs():
-        a, b = select_run("a#0", 0, 0, batch_count), select_run("b#0", 1, 0, batch_count)
-        late = (select_run("a#1", 0, batch_count, late_batch_count),) if late_batch_count else ()
-        async with cluster.start() as client:
-            return await client.compute_comparison(a, b, a.config.get_pooling_options(), late)
-
-    comparison = json.loads(asyncio.run(compare_runs()))
-    reason = comparison.get("verdict_reason") or ""
-    assert comparison["verdict"] == ("inconclusive" if is_refused else "a_higher"), reason
-    assert ("memory budget" in reason) == is_refused
 
 
 def test_explanation_with_many_tags_stays_within_the_memory_budget(tmp_path, monkeypatch):

@@ -15,7 +15,14 @@ from forkline.reduce import dispatch, index_cache
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.tree import TreeNode
 from forkline.rpc import peer_connection
-from tests.reduce.harness import NODES, ORIGINS, STREAM, ReduceCluster, generate_records
+from tests.reduce.harness import (
+    NODES,
+    ORIGINS,
+    STREAM,
+    ReduceCluster,
+    compare_selections,
+    generate_records,
+)
 
 PARTITION_COUNT = 6
 
@@ -107,7 +114,7 @@ def test_documents_do_not_depend_on_passes_spills_or_pages_of_groups(tmp_path, m
             located_count = sum(item.located_batch_count for item in cluster.replicas.values())
             assert located_count == (config["partition_count"] + 1) * len(cluster.batches)
             options = selection.config.get_pooling_options()
-            comparison = await client.compute_comparison(selection, baseline, options)
+            comparison = await compare_selections(client, selection, baseline, options)
             assert comparison == expected_comparison
 
     asyncio.run(read_documents())

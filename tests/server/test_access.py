@@ -19,6 +19,8 @@ READ_RUN = {
     "get_explanation",
     "get_survey",
     "compare_runs",
+    "evaluate_gate",
+    "evaluate_difference_gate",
     "export_records",
     "export_late_records",
     "count_late_records",

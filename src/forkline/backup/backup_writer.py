@@ -32,13 +32,13 @@ from forkline.errors import (
     RunDeletedError,
     UnavailableError,
 )
+from forkline.gates.completeness import Completeness
 from forkline.records.formats.archive import read_description
 from forkline.records.formats.archive_description import ArchiveDescription, decode_description
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
 from forkline.records.ingest import parse_body
 from forkline.records.set_digest import compute_record_set_digest
-from forkline.run_gaps import list_late_gaps
 from forkline.schema import GAP_LABEL, RunConfig, RunInfo
 
 LOCK_NAME = "backup.lock"
@@ -153,7 +153,7 @@ def _save_sealed_records(
 def _build_labels(run: RunInfo) -> dict[str, str]:
     """Return the labels of an archive, from which a gate learns what the sealed result lacks."""
     gaps = [run.labels.get(GAP_LABEL), "has lost disks" if run.lost_disks else None]
-    gaps += list_late_gaps(run.has_late_records, None)
+    gaps += Completeness.from_run(run).list_predicates(includes_late_records=True)
     return {GAP_LABEL: gap} if (gap := next(filter(None, gaps), None)) else run.labels
 
 

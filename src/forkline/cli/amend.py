@@ -57,8 +57,8 @@ class Amendment:
         """Create, fill and seal the new run, and return its result."""
         from forkline.client.batches import join_lines
         from forkline.client.exchange import build_run_path
+        from forkline.gates.exports import get_run_arguments
         from forkline.records.set_digest import compute_record_set_digest
-        from forkline.run_gaps import get_run_arguments
 
         build_run_path(new_run_id)
         source, client = self._source, self._client

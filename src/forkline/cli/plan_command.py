@@ -48,7 +48,7 @@ def plan_runs(
         if isinstance(source, FileSource):
             explanation = source.compute_explanation(arguments)
             check_export_options(source, explanation.result, given, arguments)
-            source.check_complete(allow_incomplete=True)  # A pilot may be partial.
+            source.print_partial_inputs()  # A pilot may be partial.
         else:
             explanation = source.client.get_explanation(source.name, **arguments)
     document = plan(

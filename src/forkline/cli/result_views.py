@@ -8,9 +8,9 @@ from rich.console import RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from forkline.cli.gate_rule import GateInterval
 from forkline.cli.terminal import Cell, build_table, build_text
 from forkline.cli.text import format_count
+from forkline.gates.completeness import count_missing_workers
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.results import (
     METHOD_VERSION,
@@ -24,15 +24,19 @@ from forkline.results import (
     ScoreDifference,
     ScoreSummary,
 )
-from forkline.run_gaps import count_missing_workers
 
 PLOT_WIDTH = 29
 MAX_ROWS = 10
 MAX_ID_WIDTH = 48  # so that a row fits 80 columns; --json has whole IDs
-VERDICTS = {
-    "a_higher": "A is higher",
-    "b_higher": "B is higher",
-    "inconclusive": "no significant difference",
+VERDICTS = {"a_higher": "A is higher", "b_higher": "B is higher", "inconclusive": "inconclusive"}
+# By limiting factor: the change that narrows the interval most.
+REMEDIES: dict[str, str] = {
+    "sample_size": "more tests would narrow the interval",
+    "shared_evidence": "more distinct tests, clusters or prompts would narrow the interval",
+    "undeclared_sharing": "IDs for what the workers share would narrow the interval",
+    "worker_disagreement": "more workers would narrow the interval",
+    "fork_effects": "more branches would narrow the interval",
+    "few_branches": "more branches would narrow the interval",
 }
 WARNINGS: dict[str, str] = {
     "unknown_spread": "all scores are equal, so the width is a guess; pass --score-range",
@@ -48,9 +52,12 @@ WARNINGS: dict[str, str] = {
         "if they are only shards of one evaluation"
     ),
     "unequal_repeats": (
-        "tests have unequal repeats or failures were retried, so only first attempts count; if the "
-        "records do not show which those are, the interval covers either case, unless you send "
-        "lists of repeats"
+        "tests have unequal numbers of repeats or attempts, as when failures are retried, so only "
+        "the first ones count; pass --repeats planned if the numbers were decided in advance"
+    ),
+    "undeclared_trials": (
+        "records may be retries of each other, so the interval also covers the estimate without "
+        "them; give each record its trial, and each further execution a higher retry"
     ),
     "informative_branch_size": (
         "a branch's size predicts its score, as when good parents are forked more often, so the "
@@ -115,7 +122,7 @@ def list_warnings(result: Result) -> list[str]:
         count = format_count(result.unscored_record_count, "record")
         warnings.append(f"every record is pooled as a mean, because of {count} without scores")
     if missing := result.missing_scores:
-        share = "" if missing.share is None else f" ({_format_share(missing.share)} of the weight)"
+        share = "" if missing.share is None else f" ({format_share(missing.share)} of the weight)"
         warnings.append(f"the estimate omits {format_count(missing.count, 'missing score')}{share}")
     if result.lost_disks:
         warnings.append(
@@ -128,53 +135,46 @@ def list_warnings(result: Result) -> list[str]:
     return warnings
 
 
-def _format_share(share: float) -> str:
+def format_share(share: float) -> str:
     return f"{share * 100:.3g}%"
 
 
-def describe_widening(
-    gated: GateInterval, reported: Interval | None, results: Sequence[Result], sign: str = ""
-) -> list[str]:
-    """Return a sentence for each step from the `reported` interval to that of the gate."""
-    present, interval = gated.present_interval, gated.interval
-    numbers, sentences = NumberFormat(present), []
-    if present != reported:
-        progress = " and ".join(
-            f"{result.worker_count:,} of {result.expected_workers:,}"
-            for result in results
-            if result.state != "sealed" and result.expected_workers
-        )
-        cause = f"repeated looks after {progress} workers" if gated.is_sequential else None
-        sentences.append(
-            f"Allowing for {cause or 'worker effects'}, the interval is "
-            f"{numbers.format_interval(present, sign)}."
-        )
-    if gated.missing_parts:
-        causes = "; ".join(
-            f"{part.description} ({_format_share(part.share or 0)})" for part in gated.missing_parts
-        )
-        sentences.append(
-            f"Missing scores move the lower bound by "
-            f"{numbers.format_value(interval.lower - present.lower, '+')} and the upper bound by "
-            f"{numbers.format_value(interval.upper - present.upper, '+')}, so the gate decides on "
-            f"{numbers.format_interval(interval, sign)}."
-        )
-        sentences.append(f"By weight: {causes}.")
-        if any(part.option == "--allow-different-tests" for part in gated.missing_parts):
-            sentences.append("If the sides differ by design, pass --allow-different-tests.")
-    if gated.other_readings:
-        sentences.append(
-            f"The interval {numbers.format_interval(interval, sign)} allows for this: "
-            f"{'; '.join(gated.other_readings)}."
-        )
-    return sentences
+def describe_fixed_tags(value_counts: Mapping[str, int]) -> str:
+    """Return, for example, "these 12 values of repo"."""
+    return " and ".join(f"these {count:,} values of {tag}" for tag, count in value_counts.items())
 
 
-def _list_worker_effect_rows(item: Result | Comparison, sign: str = "") -> list[tuple[Cell, Cell]]:
-    if (interval := item.worker_effects_interval) is None or interval == item.interval:
-        return []
-    bounds = NumberFormat(interval).format_interval(interval, sign)
-    return [("Worker effects", f"{bounds} if workers have effects of their own; gates use this")]
+def describe_estimand(result: Result, comparison: Comparison | None = None) -> str:
+    """Return the quantity that the interval of `result`, or of its `comparison`, is to cover."""
+    quantity = "difference" if comparison else "score"
+    if not result.metrics:
+        return f"the expected {quantity} on new evidence in a new branch"
+    unit = "test of a new cluster" if result.cluster_count else "test"
+    fixed_tags = (comparison or result).fixed_tags
+    scope = f", for {describe_fixed_tags(fixed_tags)}" if fixed_tags else ""
+    return f"the expected {quantity} on a new {unit} in a new branch{scope}"
+
+
+def _list_interval_rows(item: Result | Comparison, result: Result) -> list[tuple[Cell, Cell]]:
+    """Return what the interval of `item` is for, and its intervals for other assumptions."""
+    comparison = item if isinstance(item, Comparison) else None
+    alternatives = {
+        "New values": (item.new_values_interval, f"for new values of {', '.join(item.fixed_tags)}"),
+        "Any effects": (item.distribution_free_interval, "if a fork may rarely fail whole"),
+    }
+    rows: list[tuple[Cell, Cell]] = [("Interval for", describe_estimand(result, comparison))]
+    for label, (interval, condition) in alternatives.items():
+        if interval and interval != item.interval:
+            bounds = NumberFormat(interval).format_interval(interval, "+" if comparison else "")
+            rows.append((label, f"{bounds} {condition}"))
+    return rows
+
+
+def describe_verdict(item: Comparison | ScoreDifference) -> str:
+    """Return the verdict, with its reason if it is inconclusive."""
+    if item.verdict != "inconclusive":
+        return VERDICTS[item.verdict]
+    return f"inconclusive: {item.verdict_reason or 'the interval includes 0'}"
 
 
 def render_summary(result: Result) -> list[Table]:
@@ -183,7 +183,10 @@ def render_summary(result: Result) -> list[Table]:
     if result.run_id is not None:
         rows.append(("Run", f"{result.run_id} ({result.state})"))
     rows.append(("Estimate", build_text(summarize_result(result), "bold")))
-    rows += _list_worker_effect_rows(result)
+    if result.estimate_range and result.interval:
+        bounds = " to ".join(map(NumberFormat(result.interval).format_value, result.estimate_range))
+        rows.append(("Without retries", f"the estimate would be {bounds}"))
+    rows += _list_interval_rows(result, result) if result.interval else []
     if result.score_model is not None:
         rows.append(("Metric" if result.metric else "Score model", _describe_metric(result)))
     rows.append(("Records", _describe_records(result)))
@@ -196,7 +199,8 @@ def render_summary(result: Result) -> list[Table]:
     if result.effective_workers is not None and result.worker_count > 1:
         rows.append(("Worth", f"{result.effective_workers:,.1f} independent workers"))
     if result.limiting_factor is not None:
-        rows.append(("Limited by", result.limiting_factor.replace("_", " ")))
+        factor = result.limiting_factor
+        rows.append(("Limited by", f"{factor.replace('_', ' ')}: {REMEDIES[factor]}"))
     if (disagreement := result.disagreement) is not None and result.worker_count > 1:
         statistic = f"Q = {disagreement.q:.4g}, expected {disagreement.expected_q:.4g}"
         rows.append(("Disagreement", f"{statistic}, I^2 = {disagreement.i_squared:.0%}"))
@@ -419,9 +423,7 @@ def _render_differences(
         numbers = NumberFormat(item.interval)
         difference = numbers.format_value(item.difference, "+")
         interval = numbers.format_interval(item.interval, "+")
-        is_withheld = item.verdict == "inconclusive" and _excludes_zero(item)
-        verdict = "inconclusive" if is_withheld else VERDICTS[item.verdict]
-        rows.append((name, f"{item.test_count:,}", difference, interval, verdict))
+        rows.append((name, f"{item.test_count:,}", difference, interval, describe_verdict(item)))
     return build_table([header, "Tests>", "A - B>", "Interval", "Verdict"], rows, title)
 
 
@@ -447,7 +449,7 @@ def render_comparison(
         ("A", summarize_result(comparison.a), name_a),
         ("B", summarize_result(comparison.b), name_b),
         ("A - B", build_text(_format_difference(comparison), "bold")),
-        *_list_worker_effect_rows(comparison, "+"),
+        *_list_interval_rows(comparison, comparison.a),
     ]
     if comparison.a.metric is not None:
         rows.append(("Metric", _describe_metric(comparison.a)))
@@ -458,9 +460,9 @@ def render_comparison(
     if counts.only_a or counts.only_b:
         rows.append(("Unpaired", f"{counts.only_a:,} only in A, {counts.only_b:,} only in B"))
         if counts.common and comparison.all_tests:
-            rows.append(("All tests", _format_difference(comparison.all_tests)))
-    reason = comparison.verdict_reason
-    rows.append(("Verdict", f"inconclusive: {reason}" if reason else VERDICTS[comparison.verdict]))
+            item = comparison.all_tests
+            rows.append(("All tests", f"{_format_difference(item)}; {describe_verdict(item)}"))
+    rows.append(("Verdict", describe_verdict(comparison)))
     for side, result in (("A", comparison.a), ("B", comparison.b)):
         rows += [("Warning", f"{side}: {text}") for text in list_warnings(result)]
     metrics = list(comparison.metrics.items()) if len(comparison.metrics) > 1 else []

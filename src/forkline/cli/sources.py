@@ -7,14 +7,13 @@ import gc
 import io
 import re
 import resource
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import chain, islice
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from forkline.cli.gate_rule import check_gaps
 from forkline.cli.options import ConnectionOptions, ImportSelection, format_method_options
 from forkline.cli.progress_bar import show_progress
 from forkline.cli.text import print_diagnostic
@@ -29,6 +28,8 @@ from forkline.errors import (
     UnavailableError,
     UnreachableError,
 )
+from forkline.gates.completeness import Completeness, check_complete
+from forkline.gates.exports import get_run_arguments
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.consistency import check_consistency
 from forkline.importers.definition_checks import check_compared_scores, check_pooled_scores
@@ -36,20 +37,15 @@ from forkline.importers.file_reader import get_file_name
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.score_definition import DefinedScores
-from forkline.pooling.gate_intervals import MAX_ORDER_Z_SCORE
 from forkline.pooling.record_survey import RecordSurvey
 from forkline.records.export_mark import OPTIONS_EXPORT_FIELD
+from forkline.records.placeholders import ValidRoster
 from forkline.records.record_files import parse_record_chunks
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import (
-    METHOD_VERSION,
-    SCORE_METHOD_VERSION,
-    Comparison,
     Explanation,
     Result,
-    SurveySummary,
 )
-from forkline.run_gaps import describe_gap, get_run_arguments, list_uncounted_gaps
 from forkline.schema import (
     DESIGN_OPTION_NAMES,
     RUN_ID_PATTERN,
@@ -139,8 +135,9 @@ class FileSource:
             allow_unused_options=allow_unused_options,
             allow_unknown_gaps=allow_unknown_gaps,
         )
-        self._is_gated, self._streamed_records = is_gated, list[bytes]()
-        self._survey = RecordSurvey()  # with `is_gated`, of the records that have been read
+        self._is_gated = is_gated
+        self.roster: ValidRoster | None = None  # what the files should report
+        self.survey = RecordSurvey()  # with `is_gated`, of the records that have been read
 
     def __enter__(self) -> "FileSource":
         return self
@@ -160,16 +157,20 @@ class FileSource:
         return [*self.files.gaps, *empty_files]
 
     @property
-    def survey(self) -> SurveySummary:
-        """What the metadata and sizes of the records show, once they have been read."""
-        return self._survey.build_summary()
+    def completeness(self) -> Completeness:
+        """What the files lack, once their records have been read."""
+        return Completeness(partial_inputs=tuple(self.gaps))
 
     def check_sealed(self) -> None:
         """Do nothing, because files take no further records."""
 
     def check_complete(self, allow_incomplete: bool) -> None:
         """Raise `RunIncompleteError` if there are `gaps`, unless that is allowed."""
-        check_gaps(self.gaps, allow_incomplete)
+        check_complete(self.gaps, allow_incomplete)
+        self.print_partial_inputs()
+
+    def print_partial_inputs(self) -> None:
+        """Print the `gaps` that a command has accepted."""
         for gap in self.gaps:
             self._print_diagnostic_once(gap)
 
@@ -178,7 +179,7 @@ class FileSource:
     ) -> list[DefinedScores]:
         """Return what the scores mean. That of record files is known once they have been read."""
         imports = self.files.imported_records
-        check_gaps(imports.list_gaps(), allow_incomplete)
+        check_complete(imports.list_gaps(), allow_incomplete)
         return self.files.list_defined_scores() + imports.list_scores(metric or DEFAULT_METRIC)
 
     def describe_omitted_options(self, given: dict[str, Any], used: dict[str, Any]) -> str | None:
@@ -201,29 +202,30 @@ class FileSource:
 
     def iterate_records(self, allow_empty: bool = False) -> Iterator[bytes]:
         """Yield the stored records. It is an error if there is none, unless `allow_empty`."""
-        count, keeps_records = 0, self._is_gated and self.files.has_streams
+        count = 0
         with show_progress("Reading") as set_progress:
             for count, stored in enumerate(self.files.iterate_records(), start=1):
                 if count % PROGRESS_INTERVAL == 0:
                     set_progress(count)
                 if self._is_gated:
-                    self._survey.add_record(stored)
-                if keeps_records:
-                    self._streamed_records.append(stored)
+                    self.survey.add_record(stored)
                 yield stored
         if not (count or allow_empty):
             raise InvalidRecordError(f"no records in {self.name}")
 
-    def reread_records(self) -> Iterable[bytes]:
-        """Return the records that `iterate_records` has yielded."""
-        return self._streamed_records or self.files.iterate_records()
+    def read_late_records(self) -> list[bytes]:
+        """Return no record, because files are never sealed."""
+        return []
 
     def compute_result(self, arguments: dict[str, Any]) -> Result:
+        """Pool the records with the keyword arguments of `pool`."""
+        return self.pool_records(build_pooling_options(**arguments))
+
+    def pool_records(self, options: PoolingOptions) -> Result:
         """Pool the records."""
         from forkline.pooling.pool import pool_stored
 
-        options = build_pooling_options(**arguments)
-        result = pool_stored(self.iterate_records(), options)
+        result = pool_stored(self.iterate_records(), options, self.roster)
         return self.add_source_fields(result)
 
     def compute_explanation(self, arguments: dict[str, Any]) -> Explanation:
@@ -231,14 +233,18 @@ class FileSource:
         from forkline.pooling.pool import explain_stored
 
         options = build_pooling_options(**arguments)
-        explanation = explain_stored(self.iterate_records(), options)
+        explanation = explain_stored(self.iterate_records(), options, self.roster)
         return msgspec.structs.replace(
             explanation, result=self.add_source_fields(explanation.result)
         )
 
     def add_source_fields(self, result: Result) -> Result:
         """Return `result`, marked as incomplete if there are `gaps`."""
-        return msgspec.structs.replace(result, is_incomplete=bool(self.gaps), worker_layout=None)
+        return msgspec.structs.replace(
+            result,
+            is_incomplete=result.is_incomplete or bool(self.gaps),
+            worker_layout=result.worker_layout if result.is_incomplete else None,
+        )
 
 
 class RunSource:
@@ -246,51 +252,35 @@ class RunSource:
 
     def __init__(self, client: Client, run: RunInfo) -> None:
         self.name, self.client, self.run = run.run_id, client, run
-        self.result = client.get_result(run.run_id)
+        self.survey = RecordSurvey()  # of the records that `iterate_records` has downloaded
+
+    @functools.cached_property
+    def result(self) -> Result:
+        """The result under the run's own options."""
+        return self.client.get_result(self.name)
 
     def list_declarations(self) -> list[dict[str, Any]]:
         """Return the options of the method that the run was created with."""
         return [get_run_arguments(self.run)]
 
-    def refresh(self) -> None:
-        """Read the run and its result again. In this order, a sealed run has its sealed result."""
-        self.run = self.client.get_run(self.name)
-        self.result = self.client.get_result(self.name)
-        vars(self).pop("survey", None)
-
     @functools.cached_property
-    def survey(self) -> SurveySummary:
-        """What the metadata and sizes of the records show."""
-        return self.client.get_survey(self.name)
+    def roster(self) -> ValidRoster | None:
+        """The roster if it lists tests, which pooling in this process then needs."""
+        has_tests = self.run.planned_entry_count
+        return ValidRoster(self.client.export_roster(self.name)) if has_tests else None
+
+    def refresh(self) -> None:
+        """Read the run again, and its result when that is next used."""
+        self.run = self.client.get_run(self.name)
+        vars(self).pop("result", None)
 
     @property
-    def gaps(self) -> list[str]:
-        """Sentences on what the run lacks, other than the workers and scores that it counts."""
-        return list_uncounted_gaps(
-            self._add_lost_disks(), self.run.labels, self.run.has_late_records
-        )
+    def completeness(self) -> Completeness:
+        """What the run lacks."""
+        return Completeness.from_run(self.run)
 
-    def check_complete(self, allow_incomplete: bool) -> None:
-        """Raise `RunIncompleteError` if the run lacks records, unless that is allowed."""
-        gap = describe_gap(self.name, self._add_lost_disks(), self.run.labels)
-        if not allow_incomplete:
-            check_gaps([gap] if gap else self.survey.marked_gaps, False)
-
-    def _add_lost_disks(self) -> Result:
-        """Return the result with the disks that were given up after its seal."""
-        lost_disks = tuple(sorted({*self.result.lost_disks, *self.run.lost_disks}))
-        return msgspec.structs.replace(self.result, lost_disks=lost_disks)
-
-    def check_random_order(self) -> None:
-        """Raise a `ConflictError` if the scores of an open, incomplete run change over time."""
-        if self.result.state == "sealed" or not self.result.is_incomplete:
-            return
-        # An open run stores the records of each ingress in their order of arrival.
-        if self.survey.order_z_score > MAX_ORDER_Z_SCORE:
-            raise ConflictError(
-                f"in run {self.name!r}, a worker's time of arrival predicts its score, so their "
-                "order is not random; omit --assume-random-order"
-            )
+    def print_partial_inputs(self) -> None:
+        """Do nothing, because the result of a run has its own warnings."""
 
     def check_sealed(self) -> None:
         """Raise a `ConflictError` unless the run is sealed, and has records."""
@@ -305,42 +295,27 @@ class RunSource:
     def read_defined_scores(
         self, metric: str | None, allow_incomplete: bool
     ) -> list[DefinedScores]:
-        """Return what the imported scores mean. Refuse gaps that only their records show."""
-        if not (self.result.metrics or self.result.unscored_record_count):
-            return []  # No record has scores.
-        if not self.survey.has_imports:
+        """Return what the downloaded scores mean. A gate in the cluster checks its own runs."""
+        if not (imports := self.survey.collect_imports(f"run {self.name!r}")):
             return []
-        imports = RecordSurvey(self.reread_records()).collect_imports(f"run {self.name!r}")
         gaps = imports.list_gaps(self.result.worker_count, self.run.expected_workers)
-        check_gaps(gaps, allow_incomplete)
+        check_complete(gaps, allow_incomplete)
         return imports.list_scores(metric or self.result.metric or DEFAULT_METRIC)
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records."""
         chunks = map(b"".join, download_ndjson(self.client, self.run, for_gate=True))
         # A small export, whose end is a chunk of its own, is then parsed without loading Numba.
-        yield from parse_record_chunks(chain([b"".join(islice(chunks, 8))], chunks))
-
-    reread_records = iterate_records
+        for stored in parse_record_chunks(chain([b"".join(islice(chunks, 8))], chunks)):
+            self.survey.add_record(stored)
+            yield stored
 
     def read_late_records(self) -> list[bytes]:
-        """Return the stored late records, unless they are one of the `gaps`."""
+        """Return the stored late records, unless a gate refuses the run because of them."""
         if not (self.run.has_late_records and self.run.expected_workers):
             return []
         chunks = self.client.export_ndjson(self.name, late=True, raw=True, for_gate=True)
         return list(parse_record_chunks(chunks))
-
-    def compute_result(self, arguments: dict[str, Any]) -> Result:
-        """Return the run's own result, or a new one if `arguments` differ from its options."""
-        if self.result.method not in (METHOD_VERSION, SCORE_METHOD_VERSION):
-            # The sealed result of an earlier method may be wrong, and lacks what a gate needs.
-            print_diagnostic(
-                f"run {self.name} was sealed by {self.result.method}, and is pooled again"
-            )
-            return self.client.get_explanation(self.name, **arguments).result
-        if arguments == get_run_arguments(self.run):
-            return self.result
-        return self.client.get_result(self.name, **arguments)
 
     def add_source_fields(self, result: Result) -> Result:
         """Return `result` with the fields that only the run knows."""
@@ -388,7 +363,7 @@ def resolve_local_arguments(given: dict[str, Any], sources: Sequence[Source]) ->
     """Return `resolve_arguments`, and declare shards if the one source is one evaluation's files.
 
     A run must not store that declaration, because it can take the records of further workers.
-    For two `sources`, the SIDE_OPTION_NAMES are only those `given`; see `compare_sources`.
+    For two `sources`, the SIDE_OPTION_NAMES are only those `given`; see `build_local_options`.
     """
     arguments, (source, *others) = resolve_arguments(given, sources), sources
     if others:
@@ -418,22 +393,6 @@ def build_local_options(sources: Sequence[Source], arguments: dict[str, Any]) ->
         return build_pooling_options(**arguments)
     sides = [_resolve_side_arguments(source, arguments) for source in sources]
     return build_pooling_options(**arguments, sides=sides)
-
-
-def compare_sources(source_a: Source, source_b: Source, arguments: dict[str, Any]) -> Comparison:
-    """Return the difference between two sources. Two runs are compared by their cluster."""
-    if isinstance(source_a, RunSource) and isinstance(source_b, RunSource):
-        return source_a.client.compare(source_a.name, source_b.name, **arguments)
-    from forkline.pooling.comparison import compare_stored
-
-    options = build_local_options([source_a, source_b], arguments)
-    records = source_a.iterate_records(), source_b.iterate_records()
-    comparison = compare_stored(*records, options, needs_worker_layout=True)
-    return msgspec.structs.replace(
-        comparison,
-        a=source_a.add_source_fields(comparison.a),
-        b=source_b.add_source_fields(comparison.b),
-    )
 
 
 def collect_test_names(sources: Sequence[Source]) -> dict[str, str]:

@@ -70,7 +70,7 @@ def submit_files(
     from forkline.cli.progress_bar import show_progress
     from forkline.cli.sources import FileSource, resolve_arguments
     from forkline.cli.spool import spool_records
-    from forkline.run_gaps import get_run_arguments
+    from forkline.gates.exports import get_run_arguments
 
     given = method.build_arguments()
     with connection.open_client() as client, contextlib.ExitStack() as stack:
@@ -172,7 +172,7 @@ def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInf
 
 def _create_run(client: "Client", run_id: str, arguments: dict[str, Any]) -> None:
     """Create a run that pools the files as `forkline pool` does."""
-    from forkline.run_gaps import get_run_arguments
+    from forkline.gates.exports import get_run_arguments
 
     try:
         client.create_run(run_id, **arguments)
@@ -191,7 +191,7 @@ def _adapt_to_run(
 ) -> None:
     """Make the run use the logs' selected metric, and refuse what it would pool wrongly."""
     from forkline.cli.run_imports import MODEL_LABEL
-    from forkline.run_gaps import get_run_arguments
+    from forkline.gates.exports import get_run_arguments
 
     logs, required = source.files.logs, dict(arguments)
     run_arguments = get_run_arguments(run) if run else {}
@@ -247,11 +247,12 @@ def export_run(
     ] = False,
 ) -> None:
     """Write a run's records as JSON Lines, or its scores as a table. Both can be pooled."""
-    from forkline.run_gaps import describe_run_gap, get_run_arguments
+    from forkline.gates.completeness import Completeness
+    from forkline.gates.exports import get_run_arguments
 
     with connection.open_client() as client:
         run = client.get_run(run_id)
-        if gap := describe_run_gap(run, late):
+        if gap := Completeness.from_run(run).describe_run(includes_late_records=not late):
             print_diagnostic(f"{gap}, so the export is marked as incomplete")
         if run.has_late_records and not late:
             print_diagnostic(f"run {run_id} also has late records; export them with --late")
@@ -271,8 +272,8 @@ def export_run(
 def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[list[bytes]]:
     """Yield lists of lines. Each record has the gap and the options of `run`, for gates."""
     from forkline.cli.sources import download_ndjson
+    from forkline.gates.exports import build_export_marks
     from forkline.records.export_mark import add_export_marks
-    from forkline.run_gaps import build_export_marks
 
     late_count = None
     if run.has_late_records and not late:

@@ -30,6 +30,7 @@ from forkline.errors import (
     InvalidRequestError,
     RunDeletedError,
 )
+from forkline.gates.gate_schema import GateArguments, GateReport, split_gate_arguments
 from forkline.records import Record
 from forkline.records.roster_entries import RosterLike, pack_roster, unpack_roster
 from forkline.results import Comparison, Explanation, Result, SurveySummary
@@ -69,6 +70,10 @@ class PoolingArguments(MethodArguments, total=False):
     """The keyword arguments of a read, as those of `forkline.pool`."""
 
     where: Mapping[str, str] | None
+
+
+class RunGateArguments(GateArguments, PoolingArguments, total=False):
+    """The keyword arguments of `evaluate_gate`."""
 
 
 class RunArguments(MethodArguments, total=False):
@@ -399,6 +404,26 @@ class AsyncClient:
         path = build_run_path(run_id_a, f"/comparison/{run_id_b}") + build_options_query(options)
         return await self._fetch_document(
             ApiRequest("GET", path, run_id=run_id_a, is_long=True), Comparison
+        )
+
+    async def evaluate_gate(
+        self, run_id: str, baseline_run_id: str | None = None, **options: Unpack[RunGateArguments]
+    ) -> GateReport:
+        """Gate on a run's score, or on that score minus a baseline's, in the cluster.
+
+        Raises:
+            ConflictError: The runs support no decision. The message names the option that would.
+            InvalidRequestError: An option is invalid, or the metric is ambiguous.
+        """
+        gate, method_options = split_gate_arguments(options)
+        path = build_run_path(run_id, "/gate")
+        if baseline_run_id is not None:
+            build_run_path(baseline_run_id)
+            path += f"/{baseline_run_id}"
+        fields = {name: str(value).lower() for name, value in msgspec.to_builtins(gate).items()}
+        path += build_options_query(method_options, **fields)
+        return await self._fetch_document(
+            ApiRequest("GET", path, run_id=run_id, is_long=True), GateReport
         )
 
     async def export_ndjson(

@@ -8,11 +8,12 @@ from pathlib import Path
 import msgspec
 
 from forkline.errors import CorruptDataError
+from forkline.gates.completeness import Completeness
+from forkline.gates.exports import format_run_options
 from forkline.records.encoding import decode_record, encode_record
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
 from forkline.records.formats.archive_description import ArchiveDescription, decode_description
 from forkline.results import Result
-from forkline.run_gaps import describe_gap, format_run_options
 from forkline.schema import RunConfig
 
 
@@ -51,7 +52,9 @@ def read_archived_runs(paths: Sequence[Path], allow_unknown_gaps: bool) -> Archi
         last = max(parts, key=lambda part: part.sealed_at is not None)
         runs.configs.append(last.config)
         result = msgspec.json.decode(last.result, type=Result | None)
-        gaps = [gap] if (gap := describe_gap(run_id, result, last.config.labels)) else []
+        completeness = Completeness.from_labels(run_id, last.config.labels)
+        completeness = completeness.add_result(result) if result else completeness
+        gaps = [gap] if (gap := completeness.describe_run(includes_late_records=False)) else []
         if (count := len({part.part_index for part in parts})) < last.part_count:
             gaps.append(
                 f"run {run_id!r} has {last.part_count} archives of records, not only {count}"

@@ -12,6 +12,7 @@ from typing import Any, Self
 import msgspec
 
 from forkline.errors import ConflictError, InvalidRecordError, LimitExceededError
+from forkline.gates.exports import format_run_options
 from forkline.importers.archived_runs import read_archived_runs
 from forkline.importers.consistency import check_consistency, list_tables
 from forkline.importers.definition_checks import check_pooled_scores
@@ -59,7 +60,6 @@ from forkline.records.export_mark import (
 )
 from forkline.records.ingest import encode_mapping
 from forkline.records.record_layout import DEFAULT_METRIC, RECORD_ID_SIZE
-from forkline.run_gaps import format_run_options
 
 # Pure Python encodes fewer scores in less time than Numba takes to load.
 _MIN_COMPILED_SCORE_COUNT = 50_000

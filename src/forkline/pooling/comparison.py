@@ -1,20 +1,36 @@
-"""Offline comparison: the cluster's comparison of two runs in one process."""
+"""Offline comparisons and gates: those of the cluster in one process."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from itertools import chain
 from typing import Unpack
 
+import msgspec
+
 from forkline.documents import build_pooling_options
-from forkline.pooling.local_comparison import compare_reductions
-from forkline.pooling.pool import LocalReduction, ScoreArguments, encode_records
-from forkline.pooling.record_survey import RecordSurvey
-from forkline.pooling.verdicts import apply_default_gate, build_gate_inputs
+from forkline.gates import decision
+from forkline.gates.completeness import Completeness
+from forkline.gates.evidence import GateEvidence, GateInput
+from forkline.gates.exports import list_omitted_options
+from forkline.gates.gate_schema import GateArguments, GateOptions, GateReport, split_gate_arguments
+from forkline.gates.verdicts import decide_verdicts
+from forkline.pooling.index.pair_snapshot import PairSnapshot
+from forkline.pooling.methods import compute_comparison, needs_union
+from forkline.pooling.pool import (
+    LocalReduction,
+    ScoreArguments,
+    encode_records,
+    pool_stored,
+    run_rounds,
+    validate_roster,
+)
+from forkline.pooling.record_survey import RecordSurvey, add_import_checks
 from forkline.records.encoding import Buffer
 from forkline.records.ingest import RecordLike
+from forkline.records.placeholders import ValidRoster
 from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
+from forkline.records.roster_entries import RosterLike
 from forkline.results import Comparison
-from forkline.run_gaps import list_omitted_options
 from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
 
 
@@ -23,6 +39,8 @@ def compare(
     records_b: Iterable[RecordLike],
     confidence: float = DEFAULT_CONFIDENCE,
     fixed_kinds: Iterable[str] = (),
+    *,
+    roster: RosterLike | None = None,
     **arguments: Unpack[ScoreArguments],
 ) -> Comparison:
     """Return the score of `records_a` minus that of `records_b`, with an interval.
@@ -37,6 +55,7 @@ def compare(
         records_b: The records of the second run.
         confidence: The coverage of the interval, between 0 and 1.
         fixed_kinds: Kinds of evidence that both estimates are conditional on.
+        roster: What each of the two runs should report, as for `pool`.
         arguments: `score_range`, `cluster_by`, `branch_depth`, `metric` and `where`, as for `pool`.
 
     Raises:
@@ -44,15 +63,75 @@ def compare(
         InvalidRequestError: An argument is invalid, or selects no test of a run.
     """
     options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
-    stored_a, stored_b = list(encode_records(records_a)), list(encode_records(records_b))
-    comparison = compare_stored(stored_a, stored_b, options)
-    surveys = RecordSurvey(stored_a), RecordSurvey(stored_b)
-    runs = []
-    for run, survey in zip(build_gate_inputs(comparison, options, surveys), surveys, strict=True):
+    return decide_verdicts(
+        _collect_evidence([records_a, records_b], options, GateOptions(), roster), GateOptions()
+    )
+
+
+class RecordGateArguments(GateArguments, ScoreArguments, total=False):
+    """The keyword arguments of `evaluate_gate`."""
+
+    confidence: float | None
+    fixed_kinds: Sequence[str] | None
+
+
+def evaluate_gate(
+    records: Iterable[RecordLike],
+    baseline_records: Iterable[RecordLike] | None = None,
+    *,
+    roster: RosterLike | None = None,
+    **arguments: Unpack[RecordGateArguments],
+) -> GateReport:
+    """Gate on the score of `records`, or on that score minus the one of `baseline_records`.
+
+    Args:
+        records: As for `pool`.
+        baseline_records: The records of the run to compare with.
+        roster: What each run should report, as for `pool`.
+        arguments: `at_least`, `at_most` and the other options of `forkline check`, and those of
+            `pool`.
+
+    Raises:
+        ConflictError: The records support no decision. The message names the option that would.
+        InvalidRecordError, InvalidRequestError: As for `compare`, or the metric is ambiguous.
+    """
+    gate, method_arguments = split_gate_arguments(arguments)
+    runs = [records] if baseline_records is None else [records, baseline_records]
+    evidence = _collect_evidence(runs, build_pooling_options(**method_arguments), gate, roster)
+    return decision.evaluate_gate(evidence, gate)
+
+
+def _collect_evidence(
+    runs: Sequence[Iterable[RecordLike]],
+    options: PoolingOptions,
+    gate: GateOptions,
+    roster: RosterLike | None,
+) -> GateEvidence:
+    first, *others = stored = [list(encode_records(records)) for records in runs]
+    valid = validate_roster(roster)
+    document = (
+        compare_stored(first, others[0], options, rosters=(valid, valid))
+        if others
+        else pool_stored(first, options, valid)
+    )
+    evidence, surveys = GateEvidence(document, options, ()), list(map(RecordSurvey, stored))
+    inputs = []
+    for side, (result, survey) in enumerate(zip(evidence.results, surveys, strict=True)):
         marks = survey.list_marks(OPTIONS_EXPORT_FIELD)
-        omitted = list_omitted_options(marks, options, run.result.metric)
-        runs.append(replace(run, gaps=[*run.gaps, *omitted]))
-    return apply_default_gate(comparison, options, runs, [stored_a, stored_b].__getitem__)
+        omitted = tuple(list_omitted_options(marks, options, result.metric))
+        name = "AB"[side] if others else "the run"
+        inputs.append(GateInput(name, Completeness(partial_inputs=omitted), survey.build_summary()))
+    evidence = add_per_test_estimates(replace(evidence, inputs=inputs), stored)
+    return add_import_checks(evidence, surveys, gate, is_run_metric=options.metric is None)
+
+
+def add_per_test_estimates(evidence: GateEvidence, runs: Sequence[Sequence[bytes]]) -> GateEvidence:
+    """Return `evidence` with the `per_test_estimate` of each of its `runs` that needs one."""
+    inputs = list(evidence.inputs)
+    for side in filter(evidence.needs_per_test_estimate, range(len(runs))):
+        estimate = pool_stored(runs[side], evidence.options.select_side(side)).estimate
+        inputs[side] = replace(inputs[side], per_test_estimate=estimate)
+    return replace(evidence, inputs=inputs)
 
 
 def compare_stored(
@@ -61,11 +140,23 @@ def compare_stored(
     options: PoolingOptions,
     partition_count: int = 1,
     needs_worker_layout: bool = False,
+    rosters: Sequence[ValidRoster | None] = (None, None),
 ) -> Comparison:
     """Compare stored records or record buffers that are valid, without the rule of gates."""
     runs = [list(buffers_a), list(buffers_b)]
     sides = [
-        LocalReduction(buffers, options.select_side(side), partition_count)
+        LocalReduction(buffers, options.select_side(side), partition_count, rosters[side])
         for side, buffers in enumerate(runs)
     ]
-    return compare_reductions(sides, chain(*runs), options, needs_worker_layout)
+    needs_worker_layout |= any(side.columns.needs_worker_layout for side in sides)
+    a, b = (replace(side.columns, needs_worker_layout=needs_worker_layout) for side in sides)
+    union = None
+    if needs_union(a, b):
+        sides.append(LocalReduction(chain(*runs), options, partition_count))
+        union = sides[2].columns
+    partitions = zip(*(side.snapshots for side in sides), strict=True)
+    snapshots = [PairSnapshot(*partition) for partition in partitions]
+    item = run_rounds(compute_comparison(a, b, union, options), snapshots)
+    return msgspec.structs.replace(
+        item, a=sides[0].add_roster_fields(item.a), b=sides[1].add_roster_fields(item.b)
+    )

@@ -14,6 +14,7 @@ from forkline.pooling.means.statistics import build_empty_result, pool_means
 from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.pooling.scores.score_comparison import compare_scores, pair_runs
+from forkline.pooling.scores.score_design import add_design
 from forkline.pooling.scores.score_explanation import explain_scores
 from forkline.pooling.scores.score_scale import choose_scale
 from forkline.pooling.scores.scored_run import (
@@ -23,7 +24,6 @@ from forkline.pooling.scores.scored_run import (
     pool_metrics,
     pool_scores,
 )
-from forkline.pooling.worker_layout import describe_forks, describe_scored_workers
 from forkline.records.record_layout import DEFAULT_METRIC, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range
 from forkline.records.score_summary import select_default_metric
@@ -227,14 +227,12 @@ def _report_no_estimate(
 
 def _pool_by_test(run: ScoredRun) -> Rounds[PooledRun]:
     columns, pooled = run.columns, (yield from pool_scores(run))
-    result = pooled.result
-    layout = describe_scored_workers(pooled) if columns.needs_worker_layout else None
+    fit = [*pooled.imputed_fits, pooled.headline.covered][0].fit
+    result = yield from add_design(pooled.result, fit, columns, run.options)
     warnings = result.warnings
     if _is_ambiguous(columns, run.options, run.metric):
         warnings += ("ambiguous_metric",)
-    result = msgspec.structs.replace(
-        result, warnings=warnings, worker_layout=layout, fork_layout=describe_forks(pooled)
-    )
+    result = msgspec.structs.replace(result, warnings=warnings)
     return replace(pooled, result=result)
 
 

@@ -3,11 +3,18 @@
 import math
 import struct
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from itertools import compress
 from statistics import StatisticsError, correlation
 from typing import NamedTuple
 
+from forkline.errors import ConflictError, InvalidRecordError
+from forkline.gates.bounds import get_metric
+from forkline.gates.evidence import GateEvidence
+from forkline.gates.gate_schema import GateOptions
+from forkline.importers.definition_checks import check_compared_scores, check_pooled_scores
+from forkline.importers.import_options import ImportOptions
 from forkline.importers.score_definition import ImportedRecords, may_be_imported
 from forkline.records import canonical
 from forkline.records.encoding import rank_metadata
@@ -37,6 +44,7 @@ def count_mean_samples(sections: canonical.Sections) -> int:
 
 class _Row(NamedTuple):
     path: bytes
+    key_hash: int
     test_count: int
     sample_count: int
     metadata_rank: tuple[int, bytes]
@@ -50,8 +58,6 @@ class RecordSurvey:
     def __init__(self, records: Iterable[bytes] = ()) -> None:
         self._rows: dict[bytes, _Row] = {}
         self._estimates: dict[bytes, float] = {}  # of each worker's first record, in that order
-        self.size_bytes = 0  # copies included
-        self.key_count = 0  # of the distinct records
         self._first_keys, self._has_equal_tests = b"", True
         self._first_tests: set[tuple[bytes]] = set()
         for stored in records:
@@ -63,7 +69,6 @@ class RecordSurvey:
         marks, is_imported = read_export_marks(stored), may_be_imported(sections.metadata)
         size, text = rank_metadata(sections.metadata)
         rank = size, text if marks or is_imported else b""
-        self.size_bytes += len(stored)
         self._estimates.setdefault(sections.path, sections.estimate)
         if not self._rows:
             self._first_keys = sections.keys
@@ -71,11 +76,10 @@ class RecordSurvey:
         elif self._has_equal_tests and sections.keys != self._first_keys:
             tests = _read_test_keys(sections.keys, sections.masks)
             self._has_equal_tests = tests == self._first_tests
-        if record_id not in self._rows:
-            self.key_count += len(sections.keys) // KEY_SIZE
         if record_id not in self._rows or rank < self._rows[record_id].metadata_rank:
             self._rows[record_id] = _Row(
                 sections.path,
+                hash(sections.keys),
                 _count_test_masks(sections.masks),
                 count_mean_samples(sections),
                 rank,
@@ -104,8 +108,20 @@ class RecordSurvey:
             and any(row.sample_count > 1 for row in rows),
             has_equal_tests=bool(rows) and self._has_equal_tests,
             has_equal_worker_totals=len(set(totals.values())) == 1,
+            worker_counts_by_size=self._count_workers_by_size(),
             order_z_score=self._compute_order_z_score(),
         )
+
+    def _count_workers_by_size(self) -> dict[int, int]:
+        rows, sizes, totals = self._rows.values(), Counter[tuple[bytes, int]](), Counter[bytes]()
+        # If every record is one sample, a sample is an episode that covers all of its tests.
+        has_episodes = all(row.sample_count == 1 for row in rows)
+        for row in rows:
+            size = row.test_count if has_episodes else min(row.test_count, row.sample_count)
+            sizes[row.path, row.key_hash] = max(sizes[row.path, row.key_hash], size)
+        for (path, _), size in sizes.items():
+            totals[path] += size
+        return dict(sorted(Counter(totals.values()).items()))
 
     def _compute_order_z_score(self) -> float:
         """Return, in standard errors, how well a worker's position predicts its score."""
@@ -128,3 +144,32 @@ class RecordSurvey:
         for stored in sorted(filter(None, (row.imported_record for row in self._rows.values()))):
             imports.add_stored_record(stored)
         return imports
+
+
+def add_import_checks(
+    evidence: GateEvidence, surveys: Sequence[RecordSurvey], gate: GateOptions, is_run_metric: bool
+) -> GateEvidence:
+    """Return `evidence` with what the definitions in its imported records lack or contradict."""
+    options = ImportOptions(
+        metric=evidence.options.metric,
+        is_run_metric=is_run_metric,
+        cluster_by=evidence.options.cluster_by,
+        where=evidence.options.where,
+        allow_mixed_models=gate.allow_mixed_models,
+        test_id=gate.test_id,
+    )
+    inputs, all_scores = [], []
+    try:
+        for run, result, survey in zip(evidence.inputs, evidence.results, surveys, strict=True):
+            name = f"run {run.name!r}" if run.name == result.run_id else run.name
+            imports = survey.collect_imports(name, is_export=result.run_id is None)
+            partial_inputs = imports.list_gaps(result.worker_count, result.expected_workers)
+            completeness = run.completeness.add_partial_inputs(partial_inputs)
+            inputs.append(replace(run, completeness=completeness))
+            scores = imports.list_scores(get_metric(evidence))
+            check_pooled_scores(scores, options)
+            all_scores += scores
+        check_compared_scores(all_scores, options)
+    except (ConflictError, InvalidRecordError) as error:
+        return replace(evidence, conflict=str(error))
+    return replace(evidence, inputs=inputs)

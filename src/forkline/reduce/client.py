@@ -12,11 +12,11 @@ from forkline.errors import ForklineError, UnavailableError
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.reducer_messages import (
     BuildArchive,
-    CompareSelections,
     ComputeDocument,
     CountParts,
     CountProgress,
     CountSelection,
+    EvaluateGate,
     ExportPage,
     FindMissing,
     FindMissingWorkers,
@@ -29,6 +29,7 @@ from forkline.reduce.reducer_messages import (
     VerifyArchive,
 )
 from forkline.replication.reducers import (
+    GateRequest,
     Progress,
     RecordCounts,
     ResultState,
@@ -117,10 +118,8 @@ class ReducerClient:
         body, _ = await self._compute_document(request)
         return body
 
-    async def compute_comparison(
-        self, a: Selection, b: Selection, options: PoolingOptions, late: tuple[Selection, ...] = ()
-    ) -> bytes:
-        return await self._call_root(a, CompareSelections(a, b, options, late), bytes)
+    async def evaluate_gate(self, request: GateRequest) -> bytes:
+        return await self._call_root(request.selections[0], EvaluateGate(request), bytes)
 
     async def list_record_ids(self, selection: Selection) -> bytes:
         return await self._call_root(selection, ListRecordIds(selection), bytes)

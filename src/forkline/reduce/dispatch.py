@@ -6,7 +6,13 @@ import math
 from collections.abc import Callable, Iterable
 
 from forkline.context import NodeContext
-from forkline.errors import ForklineError, InvalidRecordError, InvalidRequestError, UnavailableError
+from forkline.errors import (
+    ConflictError,
+    ForklineError,
+    InvalidRecordError,
+    InvalidRequestError,
+    UnavailableError,
+)
 from forkline.metadata.model import Node, Stream
 from forkline.reduce.partition_placement import choose_slot, list_candidate_nodes
 from forkline.reduce.reducer_messages import AnswerRound, CheckIdle
@@ -144,7 +150,7 @@ class Dispatcher:
                     endpoint = calls.pop(call)
                     try:
                         return endpoint, call.result()
-                    except (InvalidRequestError, InvalidRecordError):
+                    except (InvalidRequestError, InvalidRecordError, ConflictError):
                         raise  # every node would refuse the request
                     except ForklineError as error:
                         if error.details.get("has_tried_all_replicas"):

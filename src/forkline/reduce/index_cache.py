@@ -85,7 +85,6 @@ class IndexCache:
         self._reader = reader
         self.reservations = Reservations()
         self._limit_bytes = max(budget_bytes, MIN_INDEX_LIMIT_BYTES)
-        self._borrowed_bytes = 0
         self._admission = MemoryAdmission(self._limit_bytes)
         self._small_admission = MemoryAdmission(int(SMALL_RUN_BUDGET_FRACTION * self._limit_bytes))
         self._use_counts: Counter[IndexKey] = Counter()
@@ -250,16 +249,6 @@ class IndexCache:
         for key in [key for key in self.indexes if stream_id in key.stream_ids]:
             self._drop_index(key)
 
-    @contextlib.contextmanager
-    def borrow_memory(self, size_bytes: int) -> Iterator[None]:
-        """Lower the indexes' budget by `size_bytes` in the block."""
-        self._borrowed_bytes += size_bytes
-        try:
-            self.evict_indexes()
-            yield
-        finally:
-            self._borrowed_bytes -= size_bytes
-
     def _drop_index(self, key: IndexKey) -> None:
         del self.indexes[key]
         self.reservations.discard_snapshots(key)
@@ -268,7 +257,6 @@ class IndexCache:
         """Drop expired indexes, and then spill or drop others until `needed_bytes` are free."""
         now = time.monotonic()
         spilling_bytes = sum(entry.size_bytes for entry in self._spills)
-        needed_bytes += self._borrowed_bytes
         excess_bytes = self.size_bytes + needed_bytes - spilling_bytes - self.budget_bytes
         get_spare_disk_bytes = functools.cache(self._get_spare_disk_bytes)
         self.reservations.release_expired()

@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 
 from forkline.metadata.model import Stream
-from forkline.replication.reducers import ResultState, Selection
+from forkline.replication.reducers import GateRequest, ResultState, Selection
 from forkline.results import SharedEvidence
 from forkline.rpc.transport import PeerRequest
 from forkline.schema import EvidenceKind, PoolingOptions, RunConfig
@@ -55,13 +55,10 @@ class CheckIdle(PeerRequest, frozen=True):
     """Reply: whether the reducer could take a hedged call without delaying other work."""
 
 
-class CompareSelections(PeerRequest, frozen=True):
-    """Reply: the comparison as JSON."""
+class EvaluateGate(PeerRequest, frozen=True):
+    """Reply: as of `Reducers.evaluate_gate`."""
 
-    a: Selection
-    b: Selection
-    options: PoolingOptions
-    late: tuple[Selection, ...] = ()  # of either run
+    request: GateRequest
 
 
 class ListRecordIds(PeerRequest, frozen=True):

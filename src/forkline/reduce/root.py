@@ -8,7 +8,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Hashable, Iterator
+from collections.abc import Awaitable, Callable, Hashable, Iterator, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -16,13 +16,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from forkline.errors import CorruptDataError, LimitExceededError
+from forkline.gates.refusals import check_metric_of_means
+from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.pooling import methods
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
-from forkline.pooling.record_survey import RecordSurvey
 from forkline.pooling.record_table import MissingCells
-from forkline.pooling.repeated_looks import add_sequential_interval
 from forkline.pooling.roster_status import (
     ReportedWork,
     RosterStatus,
@@ -44,7 +44,6 @@ from forkline.reduce.query_codec import encode_value
 from forkline.reduce.reducer_messages import (
     AnswerRound,
     ChoosePartitionCount,
-    CompareSelections,
     ComputeDocument,
     CountParts,
     CountSelection,
@@ -55,10 +54,9 @@ from forkline.reduce.reducer_messages import (
     PrepareSeal,
     ReadRoster,
     Reduction,
-    SurveySelection,
 )
 from forkline.reduce.reservations import combine_snapshots
-from forkline.reduce.run_verdicts import decide_verdicts
+from forkline.reduce.run_gates import RunGates
 from forkline.reduce.scheduling import (
     CostClass,
     PollMerger,
@@ -71,8 +69,7 @@ from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tree import TreeNode
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
-from forkline.results import Comparison, Explanation, Result, SharedEvidence, SurveySummary
-from forkline.run_gaps import check_metric_of_means
+from forkline.results import Comparison, Explanation, Result, SharedEvidence
 from forkline.schema import (
     MAX_PARTITION_COUNT,
     MethodOptions,
@@ -117,13 +114,13 @@ class Root:
         self._results: Memo[Result] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
         self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
-        self._surveys: Memo[SurveySummary] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._stored_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._roster_statuses: Memo[RosterStatus] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._progress: Memo[Progress] = Memo(expiry_seconds=600, max_value_count=4096)
         self._stored_counts: Memo[int] = Memo(expiry_seconds=1, max_value_count=256)
         self._queues = queues
+        self.gates = RunGates(self._pool_selections, self._read_buffers, self._count_stored, queues)
         self._polls = PollMerger()
         self._prepared_selections: dict[str, Selection] = {}  # by stream ID
         # By stream IDs, for the runs of which a partition has exceeded the memory budget.
@@ -196,44 +193,28 @@ class Root:
         result = await self._set_run_fields(result, selection, state)
         return msgspec.json.encode(replace(explanation, result=result) if explanation else result)
 
-    async def compare_selections(self, request: CompareSelections) -> bytes:
-        a, b, options = request.a, request.b, request.options
-        compute = functools.partial(self._compute_comparison, a, b, options)
-        comparison = await self._comparisons.get(_compute_key(options, a, b), compute)
-        for selection, result in (a, comparison.a), (b, comparison.b):
+    async def _pool_selections(
+        self, selections: Sequence[Selection], options: PoolingOptions
+    ) -> Result | Comparison:
+        """Return the result of one selection, or the comparison of two without a gate's rule."""
+
+        def complete_result(result: Result, selection: Selection) -> Awaitable[Result]:
             check_metric_of_means(result, selection.config.metric, options.metric)
-        result_a, result_b = await asyncio.gather(
-            self._set_run_fields(comparison.a, a, _get_state(a)),
-            self._set_run_fields(comparison.b, b, _get_state(b)),
-        )
-        comparison = replace(comparison, a=result_a, b=result_b)
-        key = _compute_key(options, a, b, *request.late), msgspec.json.encode((result_a, result_b))
-        decide = functools.partial(self._decide_verdicts, comparison, request)
-        return msgspec.json.encode(await self._comparisons.get(key, decide))
+            return self._set_run_fields(result, selection, _get_state(selection))
 
-    async def _decide_verdicts(
-        self, comparison: Comparison, request: CompareSelections
-    ) -> Comparison:
-        return await decide_verdicts(
-            comparison,
-            request,
-            self._read_buffers,
-            self._reader.read_roster,
-            self._cache,
-            self._queues,
-        )
+        if len(selections) == 1:
+            result = await self._get_result(selections[0], options, "poll")
+            if options != selections[0].config.get_pooling_options():
+                methods.check_metric(result)
+            return await complete_result(result, selections[0])
+        a, b = selections
+        compute = functools.partial(self._compute_comparison, a, b, options)
+        item = await self._comparisons.get(_compute_key(options, a, b), compute)
+        return replace(item, a=await complete_result(item.a, a), b=await complete_result(item.b, b))
 
-    async def survey_selection(self, request: SurveySelection) -> bytes:
-        selection = request.selection
-
-        async def survey_records() -> SurveySummary:
-            is_small = (await self._get_counts(selection)).record_count < SMALL_RECORD_COUNT
-            async with self._queues.admit(
-                "poll", "small" if is_small else "unindexed", selection.stream.stream_id
-            ):
-                return await self._read_buffers(selection, _summarize_buffers)
-
-        return msgspec.json.encode(await self._surveys.get(selection.compute_key(), survey_records))
+    async def _count_stored(self, selection: Selection) -> int:
+        count = functools.partial(self._reader.count_records, selection)
+        return await self._stored_counts.get(selection.compute_key(), count)
 
     async def list_record_ids(self, request: ListRecordIds | FindMissing) -> bytes:
         read = functools.partial(self._read_record_ids, request.selection)
@@ -486,8 +467,7 @@ class Root:
         cache = self._cache
         choose = cache.plan_partition_count if selections[1:] else cache.choose_partition_count
         for selection in selections:
-            count_stored = functools.partial(self._reader.count_records, selection)
-            count = await self._stored_counts.get(selection.compute_key(), count_stored)
+            count = await self._count_stored(selection)
             chosen_count = choose(selection.config, selections[0].stream, count)
             partition_count = max(partition_count, chosen_count)
             planned_count = selection.config.planned_entry_count * selection.has_placeholders
@@ -596,15 +576,6 @@ def _compute_priority(purpose: Purpose, record_count: int) -> float:
 def _store_temporarily(values: dict[K, T], key: K, value: T, expiry_seconds: float) -> None:
     values[key] = value
     asyncio.get_running_loop().call_later(expiry_seconds, values.pop, key, None)
-
-
-def _summarize_buffers(buffers: Iterator[memoryview]) -> SurveySummary:
-    survey = RecordSurvey()
-    for buffer in buffers:
-        pause_for_urgent_work()
-        for stored in split_records(buffer):
-            survey.add_record(stored)
-    return survey.build_summary()
 
 
 def _compute_key(options: PoolingOptions, *selections: Selection) -> Hashable:

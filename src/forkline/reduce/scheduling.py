@@ -21,7 +21,7 @@ from forkline.rpc.waiting_callers import SharedCallers, require_waiting_caller
 
 P = ParamSpec("P")
 T = TypeVar("T")
-Purpose = Literal["poll", "seal", "comparison", "verdict", "fill", "progress", "tail"]
+Purpose = Literal["poll", "seal", "comparison", "survey", "progress", "tail"]
 # The cost of a reduce: milliseconds, tenths of a second, seconds to rebuild an index, or more.
 CostClass = Literal["small", "indexed", "unindexed", "partitioned"]
 
@@ -31,8 +31,7 @@ MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
     "poll": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 1},
     "seal": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 2},
     "comparison": {"small": 1, "indexed": 1, "unindexed": 1, "partitioned": 1},
-    "verdict": {"small": 2, "unindexed": 2},  # streams the records
-    "fill": {"small": 1, "unindexed": 1},  # a verdict that holds the records in memory
+    "survey": {"small": 2, "unindexed": 2},  # streams the records
     "progress": {"indexed": 4},
     "tail": {"indexed": 2},
 }

@@ -7,6 +7,8 @@ from typing import Literal, Protocol
 import msgspec
 
 from forkline.batch_sets import BatchSet
+from forkline.gates.completeness import Completeness
+from forkline.gates.gate_schema import GateOptions
 from forkline.metadata.model import Run, Stream
 from forkline.schema import PoolingOptions, RunConfig
 
@@ -67,6 +69,20 @@ class Selection(msgspec.Struct, frozen=True):
             return self.stream.stream_id, None
         encoded_batches = msgspec.msgpack.encode(sorted(self.batches.items()))
         return self.stream.stream_id, hashlib.sha256(encoded_batches).digest()
+
+
+class GateRequest(msgspec.Struct, frozen=True):
+    """A gate on one run, or on the difference of two. Their streams may have other replicas."""
+
+    selections: tuple[Selection, ...]
+    options: PoolingOptions
+    gate: GateOptions = GateOptions()
+    # By run ID: what the metadata shows. The reducer adds what the results and the records show.
+    completeness: dict[str, Completeness] = {}
+    late: tuple[Selection, ...] = ()  # of the runs that have expected workers
+    is_run_metric: bool = True  # the caller has not chosen `options.metric`
+    sealed_result: bytes | None = None  # of one run, if it is current and has these `options`
+    needs_verdicts_only: bool = False  # of two runs; nothing is then refused
 
 
 # Returns a selection that contains the given one, and that the nodes can serve now.
@@ -151,13 +167,8 @@ class Reducers(Protocol):
     ) -> bytes:
         """Return the explanation as a JSON object, possibly of a superset as in `poll_result`."""
 
-    async def compute_comparison(
-        self, a: Selection, b: Selection, options: PoolingOptions, late: tuple[Selection, ...] = ()
-    ) -> bytes:
-        """Return the comparison as a JSON object. The streams may have different replicas.
-
-        Its verdicts also hold with the `late` records of either run.
-        """
+    async def evaluate_gate(self, request: GateRequest) -> bytes:
+        """Return the `GateReport` as JSON, or with `needs_verdicts_only` the `Comparison`."""
 
     async def list_record_ids(self, selection: Selection) -> bytes:
         """Return the sorted distinct record IDs, concatenated."""

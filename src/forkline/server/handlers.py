@@ -11,9 +11,9 @@ from msgspec import Meta
 
 from forkline.concurrency import limit_duration
 from forkline.errors import ForklineError, OverloadedError, RunSealedError
+from forkline.gates.exports import build_export_marks
 from forkline.records.ingest import parse_body
 from forkline.replication.reducers import Selection
-from forkline.run_gaps import build_export_marks
 from forkline.schema import (
     NDJSON_TYPE,
     REQUEST_ID_HEADER,
@@ -224,6 +224,19 @@ async def compare_runs(backend: Backend, request: HttpRequest, body: bytes) -> R
         request.query.parse_overrides(),
     )
     return Response(await backend.runs.compare_runs(*run_ids, overrides))
+
+
+async def evaluate_gate(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Decide whether a run's score is within given bounds."""
+    query = request.query
+    run_ids = [request.resource_id, *filter(None, [request.other_run_id])]
+    overrides, gate = query.parse_overrides(), query.parse_gate()
+    return Response(await backend.runs.evaluate_gate(run_ids, overrides, gate))
+
+
+async def evaluate_difference_gate(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Decide whether the score of one run minus that of another is within given bounds."""
+    return await evaluate_gate(backend, request, body)
 
 
 async def export_records(backend: Backend, request: HttpRequest, body: bytes) -> Response:

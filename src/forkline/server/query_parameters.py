@@ -8,6 +8,7 @@ import msgspec
 
 from forkline.documents import build_run_filter
 from forkline.errors import InvalidRequestError
+from forkline.gates.gate_schema import GateOptions, split_gate_arguments
 from forkline.schema import PoolingOptions, RunFilter, RunOrder, RunState
 
 
@@ -51,6 +52,22 @@ class ResultQuery(PoolingQuery, frozen=True):
 class ComparisonQuery(PoolingQuery, frozen=True):
     changed_test_offset: int | None = None
     changed_test_limit: int | None = None
+
+
+class _GateQuery(ComparisonQuery, frozen=True):
+    def parse_gate(self) -> GateOptions:
+        """Return the validated bounds and declarations."""
+        return split_gate_arguments(msgspec.structs.asdict(self))[0]
+
+
+# A struct has only one base with fields, so those of `GateOptions` are copied.
+GateQuery = msgspec.defstruct(
+    "GateQuery",
+    [(field.name, field.type, field.default) for field in msgspec.structs.fields(GateOptions)],
+    bases=(_GateQuery,),
+    frozen=True,
+    forbid_unknown_fields=True,
+)
 
 
 class ExportQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,6 +1,7 @@
 """The route table."""
 
 from forkline import errors
+from forkline.gates.gate_schema import GateReport
 from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
@@ -27,6 +28,7 @@ from forkline.server.page import get_asset, get_page
 from forkline.server.query_parameters import (
     ComparisonQuery,
     ExportQuery,
+    GateQuery,
     PoolingQuery,
     ResultQuery,
     RunListQuery,
@@ -98,6 +100,12 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
     Route("GET", f"{_RUN}/comparison/{{other_run_id}}", handlers.compare_runs, "read",
           query_type=ComparisonQuery, response_type=Comparison,
           errors=(*_MISSING_RUN, errors.RunIncompleteError)),
+    Route("GET", f"{_RUN}/gate", handlers.evaluate_gate, "read",
+          query_type=GateQuery, response_type=GateReport,
+          errors=(*_MISSING_RUN, errors.RunIncompleteError, errors.ConflictError)),
+    Route("GET", f"{_RUN}/gate/{{other_run_id}}", handlers.evaluate_difference_gate, "read",
+          query_type=GateQuery, response_type=GateReport,
+          errors=(*_MISSING_RUN, errors.RunIncompleteError, errors.ConflictError)),
     Route("GET", f"{_RUN}/records", handlers.export_records, "read",
           query_type=ExportQuery, media_type=NDJSON_TYPE, errors=_MISSING_RUN),
     Route("GET", f"{_RUN}/late_records", handlers.export_late_records, "read",

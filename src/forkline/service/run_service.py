@@ -1,6 +1,5 @@
 """The run operations of the HTTP API, each with a deadline."""
 
-import asyncio
 import contextlib
 import json
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
@@ -13,7 +12,6 @@ import msgspec
 
 from forkline.concurrency import Coalescer, limit_duration, retry_while_unavailable
 from forkline.context import NodeContext
-from forkline.documents import resolve_pooling_options
 from forkline.errors import (
     ConflictError,
     ForklineError,
@@ -21,18 +19,17 @@ from forkline.errors import (
     RunIncompleteError,
     UnavailableError,
 )
+from forkline.gates.gate_schema import GateOptions
 from forkline.metadata.model import ChangeKind, Run
 from forkline.pooling.reference_intervals import compute_reference_intervals
-from forkline.pooling.verdicts import withhold_verdicts
 from forkline.records.formats.batch import pack_batch
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.quorum import DamagedMajorityError
 from forkline.replication.quorum_reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
-from forkline.results import Comparison, Explanation, Result
+from forkline.results import Explanation, Result
 from forkline.rpc.liveness import IsolatedError
-from forkline.run_gaps import list_unbounded_gaps, list_uncounted_gaps
 from forkline.schema import (
     AcceptedLosses,
     LossAcceptance,
@@ -45,6 +42,7 @@ from forkline.schema import (
     RunPage,
     RunRestoration,
 )
+from forkline.service.gate_requests import build_gate_request, resolve_run_options
 from forkline.service.lifecycle import (
     Lifecycle,
     require_all_streams,
@@ -52,7 +50,7 @@ from forkline.service.lifecycle import (
     require_restored,
 )
 from forkline.service.losses import accept_losses
-from forkline.service.progress import describe_new_run, describe_runs, has_late_records
+from forkline.service.progress import describe_new_run, describe_runs
 from forkline.service.request_guard import (
     REQUEST_WITHOUT_ID,
     ChangeRequest,
@@ -69,7 +67,6 @@ T = TypeVar("T")
 # Fields of `PoolingOptions` that replace a run's own in one read. None replaces nothing.
 Overrides = Mapping[str, object]
 NO_OVERRIDES: Overrides = MappingProxyType({})
-LABEL_READ_SECONDS = 2.0  # A comparison of open runs is served without the store.
 EXPORT_SEAL_WAIT_SECONDS = 1.0
 # For each run and query. A read waits for two reduces at the root, and for two more if queued here.
 MAX_CONCURRENT_RESULT_READS = 3
@@ -203,7 +200,7 @@ class RunService:
     async def get_explanation(self, run_id: str, overrides: Overrides = NO_OVERRIDES) -> bytes:
         async def explain_run() -> bytes:
             async with self._select_records(run_id) as (run, selection):
-                options = _apply_overrides(run, overrides)
+                options = resolve_run_options(run, overrides)
                 body = await self._reducers.compute_explanation(selection, _get_state(run), options)
             return complete_explanation(body, run, options)
 
@@ -217,25 +214,20 @@ class RunService:
         return await self._retry_attempt(survey_records)
 
     async def compare_runs(self, run_id_a: str, run_id_b: str, overrides: Overrides) -> bytes:
-        async def compare_runs() -> bytes:
-            async with (
-                self._select_records(run_id_a) as (run_a, a),
-                self._select_records(run_id_b) as (run_b, b),
-            ):
-                options = resolve_pooling_options([run_a.config, run_b.config], overrides)
-                for selection in a, b:
-                    if not (selection.stream.is_final or selection.has_records):
-                        raise RunIncompleteError(f"run {selection.run_id!r} has no records")
-                late = [
-                    await self._lifecycle.select_stream(run, stream)
-                    for run in (run_a, run_b)
-                    if run.config.expected_workers
-                    for stream in run.late_streams
-                ]
-                body = await self._reducers.compute_comparison(a, b, options, tuple(late))
-            return await _complete_comparison(self._lifecycle, body, run_a, run_b)
+        return await self.evaluate_gate([run_id_a, run_id_b], overrides, None)
 
-        return await self._retry_attempt(compare_runs)
+    async def evaluate_gate(
+        self, run_ids: Sequence[str], overrides: Overrides, gate: GateOptions | None
+    ) -> bytes:
+        """Return the `GateReport` on one run or two, or without a `gate` their `Comparison`."""
+
+        async def evaluate_gate() -> bytes:
+            async with contextlib.AsyncExitStack() as stack:
+                pairs = [await stack.enter_async_context(self._select_records(x)) for x in run_ids]
+                request = await build_gate_request(self._lifecycle, pairs, overrides, gate)
+                return await self._reducers.evaluate_gate(request)
+
+        return await self._retry_attempt(evaluate_gate)
 
     async def select_export(self, run_id: str, late: bool) -> list[Selection]:
         """Fix the content of an export of the run's records, or of its late records."""
@@ -378,7 +370,7 @@ class RunService:
     async def _read_result(self, key: tuple[str, bool, str]) -> bytes:
         run_id, include_record_ids, overrides = key
         async with self._select_records(run_id) as (run, selection):
-            options = _apply_overrides(run, json.loads(overrides))
+            options = resolve_run_options(run, json.loads(overrides))
             is_default = options == run.config.get_pooling_options()
             if is_default and run.result:
                 result = run.result
@@ -391,13 +383,6 @@ class RunService:
         raw_ids = await self._reducers.list_record_ids(selection)
         record_ids = msgspec.json.encode(raw_ids.hex(" ", RECORD_ID_SIZE).split())
         return b'%b,"record_ids":%b}' % (result.removesuffix(b"}"), record_ids)
-
-
-def _apply_overrides(run: Run, overrides: Overrides) -> PoolingOptions:
-    """Without an override, nothing is validated: an earlier release may have stored the options."""
-    if all(value is None or (name, value) == ("where", {}) for name, value in overrides.items()):
-        return run.config.get_pooling_options()
-    return resolve_pooling_options([run.config], overrides)
 
 
 def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> bytes:
@@ -415,28 +400,6 @@ def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> byte
     return msgspec.json.encode(
         msgspec.structs.replace(explanation, sealed_result=sealed, reference_intervals=references)
     )
-
-
-async def _complete_comparison(lifecycle: Lifecycle, body: bytes, a: Run, b: Run) -> bytes:
-    """Withhold the verdicts if the runs show a gap beyond their records."""
-    item = msgspec.json.decode(body, type=Comparison)
-    gaps_a, gaps_b = await asyncio.gather(
-        _list_run_gaps(lifecycle, a, item.a), _list_run_gaps(lifecycle, b, item.b)
-    )
-    return msgspec.json.encode(withhold_verdicts(item, gaps_a + gaps_b))
-
-
-async def _list_run_gaps(lifecycle: Lifecycle, run: Run, result: Result) -> list[str]:
-    if run.state == "open":  # Its value may be cached, and an edit of labels ends no cache entry.
-        try:
-            async with limit_duration(LABEL_READ_SECONDS, "the labels"):
-                run = await lifecycle.read_result_run(run.run_id)
-        except UnavailableError:
-            return [
-                f"the labels of run {run.run_id!r}, which may mark it as partial, are unavailable"
-            ]
-    gaps = list_uncounted_gaps(result, run.labels, await has_late_records(lifecycle, run))
-    return gaps + list_unbounded_gaps(sorted({*run.lost_disks} - {*result.lost_disks}), {})
 
 
 def _get_state(run: Run) -> ResultState:

@@ -30,7 +30,6 @@ from forkline.pooling.queries import (
     gather_rounds,
     route_queries,
 )
-from forkline.pooling.worker_layout import describe_mean_workers
 from forkline.records.record_layout import KIND_MASKS
 from forkline.results import ComparedTestCounts, Comparison, OmittedTests
 from forkline.schema import PoolingOptions
@@ -71,17 +70,12 @@ def compute_mean_comparison(
     interval = build_interval(difference, Margins(below, above), confidence)
     only_a, only_b = (int(counts[1]) - common_test_count for counts in (counts_a, counts_b))
     omitted: list[OmittedTests | None] = [None, None]
-    for side, (count, fit, other_fit) in enumerate(
-        [(only_b, fit_a, pairs[-1][1]), (only_a, fit_b, pairs[0][0])]
-    ):
+    for side, (count, other_fit) in enumerate([(only_b, pairs[-1][1]), (only_a, pairs[0][0])]):
         if count:
             share = yield from route_queries(
                 _UNION_SIDE, _bound_omitted_share(union, runs[side], runs[1 - side], other_fit)
             )
-            layout = describe_mean_workers(
-                runs[side], options.select_side(side), fit, is_closed=True
-            )
-            omitted[side] = OmittedTests(count=count, share=share, worker_layout=layout)
+            omitted[side] = OmittedTests(count=count, share=share)
     return Comparison(
         a=result_a,
         b=result_b,

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from forkline.pooling.branch_sizes import is_size_informative
+from forkline.pooling.design_summary import build_design, build_layout, sum_worker_sizes
 from forkline.pooling.means.attribution import (
     compute_attempt_share,
     compute_variance_shares,
@@ -21,18 +22,21 @@ from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_mean,
     normalize_weights,
+    sum_by_group,
     sum_ordered,
 )
 from forkline.pooling.queries import RecordColumns, Rounds
-from forkline.pooling.worker_layout import describe_mean_workers
+from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.results import (
     METHOD_VERSION,
+    DesignSummary,
     Disagreement,
     NaiveEstimate,
     Result,
     ResultWarning,
     Sensitivity,
+    WorkerLayout,
 )
 from forkline.schema import MethodOptions
 
@@ -104,10 +108,32 @@ def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[F
         warnings=tuple(name for name, applies in warnings.items() if applies),
         width_advice=_build_width_advice(fit),
         worker_layout=(
-            describe_mean_workers(columns, options, fit) if columns.needs_worker_layout else None
+            _describe_workers(columns, options, fit) if columns.needs_worker_layout else None
         ),
+        design=_describe_design(columns, options, fit),
         sensitivity=_measure_sensitivity(fit, confidence),
     )
+
+
+def _describe_design(columns: RecordColumns, options: MethodOptions, fit: Fit) -> DesignSummary:
+    effects = [each for kind in fit.kind_effects.values() for each in (kind.overlap, *kind.factors)]
+    group_counts = [item.degrees_of_freedom + 1 for item in (*effects, fit.sample_effect) if item]
+    branch_shares = normalize_weights(sum_by_group(fit.design.branches, fit.units.sample_counts))
+    group_counts.append(1 / sum_ordered(np.square(branch_shares)))
+    test_counts = columns.view_sizes[KIND_MASKS["test_case"]]
+    sizes = np.where(test_counts > 0, test_counts, columns.view_sizes[ALL_KINDS_MASK])
+    pair_count = round(sum_ordered(sum_worker_sizes(columns, sizes)))
+    return build_design(
+        options, group_counts, test_count=fit.distinct_evidence.count, pair_count=pair_count
+    )
+
+
+def _describe_workers(columns: RecordColumns, options: MethodOptions, fit: Fit) -> WorkerLayout:
+    """A worker on evidence of its own has no discount."""
+    sizes, discounts = fit.units.sample_counts, fit.design.discounts
+    # Further workers can change weights by precision into weights by count.
+    weights = np.maximum(fit.moments.weights, normalize_weights(discounts * sizes))
+    return build_layout(columns, options, float((weights / discounts).max()), float(weights.max()))
 
 
 def _build_width_advice(fit: Fit) -> str | None:

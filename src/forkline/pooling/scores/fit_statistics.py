@@ -19,6 +19,7 @@ from forkline.pooling.scores.sample_fit import (
     SampleFit,
     count_unclustered_tests,
     estimate_effects,
+    sum_record_shares,
     sum_sample,
 )
 from forkline.pooling.scores.score_fit import ScoreFit
@@ -145,6 +146,31 @@ def describe_private_tests(fit: ScoreFit) -> tuple[float, float, float]:
     squares = all_squares - sums.get_test_sum(moment_queries.SHARED_SQUARES)
     variance = max(squares / count - shift * shift, all_squares / sums.test_count)
     return count / sums.test_count, shift * sums.unit, math.sqrt(variance / count) * sums.unit
+
+
+def list_group_counts(fit: ScoreFit) -> list[float]:
+    """Return Kish's effective number of groups for each factor that the interval covers."""
+    all_sizes = [term.effects.exposures for term in fit.details.terms]
+    if len(cluster_sizes := fit.totals.cluster_sizes.sums):
+        all_sizes.append(np.r_[cluster_sizes[:, 0], np.ones(count_unclustered_tests(fit.totals))])
+    return [sum_ordered(x) ** 2 / sum_ordered(np.square(x)) for x in all_sizes if x.any()]
+
+
+def sum_record_weights(fit: ScoreFit) -> Rounds[Floats]:
+    """Return about the weight of each record in the estimate.
+
+    It is the larger of its part of its tests among their workers, and its part of its branch.
+    """
+    branches = fit.details.branches
+    factor, groups = branches.factor, branches.factor.record_groups
+    shares = (yield from sum_record_shares(fit.sample, factor)).astype(np.float64)
+    branch_parts = shares / np.maximum(1.0, np.bincount(groups, shares))[groups]
+    weights = np.zeros(len(factor.records.columns.estimates))
+    weights[factor.records.positions] = np.maximum(
+        shares / (moment_queries.TEST_SHARE_SCALE * fit.test_count),
+        branch_parts * branches.weights[groups],
+    )
+    return weights
 
 
 def describe_branches(fit: ScoreFit) -> BranchStatistics:

@@ -14,7 +14,6 @@ from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_queries import ChangedTests
 from forkline.pooling.scores.scored_run import PooledMetric, PooledRun, ScoredRun, map_metrics
 from forkline.pooling.scores.slice_differences import compare_slices
-from forkline.pooling.worker_layout import describe_scored_workers
 from forkline.results import (
     ChangedTest,
     ComparedTestCounts,
@@ -137,8 +136,7 @@ def _find_omitted_tests(
     test_count = other.covered.fit.test_count
     if not (count := test_count - named_count):
         return None
-    layout = describe_scored_workers(own, is_closed=True)
-    return OmittedTests(count=count, share=count / test_count, worker_layout=layout)
+    return OmittedTests(count=count, share=count / test_count)
 
 
 def _list_changed_tests(

@@ -19,6 +19,8 @@ _MIN_WORKER_COUNT = 8
 # The same for a prompt, model or cluster that a tenth of the workers have. A small run waits for
 # the share of its workers instead.
 _MIN_GROUPED_WORKER_COUNT, _MIN_GROUPED_PROGRESS = 44, 0.75
+# A prompt, model or cluster with a share of this over n is unseen after n workers 2.5% of the time.
+_UNSEEN_WORKER_COUNT = 3.7
 
 
 def add_sequential_interval(result: Result) -> Result:
@@ -46,11 +48,23 @@ def compute_sequential_interval(
         return None
     widened = _widen_interval(estimate, interval, progress, _project_drift(estimate, results))
     lowest, highest = value_range or (-math.inf, math.inf)
+    below, above = estimate - widened.lower, widened.upper - estimate
+    if value_range and (unseen_share := sum(map(_bound_unseen_share, results))):
+        below = math.hypot(below, unseen_share * (estimate - lowest))
+        above = math.hypot(above, unseen_share * (highest - estimate))
     return Interval(
-        lower=min(interval.lower, max(widened.lower, lowest)),
-        upper=max(interval.upper, min(widened.upper, highest)),
+        lower=min(interval.lower, max(estimate - below, lowest)),
+        upper=max(interval.upper, min(estimate + above, highest)),
         confidence=interval.confidence,
     )
+
+
+def _bound_unseen_share(result: Result) -> float:
+    """Return the share of the workers that may be in groups of which none has reported."""
+    layout, progress = result.worker_layout, _get_progress(result)
+    if not (layout and layout.may_lack_groups and progress):
+        return 0.0
+    return min(1 - progress, _UNSEEN_WORKER_COUNT / result.worker_count)
 
 
 def _get_progress(result: Result) -> float | None:

@@ -1,10 +1,13 @@
 """Which results get an interval for repeated looks, and how wide it is."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import forkline
-from forkline.pooling.repeated_looks import add_sequential_interval, compute_sequential_interval
+from forkline.gates.repeated_looks import add_sequential_interval, compute_sequential_interval
+from tests.pooling.scores.score_builders import name_scores
+from tests.pooling.test_early_and_errored_attempts import compute_early_interval
 
 RECORDS = [{"worker_id": f"w{n}", "scores": {f"t{n}": n > 1}} for n in range(50)]
 
@@ -35,3 +38,22 @@ def test_difference_is_widened_if_either_run_is_incomplete():
 
     assert interval.upper / comparison.interval.upper == pytest.approx(3.062 / 1.96, rel=1e-3)
     assert compute_sequential_interval(*arguments, [comparison.a, comparison.b]) is None
+
+
+@pytest.mark.parametrize("kind", ["prompt", "cluster"])
+def test_sequential_interval_allows_for_a_rare_group(kind):
+    rng, rare_share = np.random.default_rng(0), 0.03
+    options = {"cluster_by": "repo"} if kind == "cluster" else {}
+
+    def draw_record(index):
+        group = "rare" if rng.random() < rare_share else "usual"
+        scores = name_scores((rng.random(200) < 0.75 * (group == "usual")).tolist(), 200 * index)
+        record = {"worker_id": f"w{index}", "scores": scores}
+        if kind == "cluster":
+            return record | {"tags": {test: {"repo": group} for test in scores}}
+        return record | {"evidence": {"prompt": [group]}}
+
+    runs = (list(map(draw_record, range(50))) for _ in range(60))
+    intervals = [compute_early_interval(records, 200, **options) for records in runs]
+    coverage = np.mean([item.lower <= 0.75 * (1 - rare_share) <= item.upper for item in intervals])
+    assert coverage >= 0.88

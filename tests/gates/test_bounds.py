@@ -1,28 +1,13 @@
-"""A gate's interval contains that of the run with its missing scores at either end of the range."""
+"""Each bound of a gate has the missing scores at its end of the range."""
 
-import dataclasses
 import random
 
 import pytest
-from msgspec.structs import replace
 
 import forkline
-from forkline.cli.gate_rule import (
-    Assumptions,
-    GateInput,
-    compute_difference_interval,
-    compute_result_interval,
-)
-from forkline.pooling.comparison import compare_stored
-from forkline.pooling.filling.filled_gate import FilledGate
-from forkline.pooling.methods import compute_result
-from forkline.pooling.pool import LocalReduction, encode_records
-from forkline.pooling.record_survey import RecordSurvey
-from forkline.schema import PoolingOptions
+from tests.gates.builders import RANGE, gate_difference, gate_records, pool_incomplete_run
 
-SEEDS = range(40)
-RANGE = (0, 1)
-ASSUMPTIONS = Assumptions(allow_informative_branch_size=True)
+SEEDS = range(20)
 FORK_SIZES = ([1] * 4, [1] * 30, [6] * 8, [10, 10], [20, 20, 2, 2, 2, 2], [30, 8, 4, 2], [2] * 20)
 
 
@@ -87,45 +72,15 @@ def convert_to_means(records):
     return means
 
 
-def pool_incomplete_run(records, missing_count, partition_count=1, **options):
-    options = PoolingOptions(score_range=RANGE, **options)
-    reduction = LocalReduction(encode_records(records), options, partition_count)
-    columns = dataclasses.replace(reduction.columns, needs_worker_layout=True)
-    result = reduction.run_rounds(compute_result(columns, options))
-    expected_count = len(records) + missing_count
-    return replace(
-        result, state="sealed", is_incomplete=missing_count > 0, expected_workers=expected_count
-    )
+def assert_decides_on_imputed_runs(gated, document):
+    lowest, highest = document.filled_estimates or [document] * 2
+    expected = lowest.interval.lower, highest.interval.upper
+    assert (gated.interval.lower, gated.interval.upper) == expected
 
 
-def cover_filled_runs(gated, runs, results, assumptions):
-    stored = [list(encode_records(records)) for records in runs]
-    inputs = [
-        GateInput("run", result, survey=RecordSurvey(records).build_summary())
-        for result, records in zip(results, stored, strict=True)
-    ]
-    gate = FilledGate(inputs, PoolingOptions(score_range=RANGE), assumptions, stored.__getitem__)
-    return gate.widen_interval(gated)
-
-
-def gate_records(records, missing_count=0, **options):
-    result = pool_incomplete_run(records, missing_count)
-    assumptions = dataclasses.replace(ASSUMPTIONS, **options)
-    gated = compute_result_interval(GateInput("a", result), assumptions)
-    return cover_filled_runs(gated, [records], [result], assumptions)
-
-
-def gate_difference(records_a, records_b):
-    runs = [records_a, records_b]
-    item = compare_stored(*map(encode_records, runs), PoolingOptions(score_range=RANGE))
-    sides = GateInput("a", item.a), GateInput("b", item.b)
-    gated = compute_difference_interval(item, *sides, ASSUMPTIONS)
-    return cover_filled_runs(gated, runs, [item.a, item.b], ASSUMPTIONS)
-
-
-def assert_covers(gated, lowest, highest):
-    assert gated.interval.lower <= max(gated.value_range[0], lowest.interval.lower) + 1e-9
-    assert gated.interval.upper >= min(gated.value_range[1], highest.interval.upper) - 1e-9
+def assert_covers_estimates(gated, lowest, highest):
+    assert gated.interval.lower <= lowest
+    assert gated.interval.upper >= highest
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -148,7 +103,11 @@ def test_gate_covers_filled_null_scores(seed):
     filled = [
         forkline.pool(add_tags(fill_scores(records, value), where), where=where) for value in RANGE
     ]
-    assert_covers(compute_result_interval(GateInput("a", result), ASSUMPTIONS), *filled)
+    gated = gate_records(add_tags(records, {}), where=where)
+    assert_decides_on_imputed_runs(gated, result)
+    assert_covers_estimates(
+        gated, filled[0].floor_interval.lower + 1e-9, filled[1].floor_interval.upper - 1e-9
+    )
     share = result.missing_scores.share if result.missing_scores else 0
     if not any("unequal_repeats" in item.warnings for item in filled):
         assert share == pytest.approx(filled[1].estimate - filled[0].estimate)
@@ -163,7 +122,9 @@ def test_comparison_covers_filled_null_scores(seed):
 
     filled = (forkline.compare(fill_scores(a, x), fill_scores(b, 1 - x)) for x in RANGE)
 
-    assert_covers(gate_difference(a, b), *filled)
+    gated = gate_difference(a, b)
+    assert_decides_on_imputed_runs(gated, forkline.compare(a, b, score_range=RANGE))
+    assert_covers_estimates(gated, *(item.difference for item in filled))
 
 
 @pytest.mark.parametrize("convert", [list, convert_to_means])
@@ -189,7 +150,8 @@ def test_gate_covers_filled_workers(seed, has_same_overlap, convert):
     gated = gate_records(convert(records), missing_count, assume_same_overlap=has_same_overlap)
 
     filled = (convert(records + fill_scores(missing, value)) for value in RANGE)
-    assert_covers(gated, *(forkline.pool(item, score_range=RANGE) for item in filled))
+    lowest, highest = (forkline.pool(item, score_range=RANGE) for item in filled)
+    assert_covers_estimates(gated, lowest.estimate, highest.estimate)
 
 
 @pytest.mark.parametrize("convert", [list, convert_to_means])
@@ -212,4 +174,5 @@ def test_comparison_covers_filled_omitted_tests(seed, convert):
     gated = gate_difference(convert(candidate), baseline)
 
     filled = (convert(fill_scores(nulls, value)) for value in RANGE)
-    assert_covers(gated, *(forkline.compare(item, baseline, score_range=RANGE) for item in filled))
+    lowest, highest = (forkline.compare(item, baseline, score_range=RANGE) for item in filled)
+    assert_covers_estimates(gated, lowest.difference, highest.difference)

@@ -1,0 +1,307 @@
+"""The interval of a gate: each bound has every missing score at its own end of the range.
+
+The method has already imputed the null scores. The scores that are known only by count then move
+each bound in closed form; see `_move_bound`.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from statistics import NormalDist
+from typing import Literal
+
+import msgspec
+
+from forkline.errors import InvalidRequestError, RunIncompleteError
+from forkline.gates.evidence import GateEvidence
+from forkline.gates.gate_schema import GateOptions, MissingShare
+from forkline.gates.missing_parts import MissingPart, get_design, list_missing_parts
+from forkline.gates.repeated_looks import compute_sequential_interval
+from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.results import Comparison, DesignSummary, FilledEstimate, Interval, Result
+
+IntervalName = Literal["interval", "distribution_free_interval", "new_values_interval"]
+
+
+@dataclass(frozen=True)
+class GateInterval:
+    """The interval on which a gate decides."""
+
+    interval: Interval
+    present_interval: Interval  # if the missing scores are like the others
+    parts: Sequence[MissingShare]
+    missing_shares: Sequence[float]  # of each run, by count; includes what counts as random
+    has_counted_parts: bool  # whether some of `parts` are known only by count
+    is_sequential: bool  # whether both intervals allow for repeated looks
+    notes: Sequence[str]  # further reasons for the width of `interval`
+
+
+def compute_gate_interval(
+    evidence: GateEvidence, options: GateOptions, name: IntervalName | None = None
+) -> GateInterval:
+    """Return the interval of `evidence`, from the intervals `name` of its document.
+
+    Raises:
+        RunIncompleteError: The weight or the range of missing scores has no bound.
+        InvalidRequestError: The document has no distribution-free interval, which `options` choose.
+    """
+    name = name or ("distribution_free_interval" if options.distribution_free else "interval")
+    gated = _cover_per_test_estimates(_cover_missing_scores(evidence, options, name), evidence)
+    if evidence.amended_document is None or options.allow_incomplete:
+        return gated
+    amended = replace(evidence, document=evidence.amended_document)
+    notes, extends_workers = [], False
+    for run, before, after in zip(evidence.inputs, evidence.results, amended.results, strict=True):
+        late_count = after.record_count - before.record_count
+        notes += [f"{run.name} has late records"] * (late_count > 0)
+        new_worker_count = after.worker_count - before.worker_count
+        extends_workers |= bool(after.metrics) and late_count > new_worker_count
+    if not (extends_workers or gated.parts):
+        # A test that only a surplus worker names is not missing from the other side.
+        options = msgspec.structs.replace(options, allow_different_tests=True)
+    interval = _cover_missing_scores(amended, options, name).interval
+    return _include_bounds(gated, interval.lower, interval.upper, notes)
+
+
+def _include_bounds(
+    gated: GateInterval, lower: float, upper: float, notes: Sequence[str]
+) -> GateInterval:
+    lower, upper = min(gated.interval.lower, lower), max(gated.interval.upper, upper)
+    interval = msgspec.structs.replace(gated.interval, lower=lower, upper=upper)
+    return replace(gated, interval=interval, notes=[*gated.notes, *notes])
+
+
+def _cover_per_test_estimates(gated: GateInterval, evidence: GateEvidence) -> GateInterval:
+    """Scores that face means are pooled as means, which weighs shared tests more than private."""
+    lowest, highest = evidence.value_range or (-math.inf, math.inf)
+    for run, result, sign in zip(evidence.inputs, evidence.results, (1, -1), strict=False):
+        if run.per_test_estimate is None or result.estimate is None:
+            continue
+        interval, shift = gated.interval, sign * (run.per_test_estimate - result.estimate)
+        if abs(shift) > 1e-6 * (interval.upper - interval.lower):
+            note = f"{run.name} is compared as means, and by test it differs by {abs(shift):.2g}"
+            lower, upper = max(lowest, interval.lower + shift), min(highest, interval.upper + shift)
+            gated = _include_bounds(gated, lower, upper, [note])
+    return gated
+
+
+def _measure_null_share(result: Result) -> float:
+    if not (missing := result.missing_scores):
+        return 0.0
+    if missing.share is None:  # of means
+        return missing.count / (missing.count + get_design(result).pair_count)
+    return missing.share
+
+
+def get_metric(evidence: GateEvidence) -> str:
+    """Return the metric of the estimate."""
+    return evidence.results[0].metric or evidence.options.metric or DEFAULT_METRIC
+
+
+def _find_random_sides(
+    evidence: GateEvidence, missing_shares: Sequence[float]
+) -> tuple[set[int | None], list[str]]:
+    """Return the sides whose missing scores count as random, and why any other one's do not.
+
+    None, the side of the tests that no run names, is among them if all sides are.
+    """
+    sides, notes = set[int | None](), []
+    for side, (run, share) in enumerate(zip(evidence.inputs, missing_shares, strict=True)):
+        options = evidence.options.select_side(side)
+        if options.get_missing_score(get_metric(evidence)) != "random":
+            continue
+        if evidence.is_pending(side):  # Failures often take longest.
+            notes.append(f"{run.name} is open, so its missing scores do not count as random")
+        elif share > options.get_max_missing_share() + 1e-12:
+            notes.append(
+                f"{run.name} lacks {share:.1%} of its scores, more than --max-missing-share "
+                f"{options.get_max_missing_share():g}, so they do not count as random"
+            )
+        else:
+            sides.add(side)
+    return sides | ({None} if len(sides) == len(missing_shares) else set()), notes
+
+
+def _cover_missing_scores(
+    evidence: GateEvidence, options: GateOptions, name: IntervalName
+) -> GateInterval:
+    results, value_range = evidence.results, evidence.value_range
+    is_waived = {
+        "--allow-incomplete": options.allow_incomplete,
+        "--repeats planned": options.allow_incomplete,
+        "--allow-different-tests": options.allow_different_tests,
+        "--assume-random-order": options.assume_random_order,
+    }
+    parts = [part for part in list_missing_parts(evidence, options) if not is_waived[part.option]]
+    missing_shares = [
+        1
+        - (1 - _measure_null_share(result))
+        * math.prod(1 - part.nominal_share for part in parts if part.side in (side, None))
+        for side, result in enumerate(results)
+    ]
+    random_sides, notes = _find_random_sides(evidence, missing_shares)
+    parts = [part for part in parts if part.side not in random_sides]
+    shares = [
+        _describe_null_scores(evidence, side)
+        for side, result in enumerate(results)
+        if result.missing_scores and not (options.allow_incomplete or side in random_sides)
+    ]
+    for part in parts:
+        _check_bounded(part, evidence)
+    is_sequential = options.assume_random_order and any(
+        map(evidence.is_pending, range(len(results)))
+    )
+
+    def select_interval(center: float, item: Result | Comparison | FilledEstimate) -> Interval:
+        interval = _get_interval(item, name)
+        if not is_sequential:
+            return interval
+        if widened := compute_sequential_interval(center, interval, value_range, results):
+            return widened
+        raise RunIncompleteError(
+            "too few workers or forks have reported to allow for repeated looks; --branch-depth "
+            "declares where the run forks"
+        )
+
+    present = select_interval(evidence.estimate, evidence.document)
+    bounds = []
+    for end in 0, 1:
+        center, interval = evidence.estimate, present
+        if shares:
+            imputed = evidence.document.filled_estimates[end]
+            center, interval = imputed.estimate, select_interval(imputed.estimate, imputed)
+        bound = (interval.lower, interval.upper)[end]
+        bounds.append(_move_bound(center, bound, end, parts, evidence) if parts else bound)
+    shares += [MissingShare(description=part.description, share=part.share) for part in parts]
+    interval = Interval(lower=bounds[0], upper=bounds[1], confidence=present.confidence)
+    notes = notes if shares else []
+    notes += ["effects of any distribution"] * (name == "distribution_free_interval")
+    return GateInterval(
+        interval, present, shares, missing_shares, bool(parts), is_sequential, notes
+    )
+
+
+def _get_interval(item: Result | Comparison | FilledEstimate, name: IntervalName) -> Interval:
+    interval: Interval | None = getattr(item, name)
+    if interval is None and name == "distribution_free_interval":
+        raise InvalidRequestError(
+            "--distribution-free needs scores in every record and a known range; pass --score-range"
+        )
+    interval = interval or item.interval
+    assert interval is not None
+    return interval
+
+
+def _describe_null_scores(evidence: GateEvidence, side: int) -> MissingShare:
+    """Return the null scores of one side, or raise if the method could not impute them."""
+    missing = evidence.results[side].missing_scores
+    assert missing
+    name, count = evidence.inputs[side].name, missing.count
+    # Of a metric other than the headline, only the share is known.
+    amount = f"{count:,} score{'s' * (count > 1)}" if count else "scores"
+    description = f"{name} lacks {amount}"
+    if missing.share is None:
+        raise RunIncompleteError(
+            f"{description}, whose weight in the estimate is unknown; pass --missing-score random "
+            "or --allow-incomplete if that is unrelated to the scores"
+        )
+    if not evidence.document.filled_estimates:
+        raise _build_range_error(description, "--allow-incomplete")
+    return MissingShare(description=description, share=missing.share)
+
+
+def _check_bounded(part: MissingPart, evidence: GateEvidence) -> None:
+    options = evidence.options
+    # Scores that arrive late, such as those of timeouts, can be outside the early ones' range.
+    is_declared = options.get_score_range(get_metric(evidence)) is not None
+    if not (is_declared if part.option == "--assume-random-order" else evidence.value_range):
+        raise _build_range_error(part.description, part.option)
+    if options.weight_by or options.stratify_by:
+        raise RunIncompleteError(
+            f"{part.description}, whose weight under "
+            f"{'--weight-by' if options.weight_by else '--stratify-by'} is unknown; list their "
+            f"tests and tags in a --roster, or pass --missing-score random or {part.option} if "
+            "that is unrelated to the scores"
+        )
+
+
+def _build_range_error(description: str, option: str) -> RunIncompleteError:
+    return RunIncompleteError(
+        f"{description}, and the scores have no known range; pass --score-range, or {option} if "
+        "that is unrelated to the scores"
+    )
+
+
+def _move_bound(
+    center: float, bound: float, end: int, parts: Sequence[MissingPart], evidence: GateEvidence
+) -> float:
+    """Return the lower (`end` 0) or upper `bound` of an estimate, with `parts` at that end.
+
+    A share s at a distance d moves the estimate by s * d. The margin grows too, because s is itself
+    a sample: otherwise a run that omits its failures would pass where the whole run does not.
+    """
+    assert evidence.value_range
+    limit, sign, margin = evidence.value_range[end], 2 * end - 1, abs(bound - center)
+    results, confidence = evidence.results, evidence.options.confidence
+    designs = list(map(get_design, results))
+    coarsest = min(designs, key=lambda design: design.group_count or math.inf)
+    total_weight = 1.0  # of the present scores and of the parts that have added to them
+    for part in parts:
+        side, moves = part.side or 0, []
+        if added_weight := part.added_weight / total_weight:
+            test_count = coarsest.test_count * (total_weight + part.added_weight)
+            added = replace(
+                part, added_weight=added_weight, replaced_share=0.0, score_count=test_count
+            )
+            distance, remaining = abs(limit - center), (1 - added.share) * margin
+            grown = _grow_margin(remaining, distance, added, coarsest, confidence)
+            moves.append((added.share * distance, grown, part.added_weight))
+        if share := part.replaced_share:
+            score_range = results[side].score_range
+            assert score_range
+            own_end = end ^ side  # The lowest scores of run B give the highest difference.
+            start = score_range[1 - own_end] if part.replaced_mean is None else part.replaced_mean
+            distance = abs(score_range[own_end] - start)
+            remaining = margin * (1 - share if part.is_spread_evenly and len(results) == 1 else 1)
+            replaced = replace(part, added_weight=0.0)
+            grown = _grow_margin(remaining, distance, replaced, designs[side], confidence)
+            moves.append((share * distance, grown, 0.0))
+        if moves:
+            shift, margin, weight = max(moves, key=lambda move: move[0] + move[1])
+            center += sign * min(shift, abs(limit - center))
+            total_weight += weight
+    return sign * min(sign * limit, max(sign * bound, sign * center + margin))
+
+
+def _grow_margin(
+    margin: float, distance: float, part: MissingPart, design: DesignSummary, confidence: float
+) -> float:
+    """Return `margin` after the scores of `part` have moved by `distance`."""
+    share, z = part.share, -NormalDist().inv_cdf((1 - confidence) / 2)
+    share_margin, aligned_margin = _compute_binomial_margin(share, part.score_count, z), 0.0
+    group_count = design.group_count or 0.0
+    if part.replaced_share and not (group_count or part.is_spread_evenly):
+        group_count = design.test_count
+    # Scores that weigh as much as a group are further groups. Others join the reported groups.
+    are_groups = part.unit_weight * group_count > 1 - 1e-6
+    group_count /= 1 - share * (are_groups and share < 1)
+    if group_count > 1:
+        # The share varies most between groups if it fills as few of them as possible.
+        error = min(share, math.sqrt(share * (1 - share) / (group_count - 1)))
+        share_margin = max(share_margin, design.critical_value * error)
+        if not are_groups:
+            # They may join the most extreme group. The largest of K normal deviations is below
+            # sqrt(2 ln K) on average, and the norm of all is about sqrt(K - 1).
+            alignment = math.sqrt(2 * math.log(group_count) / (group_count - 1))
+            aligned_margin = design.critical_value * min(error, alignment * share)
+    cross_term = math.sqrt(2 * margin) * math.sqrt(distance * aligned_margin)
+    return math.hypot(margin, distance * share_margin, cross_term)
+
+
+def _compute_binomial_margin(share: float, score_count: float, z: float) -> float:
+    """Return the distance from `share` to Wilson's upper bound for it."""
+    score_count = max(score_count, 1 / share)
+    ratio = z * z / score_count
+    root = math.sqrt(ratio * share * (1 - share) + ratio * ratio / 4)
+    # The last term makes up Wilson's deficit against Clopper-Pearson at large shares.
+    return (share + ratio / 2 + root) / (1 + ratio) - share + share / score_count

@@ -1,0 +1,293 @@
+"""Bounds the weight of the scores that are known only by count: workers, tests and attempts.
+
+A null score has an exact position, so the method imputes it; see `Result.filled_estimates`. The
+scores here have no position. They may be on tests that no record names, which adds to the weight of
+the run, or on reported tests, where they replace a part of each test's mean.
+"""
+
+import math
+from dataclasses import dataclass, replace
+
+from forkline.gates.completeness import count_missing_workers
+from forkline.gates.evidence import GateEvidence
+from forkline.gates.gate_schema import GateOptions
+from forkline.results import Comparison, DesignSummary, Result
+
+# From so many workers on the average test, workers replicate tests and are not overlapping shards.
+_MIN_REPLICATED_OVERLAP = 1.5
+
+
+@dataclass(frozen=True)
+class MissingPart:
+    """Scores that one cause withholds.
+
+    `added_weight` and `replaced_share` are alternatives. The estimate is monotone in the fraction
+    of the scores that takes either form, so the worse alternative bounds every mixture.
+    """
+
+    description: str
+    option: str  # declares that these scores are like the others
+    side: int | None  # the run that lacks them; None if no run names their tests
+    nominal_share: float  # of the planned scores, if each has the same weight
+    score_count: float  # of the run that includes them
+    added_weight: float = 0.0  # on new tests, relative to the weight of the present scores
+    replaced_share: float = 0.0  # on reported tests, as a share of the completed estimate
+    replaced_mean: float | None = None  # of the scores whose weight they take; None if unknown
+    is_spread_evenly: bool = False  # they take the same share of every reported test
+    unit_weight: float = 0.0  # of the scores that are missing together, relative as `added_weight`
+
+    @property
+    def share(self) -> float:
+        """The largest share of the completed estimate."""
+        return max(self.replaced_share, self.added_weight / (1 + self.added_weight))
+
+
+def list_missing_parts(evidence: GateEvidence, options: GateOptions) -> list[MissingPart]:
+    """Return every part that is known only by count, whether or not `options` waive it."""
+    runs = [_RunCounts(evidence, options, side) for side in range(len(evidence.inputs))]
+    parts = []
+    for run, other in zip(runs, runs[::-1], strict=True):
+        parts += [
+            run.bound_attempts(other),
+            run.bound_workers(other),
+            run.bound_one_sided_tests(),
+        ]
+    expected_count, named_count = options.expected_tests or 0, runs[0].named_test_count
+    if (count := expected_count - named_count) > 0:
+        description = f"no record names {count:,} of the {expected_count:,} expected tests"
+        part = runs[0].build_test_part(description, "--allow-incomplete", count)
+        parts.append(replace(part, side=None))
+    return [part for part in parts if part]
+
+
+def get_design(result: Result) -> DesignSummary:
+    """Return the design of a result that has an estimate."""
+    assert result.design is not None
+    return result.design
+
+
+def _count_unscored_tests(result: Result) -> int:
+    return (result.missing_scores and result.missing_scores.test_count) or 0
+
+
+class _RunCounts:
+    """The counts of one side of a gate. With one run, that run is its own `other` side."""
+
+    def __init__(self, evidence: GateEvidence, options: GateOptions, side: int) -> None:
+        self._options, self._side, self._input = options, side, evidence.inputs[side]
+        self._result = result = evidence.results[side]
+        self._design = get_design(result)
+        self._is_scored = bool(result.metrics)
+        self._is_compared = isinstance(evidence.document, Comparison)
+        self._has_planned_repeats = evidence.options.select_side(side).repeats == "planned"
+        self._missing_count = count_missing_workers(result) - result.planned_missing_worker_count
+        # This run's tests, those of either run, and those over which the estimate is a mean.
+        self._test_count = self.named_test_count = self._gated_test_count = self._design.test_count
+        self._omitted_count, self._omitted_share, self._has_own_tests = 0, 0.0, False
+        self._is_paired = False
+        if isinstance(evidence.document, Comparison):
+            self._count_compared_tests(evidence.document)
+
+    def _count_compared_tests(self, comparison: Comparison) -> None:
+        counts, side = comparison.test_counts, self._side
+        assert counts is not None
+        omitted = comparison.omitted_by_a, comparison.omitted_by_b
+        if own := omitted[side]:
+            self._omitted_count, self._omitted_share = own.count, own.share
+        own_count = other.count if (other := omitted[1 - side]) else 0
+        if not self._is_scored:  # the design of means counts IDs of every kind
+            self._test_count = counts.common + own_count
+        self.named_test_count = self._test_count + self._omitted_count
+        self._gated_test_count = self._test_count - (own_count if counts.common else 0)
+        self._has_own_tests, self._is_paired = own_count > 0, counts.common > 0
+
+    @property
+    def _overlap(self) -> float:
+        """The number of workers on the average test."""
+        return max(1.0, self._design.pair_count / self._test_count)
+
+    @property
+    def _has_one_suite(self) -> bool:
+        return self._overlap >= self._result.worker_count
+
+    @property
+    def _is_balanced(self) -> bool:
+        """Whether all tests have equally many workers. Means show only a necessary condition."""
+        return self._overlap == (self._design.max_worker_count or round(self._overlap))
+
+    def _weigh_workers(self, has_same_overlap: bool) -> float:
+        """Return the most weight of the missing workers, relative to that of the gated tests."""
+        if not self._missing_count:
+            return 0.0
+        layout = self._result.worker_layout
+        assert layout is not None
+        weight = layout.largest_share if has_same_overlap else layout.largest_weight
+        largest_size = max(self._input.survey.worker_counts_by_size, default=math.inf)
+        size_ratio = max(1.0, (self._options.expected_worker_tests or 0) / largest_size)
+        return self._missing_count * weight * size_ratio * self._test_count / self._gated_test_count
+
+    def _count_tests_of_missing_workers(self) -> int:
+        """Return how many of the other side's own tests the missing workers account for.
+
+        By the Good-Turing estimate, workers add tests at the rate of those that only one holds.
+        """
+        private_count = self._test_count * max(0.0, 2 - self._overlap)
+        count = round(private_count * self._missing_count / self._result.worker_count)
+        return min(count, self._omitted_count)
+
+    def bound_workers(self, other: "_RunCounts") -> MissingPart | None:
+        """Give each missing worker the weight of the heaviest one that has reported."""
+        if not (count := self._missing_count):
+            return None
+        expected_count = self._result.expected_workers
+        assert expected_count
+        overlapping = self._weigh_workers(has_same_overlap=True)
+        added = self._weigh_workers(self._options.assume_same_overlap)
+        new_weight = added  # of the tests that may be new to this run
+        if self._is_scored and self._is_paired:
+            # A test enters the difference only if the other run holds it too, or would hold it.
+            known = self._count_tests_of_missing_workers() / self._gated_test_count
+            new_weight = known + other._weigh_workers(has_same_overlap=True)
+            # The tests that neither run has reported count once, for run A.
+            added = min(overlapping, known if self._side else new_weight)
+        elif self._test_count <= (expected_tests := self._options.expected_tests or 0):
+            # Another part counts the expected tests that no record names.
+            added, new_weight = 0.0, expected_tests / self._test_count - 1
+        replaced = overlapping / (1 + overlapping)
+        if self._is_scored and self._overlap == 1:
+            # Shards bring new tests as long as there are any. A second attempt at a reported test
+            # has half of its weight.
+            has_new_tests = new_weight * (1 + 1e-9) >= count / self._result.worker_count
+            replaced = 0.0 if has_new_tests else min(replaced, overlapping / 2)
+        is_even = not self._is_scored or (self._has_one_suite and not self._has_own_tests)
+        return MissingPart(
+            f"{self._input.name} lacks {count:,} of {expected_count:,} workers",
+            "--allow-incomplete" if self._is_closed else "--assume-random-order",
+            self._side,
+            count / expected_count,
+            self._design.pair_count * expected_count / self._result.worker_count,
+            added_weight=added,
+            replaced_share=replaced,
+            replaced_mean=self._result.estimate if is_even else None,
+            is_spread_evenly=is_even,
+            unit_weight=overlapping / count,
+        )
+
+    @property
+    def _is_closed(self) -> bool:
+        return self._input.completeness.run_id is None or self._result.state == "sealed"
+
+    def bound_one_sided_tests(self) -> MissingPart | None:
+        """Count the tests that only the other side names, beyond those of missing workers."""
+        if not (count := self._omitted_count - self._count_tests_of_missing_workers()):
+            return None
+        description = f"{self._input.name} lacks {count:,} of the {self.named_test_count:,} tests"
+        part = self.build_test_part(description, "--allow-different-tests", count)
+        if self._is_scored:
+            return part
+        # In means, a test has the weight of all of its holders.
+        share = max(part.nominal_share, self._omitted_share)
+        return replace(part, added_weight=0.0, replaced_share=share)
+
+    def build_test_part(self, description: str, option: str, count: int) -> MissingPart:
+        """Return `count` further tests."""
+        test_count = self._gated_test_count
+        return MissingPart(
+            description,
+            option,
+            self._side,
+            count / (test_count + count),
+            test_count + count,
+            added_weight=count / test_count,
+            unit_weight=1 / test_count,
+        )
+
+    def bound_attempts(self, other: "_RunCounts") -> MissingPart | None:
+        """Count the (worker, test) pairs that reported workers omit."""
+        if self._result.has_planned_tests:
+            return None
+        if expected_size := self._options.expected_worker_tests:
+            return self._bound_declared_attempts(expected_size)
+        has_suite = self._test_count <= (self._options.expected_tests or 0) or (
+            self._is_compared and other._is_balanced and not self._has_own_tests
+        )
+        # A design that samples its tests gives the same records, so only a suite makes them
+        # suspect. A worker with one test can omit nothing without being missing itself.
+        has_single_tests = self._design.pair_count < 2 * self._result.worker_count
+        if not has_suite or has_single_tests or self._has_planned_repeats:
+            return None
+        option = "--allow-different-tests" if self._is_compared else "--repeats planned"
+        return self._build_attempt_part(self._count_absent_pairs(other), option)
+
+    def _count_absent_pairs(self, other: "_RunCounts") -> int:
+        """Return the attempts that overlapping workers lack, given that all tests are one suite."""
+        result, design, survey = self._result, self._design, self._input.survey
+        suite_size: float = self._test_count
+        if result.where:  # The survey counts the tests outside the slice too.
+            whole = other._input.survey
+            suite_size = whole.min_worker_test_count if whole.has_equal_tests else math.inf
+        has_same_workers = other._has_one_suite and other._result.worker_count == (
+            result.expected_workers or result.worker_count
+        )
+        if self._overlap <= _MIN_REPLICATED_OVERLAP and not has_same_workers:
+            return 0
+        # Workers that each hold over half of the suite cannot be complementary shards.
+        if 2 * survey.min_worker_test_count > suite_size or (
+            has_same_workers and 2 * self._overlap > result.worker_count
+        ):
+            # `design` counts each declared trial as a worker.
+            replicate_count = max(result.worker_count, design.max_worker_count or 0)
+            return replicate_count * self._test_count - design.pair_count
+        if self._is_balanced:
+            return 0
+        sizes = {} if result.where else survey.worker_counts_by_size
+        replicates = [(size, count) for size, count in sizes.items() if 2 * size > suite_size]
+        if 2 * sum(size * count for size, count in replicates) > design.pair_count:
+            # The short workers beside them are shards or reruns.
+            return sum(max(0, self._test_count - size) * count for size, count in replicates)
+        planned_count = design.pair_count * (1 + self._missing_count / result.worker_count)
+        return round((design.max_worker_count or 0) * self._test_count - planned_count)
+
+    def _bound_declared_attempts(self, expected_size: int) -> MissingPart | None:
+        result, design = self._result, self._design
+        sizes = self._input.survey.worker_counts_by_size
+        count = sum(workers * max(0, expected_size - size) for size, workers in sizes.items())
+        planned_count = expected_size * result.worker_count
+        if result.reexecuted_worker_count and not result.where:
+            # A worker's size counts a test once for each different record that names it.
+            count = max(count, planned_count - design.pair_count)
+        # If no test exceeds this number of workers, the design is taken to be balanced.
+        planned_overlap = planned_count / max(self._test_count, expected_size)
+        is_balanced = not result.where and (design.max_worker_count or 0) <= planned_overlap
+        if self._overlap == 1 and not self._options.allow_different_tests:
+            count -= self._omitted_count - self._count_tests_of_missing_workers()
+        if not (part := self._build_attempt_part(count, "--allow-incomplete")):
+            return None
+        if self._is_scored and self._overlap > 1 and is_balanced:
+            return part
+        added = count / min(self._gated_test_count, design.pair_count)
+        if not self._is_scored and self._test_count <= expected_size:
+            return part
+        # The first further attempt at a reported test has at most half of that test's weight.
+        replaced = 0.0 if self._overlap == 1 else min(added / 2, added / (1 + added))
+        return replace(part, added_weight=added, replaced_share=replaced, replaced_mean=None)
+
+    def _build_attempt_part(self, count: int, option: str) -> MissingPart | None:
+        """Return `count` attempts, with which all tests would have equally many."""
+        if count <= 0:
+            return None
+        description = f"{self._input.name} lacks {count:,} attempt{'s' * (count > 1)}"
+        result, total = self._result, self._design.pair_count + count
+        share = count / total
+        part = MissingPart(description, option, self._side, share, total, replaced_share=share)
+        if result.missing_scores or self._has_own_tests or not result.score_range:
+            return part
+        # The completed tests have equally many workers, so the present scores count as in `naive`.
+        assert result.naive
+        assert result.estimate is not None
+        present_mean = result.naive.estimate if self._is_scored else result.estimate
+        mean, (lowest, highest) = (
+            present_mean + (result.estimate - present_mean) / share,
+            result.score_range,
+        )
+        return replace(part, replaced_mean=min(max(mean, lowest), highest))

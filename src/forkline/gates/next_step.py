@@ -1,0 +1,99 @@
+"""Finds the cheapest change after which an inconclusive gate would decide.
+
+A declaration costs nothing, a rerun costs the missing scores, and a larger run costs most.
+"""
+
+import math
+
+import msgspec
+
+from forkline.errors import RunIncompleteError
+from forkline.gates.bounds import GateInterval, compute_gate_interval
+from forkline.gates.evidence import GateEvidence
+from forkline.gates.gate_schema import GateOptions, NextStep
+
+# The field of `GateOptions`, and the condition under which the caller may set it.
+_DECLARATIONS = {
+    "assume_same_overlap": "the missing workers share tests as the others do",
+    "allow_different_tests": "the sides differ in their tests or attempts by design",
+}
+_MAX_REPORTED_FACTOR = 100.0
+
+
+def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInterval) -> NextStep:
+    """Return the next step of a gate that is inconclusive on `gated`."""
+    for name, condition in _DECLARATIONS.items() if gated.parts else ():
+        try:
+            declared = compute_gate_interval(
+                evidence, msgspec.structs.replace(options, **{name: True})
+            )
+        except RunIncompleteError:
+            continue
+        if (decision := options.decide_interval(declared.interval)) != "inconclusive":
+            option = "--" + name.replace("_", "-")
+            message = f"If {condition}, pass {option}: the gate would {decision}."
+            return NextStep(
+                action="declare", message=message, expected_decision=decision, option=option
+            )
+    is_pending = any(map(evidence.is_pending, range(len(evidence.inputs))))
+    decision = options.decide_interval(gated.present_interval)
+    if is_pending:
+        message = "Wait for the remaining workers."
+        return NextStep(action="wait", message=message, expected_decision=decision)
+    if decision == "inconclusive":
+        return _plan_larger_run(evidence, options, gated)
+    if not gated.parts:
+        message = (
+            "Seal a copy with the late records (`forkline runs amend --add-late`), and gate that."
+            if evidence.amended_document
+            else "Report per-test scores on both sides."
+        )
+        return NextStep(action="rerun_missing", message=message, expected_decision="inconclusive")
+    message = (
+        f"Rerun what is missing: if it scores as the rest does, the gate would {decision}. If the "
+        "cause is unrelated to the scores, pass --missing-score random"
+    )
+    if (share := max(gated.missing_shares)) > evidence.options.get_max_missing_share():
+        message += f" --max-missing-share {math.ceil(100 * share) / 100:g}"
+    return NextStep(
+        action="rerun_missing", message=f"{message} instead.", expected_decision=decision
+    )
+
+
+def _plan_larger_run(evidence: GateEvidence, options: GateOptions, gated: GateInterval) -> NextStep:
+    """Assume that the estimate stays, and that margins fall as the square root of the size."""
+    estimate, interval = evidence.estimate, gated.present_interval
+    decision = options.decide_interval(
+        msgspec.structs.replace(interval, lower=estimate, upper=estimate)
+    )
+    nearest = min(options.minimum, options.maximum, key=lambda bound: abs(bound - estimate))
+    ratio = 1.0
+    for bound in (options.minimum, options.maximum) if decision == "pass" else (nearest,):
+        margin = interval.upper - estimate if bound > estimate else estimate - interval.lower
+        ratio = max(ratio, margin / abs(bound - estimate) if bound != estimate else math.inf)
+    results, factor = evidence.results, ratio * ratio
+    needs_branches = any(
+        result.limiting_factor in ("few_branches", "fork_effects", "worker_disagreement")
+        for result in results
+    )
+    noun = "clusters of tests" if results[0].cluster_count else "tests"
+    noun = "branches" if needs_branches else noun
+    if is_reported := factor <= _MAX_REPORTED_FACTOR:
+        factor = math.ceil(10 * factor) / 10
+        message = (
+            f"Run about {factor:g} times as many {noun}: at the same estimate, the gate would "
+            f"{decision}."
+        )
+    else:
+        message = (
+            f"The estimate is so near the bound that {_MAX_REPORTED_FACTOR:g} times as many {noun} "
+            "would not decide."
+        )
+    if any("possible_worker_effects" in result.warnings for result in results):
+        message += " If the workers are only shards of one evaluation, pass --branch-depth 0 first."
+    return NextStep(
+        action="add_branches" if needs_branches else "add_tests",
+        message=message,
+        expected_decision=decision if is_reported else "inconclusive",
+        factor=factor if is_reported else None,
+    )

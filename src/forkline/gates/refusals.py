@@ -1,0 +1,227 @@
+"""The inputs on which a gate does not decide. Each refusal names the option that settles it."""
+
+import math
+import unicodedata
+from statistics import NormalDist
+from typing import get_args
+
+from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
+from forkline.gates.bounds import get_metric
+from forkline.gates.evidence import GateEvidence
+from forkline.gates.gate_schema import GateOptions
+from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.results import NO_CLUSTERS, Comparison, Interval, Result, ResultWarning
+
+# A difference of so many standard errors contradicts --assume-random-order. A gate looks often.
+_MAX_ORDER_Z_SCORE = 4.0
+
+
+def check_evidence(evidence: GateEvidence, options: GateOptions) -> None:
+    """Refuse an estimate that may not be the one that the options ask for, or may be biased."""
+    for side in range(len(evidence.inputs)):
+        evidence.get_completeness(side).check_bounded(options.allow_incomplete)
+        _check_result(evidence, options, side)
+        if evidence.is_pending(side):
+            _check_pending_run(evidence, options, side)
+    if evidence.conflict:
+        raise ConflictError(evidence.conflict)
+    metric = evidence.options.metric
+    has_names = any(item.unscored_record_count < item.record_count for item in evidence.results)
+    known_metrics = None, DEFAULT_METRIC, *(run.declared_metric for run in evidence.inputs)
+    if metric not in known_metrics and not has_names:
+        raise InvalidRequestError(
+            f"no record has scores, so none names the metric {metric!r}; omit --metric"
+        )
+    if isinstance(evidence.document, Comparison):
+        _check_comparison(evidence.document, evidence, options)
+
+
+def check_metric_of_means(result: Result, declared_metric: str | None, metric: str | None) -> None:
+    """Raise `InvalidRequestError` if `result` takes means of `declared_metric` for `metric`."""
+    declared_metric = declared_metric and unicodedata.normalize("NFC", declared_metric)
+    if result.unscored_record_count and declared_metric and metric and metric != declared_metric:
+        raise InvalidRequestError(
+            f"metric must be the run's own, {declared_metric!r}, because "
+            f"{result.unscored_record_count:,} records have only a mean of it, got {metric!r}",
+            field="metric",
+        )
+
+
+def _check_result(evidence: GateEvidence, options: GateOptions, side: int) -> None:
+    run, result = evidence.inputs[side], evidence.results[side]
+    name, cluster_by = run.name, evidence.options.cluster_by
+    check_metric_of_means(result, run.declared_metric, evidence.options.metric)
+    if unknown := sorted({*result.warnings} - {*get_args(ResultWarning)}):
+        raise ConflictError(
+            f"{name} has the warnings {unknown} of a later release; upgrade Forkline here"
+        )
+    if "ambiguous_metric" in result.warnings:
+        metrics = f"the metrics {', '.join(result.metrics)}" if result.metrics else "several"
+        raise InvalidRequestError(f"{name} has {metrics}; choose a metric with --metric")
+    if not result.record_count:
+        raise ConflictError(f"{name} has no records")
+    if result.interval is None:
+        raise ConflictError(f"{name} has no score for this --metric and --where")
+    summary = result.metrics.get(result.metric or "")
+    has_no_cluster = not summary or (
+        "missing_cluster_tag" in result.warnings and result.cluster_count == summary.test_count
+    )
+    if cluster_by not in (None, NO_CLUSTERS) and has_no_cluster:
+        raise ConflictError(
+            f"{name} cannot be clustered by {cluster_by!r}: "
+            + ("no two tests share that tag" if summary else "a record has no scores")
+        )
+    if result.tag_conflict_count and not options.allow_tag_conflicts:
+        raise ConflictError(
+            f"in {name}, records give one test ID several values of a tag that the options use, "
+            f"in {result.tag_conflict_count:,} cases; give different tests different IDs, or pass "
+            "--allow-tag-conflicts to use the value that sorts first"
+        )
+    is_informative = "informative_branch_size" in result.warnings
+    if is_informative and not options.allow_informative_branch_size:
+        raise ConflictError(
+            f"in {name}, a branch's size predicts its score, as when good parents are forked "
+            "more often; pass --allow-informative-branch-size to decide anyway"
+        )
+    if options.expected_tests and not summary:
+        raise InvalidRequestError(f"--expected-tests needs scores in every record of {name}")
+
+
+def _check_pending_run(evidence: GateEvidence, options: GateOptions, side: int) -> None:
+    run, result = evidence.inputs[side], evidence.results[side]
+    # An open run stores the records of each ingress in their order of arrival.
+    if options.assume_random_order and run.survey.order_z_score > _MAX_ORDER_Z_SCORE:
+        raise ConflictError(
+            f"in run {result.run_id!r}, a worker's time of arrival predicts its score, so their "
+            "order is not random; omit --assume-random-order"
+        )
+    score = evidence.options.select_side(side).get_missing_score(get_metric(evidence))
+    has_placeholders = result.has_planned_tests or result.planned_missing_worker_count
+    if has_placeholders and not isinstance(score, str):
+        raise RunIncompleteError(
+            f"{run.name} is open, and missing_score={score:g} also applies to the planned scores "
+            "that may still arrive; seal it, or pass --missing-score unknown"
+        )
+
+
+def check_pending_records(evidence: GateEvidence, options: GateOptions) -> None:
+    """Refuse a decision on an open run unless the tests that may still arrive are counted.
+
+    A worker counts as reported from its first record on, and its failures may be in a later one.
+    """
+    sides = range(len(evidence.inputs))
+    open_sides = [side for side in sides if evidence.get_completeness(side).is_open]
+    has_sealed_suite = len(open_sides) < len(sides) and not options.allow_different_tests
+    is_declared = options.expected_tests or options.expected_worker_tests
+    if has_sealed_suite or is_declared or options.assume_random_order:
+        return
+    for side in open_sides:
+        if not evidence.results[side].has_planned_tests:
+            raise RunIncompleteError(
+                f"{evidence.inputs[side].name} is open, and a worker that has reported may send "
+                "further records; pass --expected-worker-tests, or give the run a --roster that "
+                "lists tests"
+            )
+
+
+def _check_comparison(comparison: Comparison, evidence: GateEvidence, options: GateOptions) -> None:
+    for side in 0, 1:
+        run, other = evidence.inputs[side], evidence.inputs[1 - side]
+        mean, other_range = evidence.results[side].estimate, evidence.results[1 - side].score_range
+        assert mean is not None
+        if other_range and not other_range[0] <= mean <= other_range[1]:
+            raise InvalidRequestError(
+                f"{run.name} has the mean {mean:g}, outside the range of {other.name}, so their "
+                "units may differ; if they do not, pass --score-range"
+            )
+        is_waived = options.allow_different_tests or options.allow_incomplete
+        if not (is_waived or options.expected_worker_tests):
+            _check_sample_counts(evidence, side)
+    assert comparison.test_counts is not None
+    if not (comparison.test_counts.common or options.allow_different_tests):
+        raise ConflictError(
+            f"{' and '.join(run.name for run in evidence.inputs)} share no test, so their "
+            "difference is not paired; pass --allow-different-tests to decide anyway"
+        )
+    if options.assume_random_order:
+        _check_reported_tests(comparison, evidence)
+
+
+def _check_sample_counts(evidence: GateEvidence, side: int) -> None:
+    """Refuse means that have fewer samples than the other side, in an otherwise equal design.
+
+    A flat list's IDs beyond its `sample_count` may be observations, but here some are tests.
+    """
+    run, other = evidence.inputs[side], evidence.inputs[1 - side]
+    own, expected = run.survey, other.survey
+    if (
+        own.has_unscored_ids
+        and len({result.worker_count for result in evidence.results}) == 1
+        and own.min_worker_test_count == expected.min_worker_test_count
+        and own.total_sample_count < expected.total_sample_count
+        and own.unscored_id_count > expected.unscored_id_count
+    ):
+        raise RunIncompleteError(
+            f"the means of {run.name} name more IDs than their {own.total_sample_count:,} samples, "
+            f"and as many workers of {other.name} have {expected.total_sample_count:,} samples; "
+            "pass --expected-worker-tests, or --allow-different-tests if that is by design"
+        )
+
+
+def _check_reported_tests(comparison: Comparison, evidence: GateEvidence) -> None:
+    """Refuse an open run whose tests so far are, by the other side's scores, no random sample."""
+    counts = comparison.test_counts
+    assert counts is not None
+    for side, difference, own_count, other_count in (
+        (0, comparison.difference, counts.only_a, counts.only_b),
+        (1, -comparison.difference, counts.only_b, counts.only_a),
+    ):
+        run, other = evidence.inputs[side], evidence.inputs[1 - side]
+        result, whole = evidence.results[side], evidence.results[1 - side]
+        bounds = result.score_range
+        if not (evidence.is_pending(side) and comparison.metrics and counts.common and other_count):
+            continue
+        assert result.estimate is not None
+        assert whole.estimate is not None
+        assert whole.interval
+        z = -NormalDist().inv_cdf((1 - whole.interval.confidence) / 2)
+        margin = max(whole.estimate - whole.interval.lower, whole.interval.upper - whole.estimate)
+        common_mean = result.estimate - difference
+        distance = abs(common_mean - whole.estimate)
+        if own_count:  # These tests are in `result.estimate`, and not in `difference`.
+            width = bounds[1] - bounds[0] if bounds else math.inf
+            distance -= width * own_count / (own_count + counts.common)
+        if distance * z > _MAX_ORDER_Z_SCORE * margin * math.sqrt(other_count / counts.common):
+            raise ConflictError(
+                f"{other.name} scores {common_mean:.3g} on the tests that {run.name} has reported "
+                f"and {whole.estimate:.3g} on all, so their order is not random; omit "
+                "--assume-random-order"
+            )
+
+
+def check_bounds(evidence: GateEvidence, options: GateOptions, interval: Interval) -> None:
+    """Refuse a bound that is outside the range, or that may be meant as a percentage."""
+    lowest, highest = evidence.value_range or (-math.inf, math.inf)
+    may_be_fraction = not evidence.value_range and all(
+        0 <= (result.estimate or 0) <= 1 for result in evidence.results
+    )
+    magnitude = max(abs(interval.lower), abs(interval.upper))
+    for option, bound, limit in (
+        ("--at-least", options.at_least, interval.lower),
+        ("--at-most", options.at_most, interval.upper),
+    ):
+        if bound is None:
+            continue
+        if not lowest <= bound <= highest:
+            raise InvalidRequestError(
+                f"{option} must be a possible value, from {lowest:g} to {highest:g}, got "
+                f"{bound:g}; give it in the unit of the scores, or pass --score-range"
+            )
+        fits_as_percentage = magnitude / 10 < abs(bound) / 100 < magnitude * 10
+        does_unit_matter = min(bound, bound / 100) < limit < max(bound, bound / 100)
+        if may_be_fraction and 1 < abs(bound) <= 100 and (fits_as_percentage or does_unit_matter):
+            raise InvalidRequestError(
+                f"{option} {bound:g} may be a percentage, because the scores average between 0 "
+                f"and 1 and have no known range; pass {option} {bound / 100:g} if it is, and "
+                "otherwise --score-range or a bound between -1 and 1"
+            )

@@ -1,0 +1,145 @@
+"""The verdicts of a comparison. Each names a run only where a gate at 0 would decide."""
+
+import dataclasses
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from forkline.errors import ConflictError, InvalidRequestError
+from forkline.gates.bounds import compute_gate_interval
+from forkline.gates.evidence import GateEvidence
+from forkline.gates.gate_schema import GateOptions
+from forkline.gates.refusals import check_evidence, check_pending_records
+from forkline.results import (
+    Comparison,
+    MissingScores,
+    Result,
+    ScoreDifference,
+    SliceDifference,
+    Verdict,
+    get_verdict,
+)
+
+D = TypeVar("D", bound=ScoreDifference)
+_INFORMATIVE_SIZE_REASON = "a branch's size predicts its score"
+
+
+class _Outcome(NamedTuple):
+    verdict: Verdict
+    reason: str | None  # if a gate refuses, or decides on another interval than the reported one
+    has_only_nulls: bool  # null scores are the whole `reason`
+
+
+def decide_verdicts(evidence: GateEvidence, options: GateOptions) -> Comparison:
+    """Return the comparison of `evidence` with every verdict and its reason. Never refuses."""
+    comparison = evidence.document
+    assert isinstance(comparison, Comparison)
+    verdict, reason, has_only_nulls = _compute_verdict(evidence, options)
+
+    def decide_slice(item: SliceDifference) -> SliceDifference:
+        # The method imputes a slice's null scores. Other missing scores may all be in one slice.
+        slice_reason = reason and f"{reason}; gate this slice with --where"
+        if has_only_nulls or get_verdict(item.interval) == "inconclusive":
+            verdicts = {get_verdict(each.interval) for each in item.filled_estimates}
+            slice_reason = (
+                "this slice lacks scores" if verdicts - {get_verdict(item.interval)} else None
+            )
+        if item.has_tag_conflicts and not options.allow_different_tests:
+            slice_reason = "the runs disagree on which tests have this value"
+        if item.has_informative_branch_size and not options.allow_informative_branch_size:
+            slice_reason = _INFORMATIVE_SIZE_REASON
+        return _withhold_verdict(item, slice_reason)
+
+    all_tests = comparison.all_tests
+    if all_tests and all_tests.interval == comparison.interval:
+        all_tests = _set_verdict(all_tests, verdict, reason)
+    elif all_tests:
+        all_tests = _withhold_verdict(all_tests, reason)
+    return replace(
+        comparison,
+        verdict=verdict,
+        verdict_reason=reason if verdict == "inconclusive" else None,
+        all_tests=all_tests,
+        metrics={name: _decide_metric(evidence, options, name) for name in comparison.metrics},
+        slices=list(map(decide_slice, comparison.slices)),
+    )
+
+
+def _set_verdict(item: D, verdict: Verdict, reason: str | None) -> D:
+    reason = reason if verdict == "inconclusive" else None
+    return replace(item, verdict=verdict, verdict_reason=reason)
+
+
+def _withhold_verdict(item: D, reason: str | None) -> D:
+    return _set_verdict(item, "inconclusive" if reason else get_verdict(item.interval), reason)
+
+
+def _compute_verdict(evidence: GateEvidence, options: GateOptions) -> _Outcome:
+    try:
+        check_evidence(evidence, options)
+        gated = compute_gate_interval(evidence, options)
+        if (verdict := get_verdict(gated.interval)) != "inconclusive":
+            check_pending_records(evidence, options)
+    except (ConflictError, InvalidRequestError) as error:
+        return _Outcome("inconclusive", str(error), False)
+    causes = [*(part.description for part in gated.parts), *gated.notes]
+    causes += ["a run is open"] * gated.is_sequential
+    has_others = gated.has_counted_parts or gated.notes or gated.is_sequential
+    return _Outcome(verdict, "; ".join(causes) or None, bool(gated.parts and not has_others))
+
+
+def _decide_metric(evidence: GateEvidence, options: GateOptions, name: str) -> ScoreDifference:
+    """Return the difference in the metric `name`, with the verdict of a gate that names it."""
+    comparison, amended = evidence.document, evidence.amended_document
+    assert isinstance(comparison, Comparison)
+    assert not isinstance(amended, Result)
+    item, score_range = comparison.metrics[name], evidence.options.get_score_range(name)
+    if name != comparison.a.metric and get_verdict(item.interval) == "inconclusive":
+        return _withhold_verdict(item, None)  # The method has not imputed its null scores.
+    has_shares = any(result.metrics[name].missing_share for result in evidence.results)
+    lacks_scores = name in comparison.incomplete_metrics and not has_shares
+    if not options.allow_incomplete and (lacks_scores or (amended and name not in amended.metrics)):
+        return _withhold_verdict(item, f"{name} lacks scores; gate it with --metric")
+    evidence = dataclasses.replace(
+        evidence,
+        document=_select_metric(comparison, name, score_range),
+        amended_document=amended and _select_metric(amended, name, score_range),
+        options=replace(evidence.options, metric=name),
+    )
+    outcome = _compute_verdict(evidence, options)
+    return _set_verdict(item, outcome.verdict, outcome.reason)
+
+
+def _select_metric(
+    comparison: Comparison, name: str, score_range: tuple[float, ...] | None
+) -> Comparison:
+    """Return `comparison` with the metric `name` in the fields that a gate reads."""
+    item, is_headline = comparison.metrics[name], name == comparison.a.metric
+
+    def select_result(result: Result) -> Result:
+        warnings = tuple(warning for warning in result.warnings if warning != "ambiguous_metric")
+        warnings += ("informative_branch_size",) * item.has_informative_branch_size
+        if is_headline:
+            return replace(result, warnings=warnings)
+        summary = result.metrics[name]
+        share = summary.missing_share
+        return replace(
+            result,
+            warnings=warnings,
+            metric=name,
+            estimate=summary.estimate,
+            interval=summary.interval,
+            score_range=score_range or ((0.0, 1.0) if summary.score_model == "pass_fail" else None),
+            missing_scores=MissingScores(count=0, share=share) if share else None,
+        )
+
+    comparison = replace(comparison, a=select_result(comparison.a), b=select_result(comparison.b))
+    if is_headline:
+        return comparison
+    return replace(
+        comparison,
+        difference=item.difference,
+        interval=item.interval,
+        distribution_free_interval=None,
+        filled_estimates=list(item.filled_estimates),
+    )

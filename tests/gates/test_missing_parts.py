@@ -1,0 +1,61 @@
+"""What a gate counts as missing beyond null scores, and what a declaration changes about it."""
+
+import pytest
+
+import forkline
+from tests.cli.test_filled_runs import build_replicates, build_seeds
+from tests.gates.builders import gate_difference, gate_records
+
+
+def build_single_task_records(test_count, trial_count, pass_period):
+    return [
+        {
+            "worker_id": f"w{test}-{trial}",
+            "lineage": ["root", f"task-{test}"],
+            "scores": {f"t{test}": (test + trial) % pass_period > 0},
+        }
+        for trial in range(trial_count)
+        for test in range(test_count)
+    ]
+
+
+def test_workers_that_omit_the_same_failures_gain_nothing():
+    records = [
+        {"worker_id": f"w{w}", "scores": {f"t{n}": 1 for n in range(400) if n < 200 or n % 10 == w}}
+        for w in range(10)
+    ]
+    assert gate_records(records, expected_tests=400).interval.lower < 0.55
+    assert not gate_records(records, expected_tests=400, repeats="planned").parts
+
+
+def test_omitted_failures_do_not_beat_a_baseline_of_one_worker():
+    records = build_seeds(5, None)
+    for index, record in enumerate(records):
+        record["scores"] = dict(list(record["scores"].items())[index % 2 :: 2])
+    comparison = forkline.compare(records, build_replicates(1))
+    assert comparison.verdict == "inconclusive"
+    assert "attempts" in comparison.verdict_reason
+
+
+def test_missing_trials_weigh_as_attempts_if_the_suite_is_known():
+    a, b = (build_single_task_records(125, 8, period)[4:] for period in (5, 2))
+    attempt_share = pytest.approx(4 / (7 * 125 + 4))
+
+    assert [part.share for part in gate_records(a, 4).parts] == [pytest.approx(4 / 129)]
+    assert [part.share for part in gate_records(a, 4, expected_tests=125).parts] == [attempt_share]
+    assert [part.share for part in gate_difference(a, b, (4, 4)).parts] == [attempt_share] * 2
+
+
+def test_shard_that_both_runs_lack_counts_once():
+    a, b = (build_single_task_records(100, 1, period)[5:] for period in (5, 2))
+    assert sum(part.share for part in gate_difference(a, b, (5, 5)).parts) == pytest.approx(0.05)
+
+
+def test_missing_worker_may_hold_only_tests_of_a_slice():
+    records = [
+        {"worker_id": f"w{w}", "scores": {f"t{w}-{n}": n > 2 for n in range(10)}}
+        | {"tags": {f"t{w}-{n}": {"half": str(n % 2)} for n in range(10)}}
+        for w in range(18)
+    ]
+    [part] = gate_records(records, 1, where={"half": "0"}).parts
+    assert part.share == pytest.approx(10 / 100)
