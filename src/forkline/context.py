@@ -138,7 +138,9 @@ async def _join_cluster(
     own_id = read_cluster_id(LocalDisk(settings.data_directory))
     may_found_cluster = own_id is None and role == REPLICA_ROLE and not settings.recover_metadata
     try:
-        stored_id = await registry.load_generation(new_cluster_id if may_found_cluster else None)
+        stored_id = await registry.load_generation(
+            new_cluster_id if may_found_cluster else None, awaits_init=not settings.auto_init
+        )
     except MetadataAccessError as error:
         raise ConfigurationError(str(error)) from error
     cluster_id = own_id or stored_id

@@ -438,6 +438,8 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[NodeStatus]
+    cluster_id: str = ""  # as in the header Forkline-Cluster-Id
+    is_restored_copy: bool = False  # a backup was restored into it, and it has not been promoted
     replication_factor: int
     is_metadata_available: bool
     # What keeps the cluster from full redundancy, with the nodes and the command that resolves it.

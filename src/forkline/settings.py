@@ -55,6 +55,10 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     # serves 80 to 95%, but replies can take seconds: journal/ingress-admission.md.
     max_refusal_ratio: float = 12
     retention_seconds: float | None = None  # delete runs this long after their seal; None: never
+    # Form a cluster on an empty store without `forkline cluster init`. `forkline node` sets it only
+    # on loopback: elsewhere, empty disks on an emptied store would deny the runs of stopped nodes.
+    # Turn it on for disposable clusters (journal/cluster-identity.md).
+    auto_init: bool = True
     recover_metadata: bool = False  # rebuild a store that is behind this node's disk
     allow_missing_nodes: bool = False  # finish that recovery without a majority of the disks
     request_timeout_seconds: float = 10.0  # submissions and metadata requests

@@ -94,9 +94,9 @@ def build_alias(url):
 def test_new_client_probes_only_urls_that_the_cluster_does_not_advertise(
     cluster, run_id, paused_url, monkeypatch
 ):
-    async def find_other_cluster(pool, own_url, url_digests, cluster_id):
-        probed_digests.update(url_digests)
-        return await find_unpatched(pool, own_url, url_digests, cluster_id)
+    async def find_other_cluster(pool, own_url, details):
+        probed_digests.update(details["unknown_url_digests"])
+        return await find_unpatched(pool, own_url, details)
 
     def list_probed_urls(urls):
         probed_digests.clear()
@@ -119,7 +119,8 @@ def test_concurrent_first_calls_share_their_probes(monkeypatch):
 
     async def check_concurrently():
         pool, digests = ConnectionPool(ClientOptions(), urls), [*map(compute_url_digest, urls)]
-        await asyncio.gather(*(pool._find_other_cluster(urls[0], digests, "a") for _ in range(50)))
+        details = {"unknown_url_digests": digests, "cluster_id": "a"}
+        await asyncio.gather(*(pool._find_other_cluster(urls[0], details) for _ in range(50)))
 
     urls, probed_urls = [f"http://node-{index}" for index in range(3)], []
     monkeypatch.setattr(ConnectionPool, "probe", record_probe)

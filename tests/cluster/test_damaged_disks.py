@@ -97,6 +97,12 @@ def test_lost_home_majority_serves_gates_and_backups_but_no_deletion(
     gate_arguments = "check", "run", "--at-least", "0"
     expected_gate = run_command(cluster, *gate_arguments)
     assert expected_gate[0] == 0, expected_gate
+
+    def assert_gate_names_lost_disks() -> None:
+        exit_code, output = run_command(cluster, *gate_arguments)
+        assert (exit_code, "lost disks of node-0, node-1" in output) == (4, True), output
+        assert run_command(cluster, *gate_arguments, "--allow-incomplete")[0] == 0
+
     for is_lost in False, True:
         cluster.stop()
         directories = [node.data_directory for node in cluster.nodes[:2]]
@@ -105,19 +111,20 @@ def test_lost_home_majority_serves_gates_and_backups_but_no_deletion(
         cluster.start()  # must return, although no open run is damaged
         refusal = send_request(cluster.nodes[2], "DELETE", "/v1/runs/run")
         assert (refusal.status_code, "accept-loss" in refusal.text) == (503, True)
-        assert run_command(cluster, *gate_arguments) == expected_gate
+        assert_gate_names_lost_disks()
         assert (
             run_command(cluster, "cluster", "backup", str(tmp_path / f"backup-{is_lost}"))[0] == 0
         )
         if is_lost:
             assert run_command(cluster, "cluster", "accept-loss", "--all", "--yes")[0] == 0
+            assert_gate_names_lost_disks()
         else:
             cluster.stop()
             for directory in directories:
                 shutil.rmtree(directory)
                 directory.with_name(f"unmounted-{directory.name}").rename(directory)
             cluster.start()
-        assert run_command(cluster, *gate_arguments) == expected_gate
+            assert run_command(cluster, *gate_arguments) == expected_gate
         with forkline.Client(cluster.urls) as client:
             assert client.get_run("run").may_lack_pin == is_lost
             assert_pools(client.get_result("run"), records)

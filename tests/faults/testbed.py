@@ -97,6 +97,7 @@ def _create_node(
         f"--name={name}",
         f"--data-dir={data_directory}",
         f"--host={host}",
+        "--auto-init",
         f"--port={ports[0]}",
         f"--metadata-urls={','.join(member.url for member in servers.etcd_members)}",
         f"--secret-file={servers.directory / 'secret'}",

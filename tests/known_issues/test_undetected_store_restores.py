@@ -17,7 +17,6 @@ from tests.simulator.test_recovery_faults import (
     start_machines,
     submit_records,
 )
-from tests.simulator.test_restored_sealed_runs import edit_labels, restore_before_change
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
@@ -27,37 +26,6 @@ from tests.simulator.unchecked_steps import (
     simulate,
     stop_cleanly,
 )
-
-
-async def submit_late_record(machine):
-    assert (await get_outcome(submit_records(machine, [1]))).startswith("run_sealed")
-
-
-@xfail_with_trigger("no remaining disk shows that the restored store lacks the change")
-@pytest.mark.parametrize("is_removed", [False, True], ids=["emptied", "removed"])
-@pytest.mark.parametrize("change_run", [pin_run, edit_labels, delete_run, submit_late_record])
-def test_change_is_not_lost_silently_with_the_store_and_a_majority(
-    change_run, is_removed, has_trigger
-):
-    async def steps(cluster):
-        outdated = cluster.machines[0]
-        majority = await restore_before_change(cluster, outdated, change_run)
-        lost_machines = majority[: 1 + has_trigger]
-        if is_removed:
-            await start_machines([outdated, cluster.add_node(), cluster.add_node()])
-            for machine in lost_machines:
-                await remove_node(outdated, machine.node_name)
-        else:
-            for machine in lost_machines:
-                delete_files(machine, "")
-            await start_machines(cluster.machines)
-        # A node that refuses the store starts no ingress.
-        if outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
-            run = await get_run(outdated)
-            has_change = run.is_pinned or run.labels or run.has_late_records
-            assert_correct(has_change or run.lost_disks, run)
-
-    simulate(steps)
 
 
 @xfail_with_trigger("no remaining disk shows that the restored store lacks the run")

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from forkline.node.linux_host import LinuxHost
 from forkline.replication.recovery.checkpoints import Checkpointer
 from forkline.replication.recovery.disk_history import Checkpoint
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.recovery.local_checkpoint import LocalCheckpoint, declare_current
 from forkline.storage.disk import Inode, LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
 from tests.storage.test_batch_store import build_batch, open_store
@@ -99,3 +99,28 @@ def test_marker_that_a_full_disk_cannot_rename_proves_nothing(tmp_path, monkeypa
 
     monkeypatch.setattr(LocalDisk, "rename", rename_until_copied)
     assert not is_current_after(RESTORE_COMMANDS[0], tmp_path)
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+@pytest.mark.parametrize(
+    "command", ["chmod -R g+r .", 'chown -R "$(id -u)" .', "cp -al . ../links"]
+)
+def test_attribute_change_without_inode_generations_needs_a_declaration(
+    tmp_path, monkeypatch, command, is_declared
+):
+    def omit_generation(disk, path):
+        return identify_inode(disk, path)._replace(generation=b"")
+
+    identify_inode = LocalDisk.identify_inode
+    monkeypatch.setattr(LocalDisk, "identify_inode", omit_generation)
+    assert not is_current_after(command, tmp_path)
+    if is_declared:
+        declare_current(LocalDisk(str(tmp_path / "node")))
+    assert asyncio.run(is_disk_current(tmp_path / "node")) == is_declared
+
+
+def test_declaration_does_not_apply_to_a_copy_of_the_directory(tmp_path):
+    asyncio.run(run_epoch(tmp_path / "node", 9, 8, has_later_vote=False))
+    declare_current(LocalDisk(str(tmp_path / "node")))
+    shutil.copytree(tmp_path / "node", tmp_path / "copy")
+    assert not asyncio.run(is_disk_current(tmp_path / "copy"))

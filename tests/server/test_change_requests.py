@@ -16,6 +16,8 @@ COMMUTING_NAMES = (
     "submit_records",
     "create_run",
     "start_scrub",
+    "initialize_cluster",
+    "promote_cluster",
     "restore_records",
     "begin_restore",
 )

@@ -80,6 +80,8 @@ CALLS = [
     ("put", f"{NODE}/drain", 409, {}),
     ("delete", f"{NODE}/drain", 204, {}),
     ("delete", NODE, 409, {}),
+    ("post", "/v1/cluster/init", 204, {}),
+    ("post", "/v1/cluster/promote", 204, {}),
     ("post", "/v1/cluster/scrub", 204, {}),
     ("post", "/v1/cluster/accept_loss", 200, {"json": {"all_runs": True}}),
     ("post", "/v1/cluster/accept_loss", 404, {"json": {"run_ids": ["unknown"]}}),

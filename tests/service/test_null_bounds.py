@@ -29,7 +29,9 @@ def test_null_bound_fails_no_description():
     runs = [build_sealed_run(result, upper) for upper in (float("inf"), result.interval.upper)]
     context, reducers = mock.Mock(), mock.Mock(count_progress=mock.AsyncMock(return_value=[]))
     context.directory.get_node = mock.AsyncMock(return_value=Node(name="a", url="http://a"))
-    infos = asyncio.run(describe_runs(mock.Mock(context=context, reducers=reducers), runs))
+    lifecycle = mock.Mock(context=context, reducers=reducers)
+    lifecycle.runs.homes.list_lost_disks.return_value = [[], []]
+    infos = asyncio.run(describe_runs(lifecycle, runs))
     assert [info.interval for info in infos] == [None, result.interval]
     assert [info.estimate for info in infos] == [0.5, 0.5]
 

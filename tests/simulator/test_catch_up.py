@@ -9,6 +9,7 @@ from forkline.service import roster
 from forkline.service.cluster_service import ClusterService
 from forkline.storage import archive_store
 from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.log import LOG_DIRECTORY
 from tests.simulator import progress
 from tests.simulator.client import read_export
 from tests.simulator.cluster import Cluster, Machine
@@ -81,6 +82,8 @@ async def lose_archive_everywhere(cluster: Cluster) -> None:
     """Leave all machines stopped."""
     await create_sealed_run(cluster.machines[0])
     await asyncio.sleep(5)
+    for machine in cluster.machines:
+        machine.file_system.sync_directory(LOG_DIRECTORY)  # or the freed segments may return
     await stop_cleanly(cluster.machines)
     for machine in cluster.machines:
         delete_files(machine, "archives/")

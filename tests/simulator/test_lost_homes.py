@@ -82,7 +82,7 @@ def test_empty_majority_serves_reads_and_refuses_changes_and_absences():
         await start_machines(cluster.machines)
         await accept_losses(survivor)
         run = await get_run(survivor)
-        assert (run.lost_disks, run.may_lack_pin) == ([], True)
+        assert (run.lost_disks, run.may_lack_pin) == (["n1", "n2"], True)
         assert (await get_run(survivor, "open")).lost_disks == ["n1", "n2"]
         await create_sealed_run(survivor, "later")
         assert not (await get_run(survivor, "later")).may_lack_pin
@@ -151,7 +151,7 @@ def test_removal_of_a_home_majority_marks_its_runs_before_they_are_served():
         for machine in majority:
             await remove_node(outdated, machine.node_name)
         run = await get_run(outdated)
-        assert (run.lost_disks, run.may_lack_pin) == ([], True)
+        assert (run.lost_disks, run.may_lack_pin) == (["n1", "n2"], True)
 
     simulate(steps)
 

@@ -4,7 +4,15 @@ import pytest
 
 from forkline.schema import RunFilter
 from forkline.service.request_guard import MAX_LOGGED_KEYS
-from tests.simulator.test_recovery_faults import RUN_ID, call_ingress, recover_store, start_machines
+from tests.simulator.test_recovery_faults import (
+    RUN_ID,
+    call_ingress,
+    delete_files,
+    recover_store,
+    remove_node,
+    start_machines,
+    submit_records,
+)
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
@@ -100,5 +108,36 @@ def test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one(
         await recover_store(cluster, cluster.metadata.take_image())
         for machine in cluster.machines:
             assert (await get_run(machine)).labels.get("stage") == "final"
+
+    simulate(steps)
+
+
+async def submit_late_record(machine):
+    assert (await get_outcome(submit_records(machine, [1]))).startswith("run_sealed")
+
+
+@pytest.mark.parametrize("lost_count", [1, 2])
+@pytest.mark.parametrize("is_removed", [False, True], ids=["emptied", "removed"])
+@pytest.mark.parametrize("change_run", [pin_run, edit_labels, delete_run, submit_late_record])
+def test_change_is_not_lost_silently_with_the_store_and_a_majority(
+    change_run, is_removed, lost_count
+):
+    async def steps(cluster):
+        outdated = cluster.machines[0]
+        majority = await restore_before_change(cluster, outdated, change_run)
+        lost_machines = majority[:lost_count]
+        if is_removed:
+            await start_machines([outdated, cluster.add_node(), cluster.add_node()])
+            for machine in lost_machines:
+                await remove_node(outdated, machine.node_name)
+        else:
+            for machine in lost_machines:
+                delete_files(machine, "")
+            await start_machines(cluster.machines)
+        # A node that refuses the store starts no ingress.
+        if outdated.ingress and await get_outcome(get_run(outdated)) == "ok":
+            run = await get_run(outdated)
+            has_change = run.is_pinned or run.labels or run.has_late_records
+            assert has_change or run.lost_disks, run
 
     simulate(steps)

@@ -72,6 +72,7 @@ app.add_typer(
     _build_group(
         "Start a local cluster, or inspect and maintain one.",
         up=cluster_up.start_cluster,
+        init=cluster_commands.initialize_cluster,
         status=cluster_commands.show_status,
         drain=cluster_commands.drain_node,
         undrain=cluster_commands.undrain_node,
@@ -79,7 +80,9 @@ app.add_typer(
         scrub=cluster_commands.start_scrub,
         backup=backup_commands.back_up_cluster,
         restore=backup_commands.restore_cluster,
+        promote=cluster_commands.promote_cluster,
         accept_loss=cluster_commands.accept_losses,
+        mark_current=cluster_commands.mark_current,
     ),
     name="cluster",
 )

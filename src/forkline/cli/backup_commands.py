@@ -66,7 +66,10 @@ def restore_cluster(
             "error",
         )
         raise typer.Exit(max(map(get_exit_code, errors.values())))
-    message = f"Restored {summary.manifest_path}: {_format_counts(summary.run_counts)}."
+    message = (
+        f"Restored {summary.manifest_path}: {_format_counts(summary.run_counts)}. "
+        "If this cluster replaces the original, run `forkline cluster promote`."
+    )
     document = {
         "manifest": str(summary.manifest_path),
         "run_counts": summary.run_counts,

@@ -1,5 +1,7 @@
 """`forkline cluster`: the state and membership of a running cluster."""
 
+import time
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -10,16 +12,71 @@ from forkline.cli.output import print_outcome
 from forkline.cli.text import print_json
 from forkline.errors import InvalidRequestError
 
+STATUS_POLL_SECONDS = 0.5
+
 NodeName = Annotated[str, typer.Argument(metavar="NODE", help="The node's name.")]
 
 
-def show_status(connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
+def initialize_cluster(connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
+    """Let new nodes form a cluster. Run it once, and never after etcd has lost its data."""
+    with connection.open_client() as client:
+        client.initialize_cluster()
+        cluster_id = client.get_cluster_status().cluster_id
+    message = f"The cluster is initialized. Give its clients FORKLINE_CLUSTER_ID={cluster_id}"
+    print_outcome(message, {"cluster_id": cluster_id}, as_json)
+
+
+def promote_cluster(connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
+    """Declare that a cluster restored from a backup has replaced its original."""
+    with connection.open_client() as client:
+        client.promote_cluster()
+        cluster_id = client.get_cluster_status().cluster_id
+    message = f"The cluster is promoted. Give its clients FORKLINE_CLUSTER_ID={cluster_id}"
+    print_outcome(message, {"cluster_id": cluster_id}, as_json)
+
+
+def mark_current(
+    data_directory: Annotated[
+        Path,
+        typer.Argument(
+            exists=True, file_okay=False, metavar="DIRECTORY", help="A stopped node's --data-dir."
+        ),
+    ],
+    yes: YesFlag = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Declare that a data directory has its node's last writes, although it looks like a copy.
+
+    The node's next start trusts the directory. A false declaration can lose records silently.
+    """
+    from forkline.node.current_directory import mark_directory_current
+
+    require_confirmation(
+        f"Has {data_directory} every write of its node, and will no other copy of it start?", yes
+    )
+    epoch = mark_directory_current(data_directory)
+    message = f"Marked {data_directory} as current for the node's next start."
+    print_outcome(message, {"data_dir": str(data_directory), "epoch": epoch}, as_json)
+
+
+def show_status(
+    connection: ConnectionOptions,
+    wait_seconds: Annotated[
+        float,
+        typer.Option("--wait", min=0, metavar="SECONDS", help="Wait this long for it to pass."),
+    ] = 0,
+    as_json: JsonFlag = False,
+) -> None:
     """Show every node. Exits with 1 unless all are ready and hold all their archives."""
     from forkline.cli.cluster_views import render_cluster
     from forkline.cli.terminal import print_sections
 
     with connection.open_client() as client:
-        status = client.get_cluster_status()
+        deadline = time.monotonic() + wait_seconds
+        while (
+            not (status := client.get_cluster_status()).is_healthy and time.monotonic() < deadline
+        ):
+            time.sleep(STATUS_POLL_SECONDS)
     if as_json:
         print_json(status)
     else:

@@ -82,7 +82,7 @@ def start_cluster(
         typer.echo(f"Ready: see {cluster.cluster_file}. Press Ctrl-C to stop.", err=True)
         typer.echo(f"export FORKLINE_URL={','.join(cluster.urls)}")
         if any(process.has_damaged_majority() for process in cluster.nodes):
-            typer.echo("Some runs have lost their disks; see `forkline cluster status`.", err=True)
+            typer.echo("Some nodes need an operator; see `forkline cluster status`.", err=True)
         report_exits([*cluster.nodes, *cluster.metadata.etcd_members])
 
 

@@ -73,8 +73,11 @@ def render_cluster(status: ClusterStatus) -> list[RenderableType]:
         f"{status.replication_factor}, metadata store "
         f"{'available' if status.is_metadata_available else 'UNAVAILABLE'}"
     )
+    identity = f"Cluster ID {status.cluster_id}"
+    if status.is_restored_copy:
+        identity += ", a restored copy until `forkline cluster promote`"
     problems = [build_text(problem, "bold red") for problem in status.problems]
-    return [build_table(headers, map(_build_node_row, status.nodes)), summary, *problems]
+    return [build_table(headers, map(_build_node_row, status.nodes)), identity, summary, *problems]
 
 
 def _build_node_row(node: NodeStatus) -> list[Cell]:

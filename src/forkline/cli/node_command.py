@@ -195,6 +195,14 @@ def run_node_command(
             "reduce-timeout-seconds", "Deadline of a read or a seal.", MIN_DURATION_SECONDS
         ),
     ] = DEFAULTS.reduce_timeout_seconds,
+    auto_init: Annotated[
+        bool | None,
+        typer.Option(
+            "--auto-init/--no-auto-init",
+            envvar="FORKLINE_AUTO_INIT",
+            help="Form a new cluster without `forkline cluster init`. Default: only on loopback.",
+        ),
+    ] = None,
     recover_metadata: RecoverMetadata = False,
     allow_missing_nodes: AllowMissingNodes = False,
 ) -> None:
@@ -240,6 +248,7 @@ def run_node_command(
         max_connections=max_connections,
         max_refusal_ratio=max_refusal_ratio,
         retention_seconds=retention_seconds,
+        auto_init=configuration.is_loopback_host(host) if auto_init is None else auto_init,
         recover_metadata=recover_metadata,
         allow_missing_nodes=allow_missing_nodes,
         request_timeout_seconds=request_timeout_seconds,

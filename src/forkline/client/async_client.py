@@ -461,6 +461,14 @@ class AsyncClient:
         """Return the state of every node."""
         return await self._fetch_document(ApiRequest("GET", "/v1/cluster"), ClusterStatus)
 
+    async def initialize_cluster(self) -> None:
+        """Let new nodes form a cluster. Never call it after etcd has lost its data."""
+        await self._get_session().send(ApiRequest("POST", "/v1/cluster/init"))
+
+    async def promote_cluster(self) -> None:
+        """Declare that a cluster restored from a backup has replaced its original."""
+        await self._get_session().send(ApiRequest("POST", "/v1/cluster/promote"))
+
     async def drain_node(self, name: str) -> None:
         """Assign the node no new runs, and move its sealed runs to other nodes."""
         await self._send_change(ApiRequest("PUT", _build_node_path(name) + "/drain"))
@@ -508,7 +516,7 @@ class AsyncClient:
         if self._session is None or self._loop is not loop:
             cluster_id = self._session.pool.cluster_id if self._session else ""
             self._session, self._loop = ClientSession(self.urls, self._options), loop
-            self._session.pool.cluster_id = cluster_id
+            self._session.pool.cluster_id = cluster_id or self._options.cluster_id or ""
         return self._session
 
 

@@ -24,6 +24,7 @@ class ClientArguments(TypedDict, total=False):
 
     token: str | None
     ca_file: str | os.PathLike[str] | None
+    cluster_id: str | None
     timeout_seconds: float
     reduce_timeout_seconds: float
     connect_timeout_seconds: float | None
@@ -42,6 +43,8 @@ class ClientOptions:
         token: Bearer token. Default: `FORKLINE_TOKEN`.
         ca_file: PEM file of the authority that signed the nodes' certificates. Default:
             `FORKLINE_CA_FILE`, or else the system's authorities.
+        cluster_id: The only cluster that may execute requests, from `forkline cluster status`.
+            Default: `FORKLINE_CLUSTER_ID`, or else the cluster that answers first.
         timeout_seconds: Deadline of a request, retries included. In `submit_many` it applies to
             each batch.
         reduce_timeout_seconds: The same for results, seals and explanations, and the longest
@@ -61,6 +64,7 @@ class ClientOptions:
 
     token: str | None = field(default=None, repr=False)
     ca_file: str | os.PathLike[str] | None = None
+    cluster_id: str | None = None
     timeout_seconds: float = 30.0
     reduce_timeout_seconds: float = 300.0
     connect_timeout_seconds: float | None = None
@@ -79,6 +83,14 @@ class ClientOptions:
         if not re.fullmatch(_VISIBLE_ASCII, self.token):
             raise InvalidRequestError("token must be printable ASCII without spaces")
         self.ca_file = os.fspath(self.ca_file or os.environ.get("FORKLINE_CA_FILE", "")) or None
+        if self.cluster_id is None:
+            self.cluster_id = os.environ.get("FORKLINE_CLUSTER_ID", "")
+        self.cluster_id = str(self.cluster_id).strip().lower()
+        if not re.fullmatch("([0-9a-f]{32})?", self.cluster_id):
+            raise InvalidRequestError(
+                "cluster_id (FORKLINE_CLUSTER_ID) must be the 32 hexadecimal digits that "
+                f"`forkline cluster status` shows, got {self.cluster_id[:100]!r}"
+            )
         if not (isinstance(self.max_concurrency, int) and self.max_concurrency >= 1):
             raise InvalidRequestError(
                 f"max_concurrency must be an integer of at least 1, got {self.max_concurrency!r}"

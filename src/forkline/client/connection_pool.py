@@ -5,9 +5,9 @@ import contextlib
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, TypeVar
 from urllib.parse import SplitResult, quote, urlsplit
 
 import msgspec
@@ -190,12 +190,8 @@ class ConnectionPool:
         """
         outcome = await self._send_once(url, request, on_send, on_silence)
         details = outcome.error.details if isinstance(outcome, AttemptFailure) else {}
-        if digests := details.get("unknown_url_digests"):
-            if other_url := await self._find_other_cluster(url, digests, details["cluster_id"]):
-                message = (
-                    f"{url} and {other_url} belong to different clusters; "
-                    "give the client the URLs of one cluster"
-                )
+        if details.get("unknown_url_digests"):
+            if message := await self._find_other_cluster(url, details):
                 return AttemptFailure(WrongClusterError(message), RetryScope.NOWHERE, True)
             self._unchecked_urls = ()
             outcome = await self._send_once(url, request, on_silence=on_silence)
@@ -207,20 +203,29 @@ class ConnectionPool:
         route = self._routes.get(url)
         return url.startswith("https://") and not (route and route.has_idle_connection())
 
-    async def _find_other_cluster(
-        self, own_url: str, url_digests: list[str], cluster_id: str
-    ) -> str | None:
-        """Return a URL of `url_digests` that answers with another ID than `cluster_id`, if any."""
-        options = self._options
+    async def _find_other_cluster(self, own_url: str, details: Mapping[str, Any]) -> str | None:
+        """Probe the URLs that a refusal's `details` call unknown. Return any reason to stop."""
+        options, url_digests = self._options, details["unknown_url_digests"]
         seconds = min(
             UNKNOWN_URL_TIMEOUT_SECONDS + options.failover_seconds, options.timeout_seconds / 2
         )
         urls = [url for url in self._unchecked_urls if compute_url_digest(url) in url_digests]
-        probes = [self._start_identity_probe(url, seconds) for url in urls if url != own_url]
+        probes = {url: self._start_identity_probe(url, seconds) for url in urls if url != own_url}
         if probes:
-            await asyncio.wait(probes)
-        replies = [probe.result() for probe in probes]
-        return next((r.url for r in replies if r and r.cluster_id not in ("", cluster_id)), None)
+            await asyncio.wait(probes.values())
+        for url, probe in probes.items():
+            if (reply := probe.result()) and reply.cluster_id not in ("", details["cluster_id"]):
+                return (
+                    f"{own_url} and {url} belong to different clusters; "
+                    "give the client the URLs of one cluster"
+                )
+            if reply is None and details.get("is_restored_copy"):
+                return (
+                    f"{own_url} belongs to a restored copy, and {url}, which does not answer, may "
+                    "belong to its original. Give the client the URLs of one cluster; or, if the "
+                    f"copy replaces the original, run `forkline cluster promote --url {own_url}`"
+                )
+        return None
 
     def _start_identity_probe(self, url: str, seconds: float) -> asyncio.Task[ApiReply | None]:
         """Concurrent first calls share one probe, and so one connection, for each URL."""

@@ -150,8 +150,9 @@ def classify_other_cluster(
 ) -> AttemptFailure:
     """Classify the reply of another cluster, which executes a request that names no cluster."""
     message = (
-        f"{url} belongs to cluster {cluster_id}, but this client has used cluster {expected_id}; "
-        "give it the URLs of one cluster, or create a new client if the cluster was replaced"
+        f"{url} belongs to cluster {cluster_id}, but this client is bound to {expected_id}; "
+        "give it the URLs of one cluster. If the cluster was replaced, update any "
+        "FORKLINE_CLUSTER_ID and create a new client"
     )
     is_refused = status == errors.WrongClusterError.status
     error = errors.WrongClusterError(message) if is_refused else UnavailableError(message)

@@ -184,6 +184,8 @@ class Client:
     undrain_node = _wrap_method(AsyncClient.undrain_node)
     remove_node = _wrap_method(AsyncClient.remove_node)
     accept_losses = _wrap_method(AsyncClient.accept_losses)
+    initialize_cluster = _wrap_method(AsyncClient.initialize_cluster)
+    promote_cluster = _wrap_method(AsyncClient.promote_cluster)
     start_scrub = _wrap_method(AsyncClient.start_scrub)
 
     # The methods below run the caller's iterators and callbacks, and decode records, in the

@@ -208,7 +208,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     has_checksum: bool = False
     request_logs: RequestLogs = {}
     missing_witnesses: MissingDisks | None = None  # those of its home group
-    may_lack_late_streams: bool = False  # they are a majority, which may have known its seal
+    may_lack_late_streams: bool = False  # they are a majority, which may have known any change
     uncertain_pin_version: int = 0  # every pin or unpin since then has a higher `pin_version`
     is_restored_with_uncertain_pin: bool = False  # its backup had `may_lack_pin`; until a pin edit
 

@@ -3,6 +3,7 @@
 Keys, under one prefix:
 
     cluster_id
+    awaits_init           and restored_copy: see `forkline.metadata.cluster_flags`
     generation            absent until a node finds the store stale, or recovers it
     generation/ID         empty; written with cluster_id when that generation begins
     former_cluster        see `forkline.replication.witness.former_cluster`
@@ -36,6 +37,7 @@ from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 from msgspec.structs import replace
 
 from forkline.errors import RunNotFoundError, UnavailableError
+from forkline.metadata.cluster_flags import AWAITS_INIT_KEY
 from forkline.metadata.damage import DamagedEntryError, decode_entry, require_key_suffix
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.history import merge_nodes
@@ -161,13 +163,19 @@ class Registry:
         entry = await self.store.get(key)
         return (decode_entry(entry, value_type), entry.revision) if entry else (None, 0)
 
-    async def load_generation(self, proposed_cluster_id: bytes | None) -> bytes | None:
+    async def load_generation(
+        self, proposed_cluster_id: bytes | None, *, awaits_init: bool = False
+    ) -> bytes | None:
         """Adopt the store's generation, and return its cluster's ID, if it has one.
 
-        The first `proposed_cluster_id` that reaches an empty store becomes that ID.
+        The first `proposed_cluster_id` that reaches an empty store becomes that ID. With
+        `awaits_init`, that new cluster serves nothing until an operator initializes it.
         """
         while (cluster := await self.store.get(CLUSTER_ID_KEY)) is None and proposed_cluster_id:
-            await self.store.commit({CLUSTER_ID_KEY: 0}, {CLUSTER_ID_KEY: proposed_cluster_id})
+            flags = {AWAITS_INIT_KEY: b""} if awaits_init else {}
+            await self.store.commit(
+                {CLUSTER_ID_KEY: 0}, {CLUSTER_ID_KEY: proposed_cluster_id, **flags}
+            )
         self.adopt_generation(cluster, await self.store.get(GENERATION_KEY))
         return cluster.value if cluster else None
 

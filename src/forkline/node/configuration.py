@@ -72,8 +72,13 @@ def validate_settings(settings: NodeSettings) -> None:
     _validate_tls_files("metadata_tls", settings.metadata_tls)
 
 
+def is_loopback_host(host: str) -> bool:
+    """Whether the listen address `host` is reachable only from this machine."""
+    return _resolve_host("host", host).is_loopback
+
+
 def _validate_addresses(settings: NodeSettings) -> None:
-    if settings.secret is None and not _resolve_host("host", settings.host).is_loopback:
+    if settings.secret is None and not is_loopback_host(settings.host):
         raise ConfigurationError(
             f"host {settings.host!r} is not a loopback address, so a secret is required: "
             "set --secret-file or FORKLINE_SECRET"

@@ -197,7 +197,7 @@ class LocalCluster:
             name=name,
             url=f"{'https' if self.tls else 'http'}://{LOOPBACK_HOST}:{port}",
             data_directory=self.data_directory / name,
-            command=[*command, *self._node_arguments],
+            command=[*command, "--auto-init", *self._node_arguments],
             log_path=self.data_directory / "logs" / f"{name}.log",
             ready_path="/readyz",
             ssl_context=ssl.create_default_context(cafile=self.tls.ca_file) if self.tls else None,

@@ -26,7 +26,7 @@ PROBE_TIMEOUT_SECONDS = 2.0
 LOG_TAIL_LINE_COUNT = 20
 INFO_LEVEL_FIELD = '"level": "info"'
 # The command alone configures a process, whatever the caller's shell has exported.
-IGNORED_ENVIRONMENT_PREFIXES = ("FORKLINE_", "ETCD_")
+IGNORED_ENVIRONMENT_PREFIXES = ("FORKLINE_", "ETCD_", "NOTIFY_SOCKET")
 
 # `exit_with_parent` follows the forking thread, so fork from one that lasts as long as the process.
 _spawner = ThreadPoolExecutor(max_workers=1, thread_name_prefix="spawner")

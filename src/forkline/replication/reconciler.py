@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from forkline.batch_sets import omit_unfinished_transactions
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunNotFoundError, StorageFullError, UnavailableError
+from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.archive_placement import get_membership
@@ -29,6 +30,7 @@ from forkline.replication.replica_messages import (
     Blocker,
     CheckArchive,
     CheckLastCopies,
+    CheckRestoredCopy,
     CountUnderReplicatedRuns,
     GetLoad,
     GetStatus,
@@ -101,6 +103,7 @@ class Reconciler:
         self.poller = MetadataPoller(replica, witness, self._has_work)
         self._replica = replica
         self._is_ballast_verified = False
+        self._is_restored_copy = False
         self._registry = replica.context.registry
         self._archiver = archiver
         self._witness = witness
@@ -148,6 +151,7 @@ class Reconciler:
         return {
             ApplyRun: self.apply_run,
             CheckLastCopies: self.check_last_copies,
+            CheckRestoredCopy: self.check_restored_copy,
             CountUnderReplicatedRuns: self.count_under_replicated_runs,
             GetLoad: self.get_load,
             GetStatus: self.get_status,
@@ -207,11 +211,20 @@ class Reconciler:
         replica.require_current_epoch()
 
     async def _poll_forever(self, jobs: Jobs[str]) -> NoReturn:
-        """Start both polls together, so that they share one request to the store."""
+        """Start the polls together, so that they share one request to the store."""
         while True:
             jobs.start("poll of nodes", self._poll_nodes)
             jobs.start("poll of runs", self.poller.poll_notifications)
+            jobs.start("poll of the copy flag", self._poll_copy_flag)
             await asyncio.sleep(self._compute_poll_interval())
+
+    async def _poll_copy_flag(self) -> None:
+        self._is_restored_copy = await self._registry.store.get(RESTORED_COPY_KEY) is not None
+
+    async def check_restored_copy(self, request: CheckRestoredCopy) -> bool:
+        if request.reads_store:
+            await self._poll_copy_flag()
+        return self._is_restored_copy
 
     def _compute_poll_interval(self) -> float:
         return max(POLL_INTERVAL_SECONDS, len(self._member_names) / MAX_POLLS_PER_SECOND)
@@ -302,7 +315,7 @@ class Reconciler:
             blocked_run_count=len(replica.blockers),
             damaged_run_count=sum(bool(o.damaged_nodes) for o in replica.blockers.values()),
             archive_count=len(replica.archives.sizes),
-            archive_bytes=sum(replica.archives.sizes.values()),
+            archive_bytes=replica.archives.total_bytes,
             log_bytes=sum(segment.size for segment in log.segments.values()),
             free_bytes=log.disk.get_free_bytes(),
             is_storage_full=replica.is_storage_full(),

@@ -250,6 +250,12 @@ class GetStatus(PeerRequest, frozen=True):
     membership_key: tuple[int, int] | None = None  # and only under this `Membership.compute_key`
 
 
+class CheckRestoredCopy(PeerRequest, frozen=True):
+    """Reply: whether the cluster is a restored copy, as of the replica's last poll."""
+
+    reads_store: bool = False  # poll first
+
+
 class GetLoad(PeerRequest, frozen=True):
     """Reply: `NodeLoad`."""
 

@@ -1,30 +1,45 @@
-"""The URLs that the cluster's nodes advertise, as far as one ingress process knows them."""
+"""What one ingress process tells a new client about the URLs that the client lists."""
 
 import contextlib
 
-from forkline.concurrency import BackgroundTasks
+from forkline.concurrency import BackgroundTasks, repeat_forever
+from forkline.context import NodeContext
 from forkline.errors import UnavailableError
-from forkline.metadata.directory import NodeDirectory
+from forkline.replication.replica_messages import CheckRestoredCopy
+from forkline.rpc.transport import Endpoint
+from forkline.service.cluster_identity import COPY_FLAG_POLL_SECONDS, COPY_FLAG_TIMEOUT_SECONDS
 from forkline.url_digests import compute_url_digest
 
 
 class AdvertisedUrls:
     """Answers from the cached directory. An outdated one costs a client only a round of probes."""
 
-    def __init__(self, directory: NodeDirectory, node_name: str) -> None:
-        self._directory = directory
-        self._node_name = node_name
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._is_restored_copy = False
         self._tasks = BackgroundTasks()
         self._refresh_task = self._tasks.start(self._refresh_directory())
+        self._tasks.start(repeat_forever(self._refresh_copy_flag, COPY_FLAG_POLL_SECONDS))
 
     def list_unknown_digests(self, digests: list[str]) -> list[str]:
         """Return those of a client's URL `digests` that it must probe for another cluster."""
-        known = {compute_url_digest(node.url) for node in self._directory.nodes.values()}
+        known = {compute_url_digest(node.url) for node in self._context.directory.nodes.values()}
         unknown = [digest for digest in digests if digest not in known]
         if unknown and self._refresh_task.done():
             self._refresh_task = self._tasks.start(self._refresh_directory())
         return unknown
 
+    def is_restored_copy(self) -> bool:
+        """Whether an unknown URL that is silent may belong to this cluster's original."""
+        return self._is_restored_copy
+
     async def _refresh_directory(self) -> None:
         with contextlib.suppress(UnavailableError):
-            await self._directory.get_node(self._node_name)
+            await self._context.directory.get_node(self._context.settings.name)
+
+    async def _refresh_copy_flag(self) -> None:
+        endpoint = Endpoint(self._context.settings.name)
+        with contextlib.suppress(UnavailableError):
+            self._is_restored_copy = await self._context.transport.call(
+                endpoint, CheckRestoredCopy(), bool, COPY_FLAG_TIMEOUT_SECONDS
+            )

@@ -1,6 +1,5 @@
 """From a request's bytes to its handler: routing, access control and admission."""
 
-import hashlib
 import logging
 import re
 import time
@@ -36,6 +35,7 @@ from forkline.server.openapi import build_openapi_document
 from forkline.server.routes import ROUTES, SUBMIT_ROUTE
 from forkline.server.routing import UNMATCHED_ROUTE_NAME, Route, match_route, parse_query
 from forkline.server.submission import Submitter, build_acknowledgement
+from forkline.service.cluster_identity import format_cluster_id
 from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.settings import NodeSettings
@@ -63,10 +63,11 @@ class Application:
         metrics: Metrics,
         cluster_id: bytes,
         list_unknown_digests: Callable[[list[str]], list[str]],
+        is_restored_copy: Callable[[], bool] = lambda: False,
     ) -> None:
         self._list_unknown_digests = list_unknown_digests
-        # A hash, because the keys of the peer protocol derive from the ID itself.
-        self._cluster_id = hashlib.sha256(b"forkline HTTP API" + cluster_id).hexdigest()[:32]
+        self._is_restored_copy = is_restored_copy
+        self._cluster_id = format_cluster_id(cluster_id)
         self.common_headers = f"{CLUSTER_ID_HEADER}: {self._cluster_id}\r\n".encode()
         self.signing_key = derive_signing_key(settings.secret) if settings.secret else None
         self._access = AccessPolicy(settings)
@@ -161,6 +162,7 @@ class Application:
                 f"cluster {self._cluster_id}",
                 cluster_id=self._cluster_id,
                 unknown_url_digests=unknown_digests,
+                is_restored_copy=self._is_restored_copy(),
             )
 
     def _build_request(self, head_bytes: bytes) -> HttpRequest:

@@ -284,6 +284,18 @@ async def remove_node(backend: Backend, request: HttpRequest, body: bytes) -> Re
     return NO_CONTENT
 
 
+async def initialize_cluster(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Let new nodes form a cluster. Has no effect on an initialized one."""
+    await backend.cluster.initialize()
+    return NO_CONTENT
+
+
+async def promote_cluster(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Declare that a cluster restored from a backup has replaced its original."""
+    await backend.cluster.promote()
+    return NO_CONTENT
+
+
 async def start_scrub(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Make every node verify its stored data in the background, and repair it from peers."""
     await backend.cluster.start_scrub()
@@ -303,7 +315,7 @@ async def check_health(backend: Backend, request: HttpRequest, body: bytes) -> R
 
 
 async def check_readiness(backend: Backend, request: HttpRequest, body: bytes) -> Response:
-    """Succeed if the node is caught up, so that it counts toward every quorum."""
+    """Succeed if the node is caught up, so that any one other node may be stopped or wiped."""
     await backend.cluster.check_ready()
     return _OK
 

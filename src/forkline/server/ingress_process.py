@@ -3,6 +3,7 @@
 import asyncio
 import socket
 
+from forkline.concurrency import BackgroundTasks
 from forkline.context import NodeContext
 from forkline.reduce.client import ReducerClient
 from forkline.server.advertised_urls import AdvertisedUrls
@@ -11,6 +12,7 @@ from forkline.server.http.http_limits import derive_limits
 from forkline.server.http.http_server import HttpServer
 from forkline.server.metrics import Metrics
 from forkline.server.routes import ROUTES
+from forkline.server.systemd import notify_when_ready
 from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.tls import create_server_context
@@ -31,13 +33,23 @@ async def run_ingress(
     settings = context.settings
     metrics = Metrics([route.name for route in ROUTES], metrics_fd, settings.ingress_count, slot)
     runs = RunService(context, ReducerClient(context))
-    cluster, urls = ClusterService(context), AdvertisedUrls(context.directory, settings.name)
+    cluster, urls = ClusterService(context), AdvertisedUrls(context)
     application = Application(
-        settings, runs, cluster, metrics, context.cluster_id, urls.list_unknown_digests
+        settings,
+        runs,
+        cluster,
+        metrics,
+        context.cluster_id,
+        urls.list_unknown_digests,
+        urls.is_restored_copy,
     )
     tls_context = create_server_context(settings.tls)
     if tls_context is not None:
         # Only the process that issued a ticket could resume its session, and most clients never do.
         tls_context.num_tickets = 0
     server = HttpServer(application, derive_limits(settings), metrics, listener, tls_context)
+    tasks = BackgroundTasks()
+    if slot == 0:
+        tasks.start(notify_when_ready(cluster))
     await server.serve_requests(stop, settings.request_timeout_seconds)
+    await tasks.cancel_all()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from forkline.concurrency import Coalescer
 from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
+from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run, get_replication_factor
@@ -29,13 +30,22 @@ from forkline.replication.replica_messages import (
 )
 from forkline.replication.witness.confirmation import StoreAudit
 from forkline.replication.witness.handoff import describe_handoff
-from forkline.replication.witness.homes import FORMING_CLUSTER_MESSAGE
+from forkline.replication.witness.homes import (
+    FORMING_CLUSTER_MESSAGE,
+    UNINITIALIZED_MESSAGE,
+    awaits_init,
+)
 from forkline.replication.witness.lost_homes import describe_lost_home, find_lost_homes
 from forkline.replication.witness.run_counts import UnderReplicatedCounts
 from forkline.replication.witness.store_witness import RECOVERY_HINT
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
 from forkline.schema import ClusterStatus, NodeStatus, ReplicaStatus
+from forkline.service.cluster_identity import (
+    format_cluster_id,
+    initialize_cluster,
+    set_restored_copy,
+)
 from forkline.service.request_guard import REQUEST_WITHOUT_ID, ChangeRequest, ClusterRequestGuard
 from forkline.service.request_ids import issue_cluster_request_id
 
@@ -87,11 +97,14 @@ class ClusterService:
 
     async def get_status(self) -> ClusterStatus:
         is_metadata_available, layout = True, Layout()
+        is_uninitialized = is_restored_copy = False
         problems: list[str] = []
         try:
             async with asyncio.timeout(METADATA_TIMEOUT_SECONDS):
                 await self._context.directory.refresh()
                 layout, _ = await self._context.registry.read_layout()
+                is_uninitialized = not layout.version and await awaits_init(self._context)
+                is_restored_copy = bool(await self._context.registry.store.get(RESTORED_COPY_KEY))
                 await self._context.registry.store.require_writable()
         except MetadataQuotaError:
             is_metadata_available, problems = False, [QUOTA_MESSAGE]
@@ -135,7 +148,9 @@ class ClusterService:
         is_ready = all(status.state == "ready" for status in statuses)
         return ClusterStatus(
             nodes=statuses,
-            problems=problems,
+            cluster_id=format_cluster_id(self._context.cluster_id),
+            is_restored_copy=is_restored_copy,
+            problems=[UNINITIALIZED_MESSAGE] if is_uninitialized and not refusals else problems,
             under_replicated_run_count=under_replicated_count,
             replication_factor=replication_factor,
             is_metadata_available=is_metadata_available,
@@ -162,6 +177,8 @@ class ClusterService:
             )
         if not (status.has_metadata_copy or status.damaged_run_count):
             layout = await self._require_no_lost_home()
+            if layout and not layout.version and await awaits_init(self._context):
+                raise UnavailableError(UNINITIALIZED_MESSAGE, needs_operator=True)
             hint = f"; or {FORMING_CLUSTER_MESSAGE}" if layout and not layout.version else ""
             raise UnavailableError(f"the node {NO_VOTE_MESSAGE}{hint}")
         if count := status.recovering_run_count:
@@ -177,6 +194,12 @@ class ClusterService:
                 needs_operator=status.is_storage_full and status.catch_up_stream_count > 0,
             )
         await self._contact_checks.get(None)
+
+    async def initialize(self) -> None:
+        await initialize_cluster(self._context)
+
+    async def promote(self) -> None:
+        await set_restored_copy(self._context, False)
 
     async def issue_request_id(self) -> str:
         return await issue_cluster_request_id(self._context)

@@ -91,6 +91,6 @@ async def _read_completeness(lifecycle: Lifecycle, run: Run) -> Completeness:
     return Completeness(
         run_id=run.run_id,
         has_late_records=await has_late_records(lifecycle, run),
-        lost_disks=tuple(run.lost_disks),
+        lost_disks=tuple(lifecycle.runs.homes.list_lost_disks([run])[0]),
         partial_label=run.labels.get(GAP_LABEL, ""),
     )

@@ -47,8 +47,8 @@ async def describe_runs(lifecycle: Lifecycle, runs: list[Run]) -> list[RunInfo]:
     checks = {run.run_id: has_late_records(lifecycle, run) for run in runs if run.late_streams}
     late_run_ids = set(compress(checks, await asyncio.gather(*checks.values())))
     return [
-        _describe_run(run, urls, progress_by_id.get(run.run_id), run.run_id in late_run_ids)
-        for run in runs
+        _describe_run(run, urls, progress_by_id.get(run.run_id), names, run.run_id in late_run_ids)
+        for run, names in zip(runs, lifecycle.runs.homes.list_lost_disks(runs), strict=True)
     ]
 
 
@@ -76,7 +76,9 @@ def _may_have_records(selection: Selection) -> bool:
 
 async def describe_new_run(context: NodeContext, run: Run) -> RunInfo:
     """Describe `run` as it was at its creation, without asking its replicas."""
-    return _describe_run(run, await _find_urls(context, [run]), _build_empty_progress(run))
+    return _describe_run(
+        run, await _find_urls(context, [run]), _build_empty_progress(run), run.lost_disks
+    )
 
 
 def _build_empty_progress(run: Run) -> Progress:
@@ -96,14 +98,18 @@ def _list_names(streams: list[Stream]) -> list[str]:
 
 
 def _describe_run(
-    run: Run, urls: dict[str, str], progress: Progress | None, has_late_records: bool = False
+    run: Run,
+    urls: dict[str, str],
+    progress: Progress | None,
+    lost_disks: list[str],
+    has_late_records: bool = False,
 ) -> RunInfo:
     sealed = msgspec.json.decode(run.result or b"{}", type=_SealedSummary)
     reported_count = worker_count = progress.worker_count if progress else None
     missing_count = progress.count_missing_workers(run.config) if progress else None
     if run.config.expected_workers is not None and missing_count is not None:
         reported_count = run.config.expected_workers - missing_count
-    has_lost_disks = sealed.lost_disks or (run.result and run.lost_disks)
+    has_lost_disks = sealed.lost_disks or (run.result and lost_disks)
     return RunInfo(
         run_id=run.run_id,
         state=run.state,
@@ -128,7 +134,7 @@ def _describe_run(
         is_restoring=run.is_restoring,
         initial_labels=None if run.labels == run.config.labels else run.config.labels,
         has_late_records=has_late_records,
-        lost_disks=run.lost_disks,
+        lost_disks=lost_disks,
     )
 
 

@@ -42,6 +42,7 @@ from forkline.schema import (
     RunPage,
     RunRestoration,
 )
+from forkline.service.cluster_identity import set_restored_copy
 from forkline.service.gate_requests import build_gate_request, resolve_run_options
 from forkline.service.lifecycle import (
     Lifecycle,
@@ -264,6 +265,7 @@ class RunService:
         self, run_id: str, config: RunConfig, roster_records: Sequence[bytes], created_at: float
     ) -> RunInfo:
         async def create_run() -> Run:
+            await set_restored_copy(self._lifecycle.context, True)
             run = await self._lifecycle.create_run(run_id, config, created_at, is_restoring=True)
             if config.roster_digest and not roster_records:
                 return await omit_restored_roster(self._lifecycle, run)

@@ -29,6 +29,7 @@ class ArchiveStore:
     def __init__(self, disk: Disk) -> None:
         self.disk = disk
         self.sizes: dict[str, int] = {}  # of the installed archives, by path
+        self.total_bytes = 0  # the sum of `sizes`
         self._damaged_paths: set[str] = set()
         self._marked_paths: set[str] = set()  # the archives whose markers are on the disk
         self._marker_syncs = Coalescer(self._store_markers)
@@ -59,7 +60,7 @@ class ArchiveStore:
             del self._unmeasured_paths[-FILES_PER_MEASUREMENT:]
             for path, size in zip(paths, sizes, strict=True):
                 if self.sizes.get(path) == 0:
-                    self.sizes[path] = size or 0
+                    self._set_size(path, size or 0)
 
     @staticmethod
     def get_path(stream_id: str) -> str:
@@ -88,7 +89,7 @@ class ArchiveStore:
         path = self.get_path(stream_id)
         size = await self.disk.run(functools.partial(self._find_size, path))
         if size is not None and path in self._damaged_paths:
-            self.sizes[path] = size
+            self._set_size(path, size)
             self._damaged_paths.remove(path)
             await self._sync_markers()
 
@@ -127,14 +128,15 @@ class ArchiveStore:
     async def install(self, stream_id: str, temporary_path: str) -> None:
         path = self.get_path(stream_id)
 
-        self.sizes[path] = await self._renames.call((temporary_path, path))
+        self._set_size(path, await self._renames.call((temporary_path, path)))
         self._damaged_paths.discard(path)
         await self._sync_markers()
 
     async def remove(self, stream_id: str) -> None:
         path = self.get_path(stream_id)
         self._damaged_paths.discard(path)
-        if self.sizes.pop(path, None) is not None:
+        if path in self.sizes:
+            self.total_bytes -= self.sizes.pop(path)
             await self.remove_file(path)
             # No sweep would find a file that a power loss restores after its run has left the node.
             await self._removal_syncs.get(None)
@@ -142,6 +144,10 @@ class ArchiveStore:
 
     async def remove_file(self, path: str) -> None:
         await self.disk.run(functools.partial(self.disk.remove, path))
+
+    def _set_size(self, path: str, size: int) -> None:
+        self.total_bytes += size - self.sizes.get(path, 0)
+        self.sizes[path] = size
 
     async def _sync_markers(self) -> None:
         if self._marked_paths != self._damaged_paths:

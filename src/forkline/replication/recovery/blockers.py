@@ -6,6 +6,10 @@ from forkline.metadata.model import Run, get_run_id
 from forkline.replication.replica_messages import Blocker
 
 MAX_NAMED_RUNS = 5
+MARK_CURRENT_HINT = (
+    "If you know that a directory has its node's last writes, stop that node and run "
+    "`forkline cluster mark-current DIRECTORY`"
+)
 
 
 def find_removed_quorum(run: Run, removed_names: Collection[str]) -> dict[str, Blocker]:
@@ -81,7 +85,8 @@ def describe_blocker(blocker: Blocker, stream_ids: Sequence[str]) -> str:
         return (
             f"{runs} may lack acknowledged records: the disks of "
             f"{format_nodes(blocker.damaged_nodes)} are empty, old or damaged. Restart them "
-            f"on their original data directories, or run `forkline {acceptance}`"
+            f"on their original data directories, or run `forkline {acceptance}`. "
+            f"{MARK_CURRENT_HINT}"
         )
     return f"the recovery of {runs} waits for {advise_start(blocker.awaited_nodes)}"
 

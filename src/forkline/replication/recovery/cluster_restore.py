@@ -14,6 +14,7 @@ import msgspec
 from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
 from forkline.metadata.model import NodeRestartError, encode_value
+from forkline.replication.recovery.blockers import MARK_CURRENT_HINT
 from forkline.replication.recovery.checkpoints import read_checkpoint
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 
@@ -33,8 +34,9 @@ async def detect_cluster_restore(context: NodeContext, local: LocalCheckpoint) -
     """Clear `local.is_behind_memory` if the store and all nodes are back at one clean stop."""
     logger.warning(
         "this machine has run a later epoch than the data directory; waiting up to %g s for all "
-        "other nodes to start on the same copy of the cluster",
+        "other nodes to start on the same copy of the cluster. %s",
         RESTORE_TIMEOUT_SECONDS,
+        MARK_CURRENT_HINT,
     )
     attempt = functools.partial(_register_restored_node, context, local)
     with contextlib.suppress(TimeoutError):

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from forkline.batch_sets import BatchSet
+from forkline.errors import ConfigurationError, StorageFullError
 from forkline.metadata.model import decode_value, encode_value
 from forkline.replication.recovery.disk_history import Checkpoint
 from forkline.replication.recovery.hosts import (
@@ -30,6 +31,7 @@ from forkline.storage.positions import (
 )
 
 SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
+DECLARATION_MARKER_KIND = "current"
 BLOCK_BYTES = 4096
 SEQUENCE_BYTES = 8
 MAX_VERIFIED_PROCESSES = 8
@@ -69,6 +71,8 @@ class LocalCheckpoint:
         # The machine has every write of the disk's last process, which its peers had admitted.
         self.is_continuous = False
         self.is_caught_up = False  # as in that process's `CommitMemory`
+        # An operator has declared what the machine's memory would prove. See `declare_current`.
+        self.is_declared_current = False
         self.witness_write_count: int | None = None  # as in `CheckpointSlot`
         self._memory: CommitMemory | None = None  # from the beginning of the epoch
         self._observed_ctime_ns = 0  # as in `CheckpointSlot`
@@ -81,6 +85,7 @@ class LocalCheckpoint:
         self._slot: CheckpointSlot | None = None
         self._slot_marker = NameMarker(disk, "checkpoint")
         self._commit_marker = NameMarker(disk, "commit")
+        self._declaration_marker = NameMarker(disk, DECLARATION_MARKER_KIND)
         self._epoch_digest = b""  # precedes the position in `_commit_marker`
         self._verified_processes: list[ProcessIdentity] = []
 
@@ -90,6 +95,9 @@ class LocalCheckpoint:
         for marker in (markers := (self._slot_marker, self._commit_marker)):
             await self._disk.run(marker.load)
         if self._slot and (process := self._slot.checkpoint.process):
+            await self._disk.run(self._declaration_marker.load)
+            declared_digest = self._declaration_marker.loaded_value
+            self.is_declared_current = declared_digest == _digest_epoch(self._slot.checkpoint)
             self._slot = self._add_marked_position(self._slot)
             self._inspect_slot(host, self._slot, process, slots)
         for marker in () if self.has_unmarked_restore else markers:
@@ -112,14 +120,19 @@ class LocalCheckpoint:
         last_epoch = max(m.get_epoch() for m in (memory, *map(host.read_memory, names)) if m)
         # An upgrade may be repeated on a backup of the earlier release's directories.
         self.is_behind_memory = bool(process.memory_name) and last_epoch > slot.claimed_epoch
+        self.is_continuous = self.is_caught_up = self.is_declared_current
         if memory and not self.is_behind_memory:
             # After a move, the peers must learn of an epoch that the original's memory will lack.
-            self.is_continuous = memory.is_admitted() and len(names) == 1
-            self.is_caught_up = memory.is_caught_up()
+            self.is_continuous |= memory.is_admitted() and len(names) == 1
+            self.is_caught_up |= memory.is_caught_up()
             self.witness_write_count = max(
                 slot.witness_write_count or 0, memory.get_witness_write_count()
             )
             self._slot = replace(slot, checkpoint=slot.checkpoint.finalize(memory))
+            return
+        if self.is_declared_current:
+            self.is_behind_memory = False
+            self._slot = replace(slot, checkpoint=replace(slot.checkpoint, is_final=True))
             return
         self._detect_restored_files(host, process, slot.sequence, slots)
         if not (slot.checkpoint.is_final or has_ended_before_upgrade(host, process)):
@@ -137,6 +150,9 @@ class LocalCheckpoint:
         memory.set_witness_write_count(witness_write_count)
         await self.write(checkpoint)
         await self._disk.run(functools.partial(self._commit_marker.write, b""))
+        if (marker := self._declaration_marker).loaded_value or marker.is_replaced:
+            await self._disk.run(marker.remove_original)
+            await self._disk.run(marker.remove_copies)
 
     def has_stopped_cleanly(self, stored: Checkpoint) -> bool:
         """Whether the disk's checkpoint is the final one of the process that wrote `stored`."""
@@ -313,6 +329,37 @@ class LocalCheckpoint:
         self._disk.sync(path)  # the previous process may have died before its fsync
         [content] = self._disk.read_ranges(path, [(0, size)])
         return decode_slot(content)
+
+
+def read_last_checkpoint(disk: Disk) -> Checkpoint | None:
+    """Return the checkpoint of the newer intact slot. It blocks."""
+    sizes = disk.list_files(".")
+    contents = (disk.read_ranges(p, [(0, sizes[p])])[0] for p in SLOT_PATHS if sizes.get(p))
+    slot = max(filter(None, map(decode_slot, contents)), key=lambda s: s.sequence, default=None)
+    return slot.checkpoint if slot else None
+
+
+def declare_current(disk: Disk) -> int:
+    """Declare that a stopped node's `disk` has all that it has confirmed. Returns its last epoch.
+
+    The next start then ignores signs that the disk may be a copy, and still applies every proof
+    that it lacks a write. The marker names the epoch and its own inode, so it is valid neither
+    after that start nor in a copy of the directory. It blocks.
+    """
+    checkpoint = read_last_checkpoint(disk)
+    if checkpoint is None or checkpoint.process is None:
+        raise ConfigurationError(
+            f"{disk.get_absolute_path(SLOT_PATHS[0])} is missing or damaged; expected the data "
+            "directory of a node that has run"
+        )
+    marker = NameMarker(disk, DECLARATION_MARKER_KIND)
+    marker.load()
+    marker.remove_copies()
+    marker.write(_digest_epoch(checkpoint))
+    (stored := NameMarker(disk, DECLARATION_MARKER_KIND)).load()
+    if stored.loaded_value is None:  # `write` omits a marker for which the disk has no space
+        raise StorageFullError(f"{disk.get_absolute_path('.')} has no space for an empty file")
+    return checkpoint.epoch
 
 
 def _identify_slot(slot: CheckpointSlot) -> bytes:

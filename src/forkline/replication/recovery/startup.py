@@ -45,7 +45,7 @@ SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
 PROBE_TIMEOUT_SECONDS = 1.0
 # A node that has never started, or has run only 0.1.0, has cast no vote that its disk could lack.
 FIRST_WITNESS_PROTOCOL_VERSION = 2
-UNKNOWN_DIRECTORY_ID = "unknown"  # no disk reaches a checkpoint with it
+UNKNOWN_DIRECTORY_ID = "unknown"  # matches only a disk that is declared current
 
 logger = logging.getLogger(__name__)
 
@@ -273,9 +273,12 @@ class _Start:
 
     def _classify_disk(self, checkpoint: Checkpoint) -> tuple[Trust, list[TableEntry]]:
         lost_entries = find_lost_entries(checkpoint.positions, self._log.replayed_segments)
+        # A declaration also reverses the verdict of an earlier start that suspected a copy.
+        is_declared = self._local_checkpoint.is_declared_current
+        directory_ids = [self._node.directory_id] + [UNKNOWN_DIRECTORY_ID] * is_declared
         if (
             lost_entries is None
-            or checkpoint.directory_id != self._node.directory_id
+            or checkpoint.directory_id not in directory_ids
             or checkpoint.log_fingerprint not in (None, self._log.compute_fingerprint())
         ):
             return Trust.DAMAGED, []
@@ -285,7 +288,8 @@ class _Start:
             self._local_checkpoint.has_missed_epoch(checkpoint.epoch, self._last_epoch)
         ):
             return Trust.DAMAGED, []
-        if checkpoint.is_final:
+        is_declared &= self._local_checkpoint.has_reached_epoch(checkpoint.epoch)
+        if checkpoint.is_final or is_declared:
             # Otherwise the disk and the store may both have lost a later epoch.
             is_latest = self._witness.is_continuous or self._witness.is_admitted
             return Trust.INTACT if is_latest else Trust.CONTESTED, lost_entries

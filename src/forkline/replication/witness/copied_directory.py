@@ -1,7 +1,7 @@
 """Recognizing a copy of a data directory, which a recovery cannot take for the node's last disk."""
 
 from forkline.replication.recovery.hosts import ProcessIdentity
-from forkline.replication.recovery.local_checkpoint import SLOT_PATHS, decode_slot
+from forkline.replication.recovery.local_checkpoint import read_last_checkpoint
 from forkline.storage.disk import Disk
 
 
@@ -10,8 +10,6 @@ def is_copied_directory(disk: Disk, own: ProcessIdentity) -> bool:
 
     The original may have run again since, also if it was copied after a clean stop.
     """
-    sizes = disk.list_files(".")
-    contents = (disk.read_ranges(p, [(0, sizes[p])])[0] for p in SLOT_PATHS if sizes.get(p))
-    slot = max(filter(None, map(decode_slot, contents)), key=lambda s: s.sequence, default=None)
-    process = slot.checkpoint.process if slot else None
+    checkpoint = read_last_checkpoint(disk)
+    process = checkpoint.process if checkpoint else None
     return process is not None and process.directory_inode != own.directory_inode

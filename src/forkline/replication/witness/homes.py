@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeAlias, TypeVar
 from forkline.concurrency import Coalescer
 from forkline.context import NodeContext
 from forkline.errors import UnavailableError
+from forkline.metadata.cluster_flags import AWAITS_INIT_KEY
 from forkline.metadata.group_layout import (
     HomeGroup,
     Layout,
@@ -17,8 +18,9 @@ from forkline.metadata.group_layout import (
     build_initial_layout,
     plan_groups,
 )
-from forkline.metadata.model import get_replication_factor
+from forkline.metadata.model import Run, get_replication_factor
 from forkline.replication.quorum import Quorums
+from forkline.replication.witness.lost_homes import find_lost_homes, list_lost_disks
 from forkline.replication.witness.witness_messages import AuditHome, HomeReply
 from forkline.rpc.transport import PeerRequest
 
@@ -33,6 +35,17 @@ FORMING_CLUSTER_MESSAGE = (
     "the cluster has fewer nodes than its replication factor; start more nodes, with "
     "--recover-metadata if their metadata store was emptied"
 )
+UNINITIALIZED_MESSAGE = (
+    "the cluster is not initialized. If it is new, run `forkline cluster init` once. If its "
+    "metadata store was emptied, start a node that has data with --recover-metadata instead"
+)
+
+
+async def awaits_init(context: NodeContext) -> bool:
+    """Whether the nodes may store no layout, and so serve no run, until `forkline cluster init`."""
+    if context.settings.auto_init:
+        return False
+    return await context.registry.store.get(AWAITS_INIT_KEY) is not None
 
 
 class OutdatedLayoutError(UnavailableError):
@@ -74,6 +87,11 @@ class HomeGroups:
         """Return the store's layout, after storing the first one if it is due."""
         return await self._reads.get(None)
 
+    def list_lost_disks(self, runs: Iterable[Run]) -> list[list[str]]:
+        """Return the `lost_disks` of each run, which this process has just read from its home."""
+        lost_homes = find_lost_homes(self._layout, self._context.directory.nodes)
+        return [list_lost_disks(run, self._layout, lost_homes) for run in runs]
+
     async def audit_homes(self, run_ids: list[str]) -> None:
         """Raise unless a quorum of every group accepts the store, and its values of `run_ids`."""
         build_request = functools.partial(AuditHome, run_ids=tuple(run_ids), is_read=True)
@@ -89,6 +107,8 @@ class HomeGroups:
         """Return the replies of a quorum of each home of `run_id`, or of every group for None."""
         layout = await self.get_layout()
         if not layout.version:
+            if await awaits_init(self._context):
+                raise UnavailableError(UNINITIALIZED_MESSAGE)
             raise UnavailableError(FORMING_CLUSTER_MESSAGE)
         removed_names = set(self._context.directory.list_removed_names())
         if not all(removed_names.isdisjoint(g.names) for g in _list_groups(layout, run_id)):
@@ -166,7 +186,7 @@ class HomeGroups:
             # This node counts even if the store lacks it, as an emptied one does.
             names = {settings.name, *(n.name for n in nodes if n.membership != "removed")}
             layout = build_initial_layout(names, min_replication_factor)
-            if len(members) < replication_factor:
+            if len(members) < replication_factor or await awaits_init(context):
                 break
             group_names = plan_groups(members, replication_factor, ())
             first = layout.begin_handoff(group_names, len(members), context.rng)

@@ -3,7 +3,8 @@
 No node can show that the store has every value that such a group has confirmed, or that the old
 processes have stopped. So it confirms no change, tombstone or absence until the disks return, or
 until an operator has given them up and its runs are marked. It serves reads of the store's live
-runs meanwhile. journal/bugs/lost-home-majority.md has the argument.
+runs meanwhile, whose descriptions name those nodes in `lost_disks`.
+journal/bugs/lost-home-majority.md has the argument.
 """
 
 import asyncio
@@ -12,10 +13,10 @@ from collections.abc import Collection, Mapping
 
 from forkline.context import NodeContext
 from forkline.metadata.group_layout import HomeGroup, Layout, Names
-from forkline.metadata.model import MissingDisks, Node
+from forkline.metadata.model import MissingDisks, Node, Run
 from forkline.metadata.registry import Registry
 from forkline.replication.quorum import DamagedMajorityError
-from forkline.replication.recovery.blockers import format_nodes
+from forkline.replication.recovery.blockers import MARK_CURRENT_HINT, format_nodes
 from forkline.replication.witness.missing_disks import mark_lost_home
 
 
@@ -25,6 +26,12 @@ def find_lost_homes(layout: Layout, nodes: Mapping[str, Node]) -> dict[HomeGroup
     groups = layout.list_groups() if layout.has_homes else ()
     found = {group: tuple(name for name in group.names if name in lost_names) for group in groups}
     return {group: names for group, names in found.items() if len(names) >= group.quorum_size}
+
+
+def list_lost_disks(run: Run, layout: Layout, lost_homes: Mapping[HomeGroup, Names]) -> list[str]:
+    """Return `run.lost_disks`, and the nodes of `lost_homes` for which it has yet to be marked."""
+    groups = layout.list_homes(run.run_id) if lost_homes else ()
+    return sorted(set(run.lost_disks).union(*(lost_homes.get(group, ()) for group in groups)))
 
 
 def list_unaccepted_names(lost_names: Collection[str], nodes: Mapping[str, Node]) -> list[str]:
@@ -49,7 +56,8 @@ def advise_acceptance(lost_names: Names, run_id: str | None = None) -> str:
     return (
         f"the disks of {format_nodes(lost_names)} are empty, old or damaged, so their home group "
         "serves only reads. Restart them on their original data directories, or stop their old "
-        f"processes and run `forkline cluster accept-loss {run_id or '--all'}`"
+        f"processes and run `forkline cluster accept-loss {run_id or '--all'}`. "
+        f"{MARK_CURRENT_HINT}"
     )
 
 

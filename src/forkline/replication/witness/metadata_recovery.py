@@ -28,6 +28,7 @@ from msgspec.structs import replace
 from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
 from forkline.errors import ConfigurationError, RunNotFoundError, StorageFullError, UnavailableError
+from forkline.metadata.cluster_flags import AWAITS_INIT_KEY
 from forkline.metadata.damage import DamagedEntryError, correct_damaged_copies, decode_entry
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.history import choose_run, includes_run, list_facts
@@ -52,7 +53,7 @@ from forkline.metadata.registry import (
     get_revision,
 )
 from forkline.metadata.store import Entry
-from forkline.replication.recovery.blockers import advise_start
+from forkline.replication.recovery.blockers import MARK_CURRENT_HINT, advise_start
 from forkline.replication.recovery.hosts import ProcessIdentity
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.witness.copied_directory import is_copied_directory
@@ -136,6 +137,8 @@ async def open_witness(
             copies.header, completeness="partial", voted_epoch=0, write_count=write_count
         )
     copies.write_listeners.append(local_checkpoint.record_witness_write)
+    if local_checkpoint.is_declared_current and copies.header.was_complete_at_last_vote:
+        copies.header = replace(copies.header, completeness="complete")
     witness = Witness(context, copies, archives)
     disk = archives.disk
     is_copy = await disk.run(functools.partial(is_copied_directory, disk, process))
@@ -274,6 +277,7 @@ class _Recovery:
                 CLUSTER_ID_KEY: header.cluster_id,
                 GENERATION_KEY: encode_value(generation),
                 format_generation_key(generation): b"",
+                AWAITS_INIT_KEY: None,  # an empty disk may have reached the emptied store first
             },
         )
 
@@ -406,7 +410,7 @@ class _Recovery:
             if silent_names:  # only they may show that a disk which looks complete is old
                 self._require_permission(
                     f"no reply from {advise_start(silent_names)}; or add --allow-missing-nodes, "
-                    "after which their open runs report lost_disks"
+                    f"after which their open runs report lost_disks. {MARK_CURRENT_HINT}"
                 )
             if is_first:
                 await self._rebuild_store(sorted(pages), missing, removed)
@@ -420,7 +424,8 @@ class _Recovery:
             self._require_permission(
                 f"{count} nodes are down or have incomplete disks ({', '.join(sorted(missing))}), "
                 f"which can be a majority of a group of {replica_count}; start them on their "
-                "latest disks, or add --allow-missing-nodes to give up what only they hold"
+                "latest disks, or add --allow-missing-nodes to give up what only they hold. "
+                f"{MARK_CURRENT_HINT}"
             )
 
     def _require_permission(self, problem: str) -> None:

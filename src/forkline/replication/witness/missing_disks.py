@@ -86,14 +86,20 @@ def mark_lost_home(run: Run, missing: MissingDisks, home: HomeGroup) -> Run:
     """Mark a run after a quorum of `home` was given up without a recovery.
 
     Its streams need no mark: their own replicas have witnessed each fence, or are lost too.
-    It does not set `may_lack_late_streams`, which would be wrong unless the store was restored too.
+    No remaining disk can show that the store was not restored to before a pin, a label edit, a
+    deletion or late records that only that quorum had stored. So the run gets `lost_disks`.
     """
     marked_epochs = run.missing_witnesses.epochs if run.missing_witnesses else {}
     if run.is_deleted or missing.epochs.items() <= marked_epochs.items():
         return run
     marked = _mark_witnesses(run, missing, home)
     version = max(run.uncertain_pin_version, marked.uncertain_pin_version)
-    return replace(run, missing_witnesses=marked.missing_witnesses, uncertain_pin_version=version)
+    return replace(
+        run,
+        missing_witnesses=marked.missing_witnesses,
+        may_lack_late_streams=True,
+        uncertain_pin_version=version,
+    )
 
 
 def unmark_disk(run: Run, own: Run | None, disk: JoiningDisk) -> Run:

@@ -112,6 +112,11 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     def is_complete(self) -> bool:
         return self.completeness != "partial"
 
+    @property
+    def was_complete_at_last_vote(self) -> bool:
+        """Whether the table is complete, or was until a start that has served nothing."""
+        return bool(self.copied_slots and self.voted_epoch) and not self.may_lack_archives
+
     def is_provisional(self, other_generation: Generation) -> bool:
         """Whether this cluster yields to another, whose store has `other_generation`.
 

@@ -1,0 +1,43 @@
+"""Which cluster this is: its public ID, its initialization, and whether it is a restored copy."""
+
+import asyncio
+import hashlib
+
+from forkline.context import NodeContext
+from forkline.errors import ConflictError
+from forkline.metadata.cluster_flags import AWAITS_INIT_KEY, RESTORED_COPY_KEY
+from forkline.replication.replica_messages import CheckRestoredCopy
+from forkline.replication.witness.former_cluster import describe_other_claim
+from forkline.rpc.transport import call_replicas
+
+# Each ingress process asks its node's replica this often whether the cluster is a restored copy.
+COPY_FLAG_POLL_SECONDS = 0.25
+COPY_FLAG_TIMEOUT_SECONDS = 1.0
+
+
+def format_cluster_id(cluster_id: bytes) -> str:
+    """Return the ID that clients see: a hash, because the peers' keys derive from `cluster_id`."""
+    return hashlib.sha256(b"forkline HTTP API" + cluster_id).hexdigest()[:32]
+
+
+async def initialize_cluster(context: NodeContext) -> None:
+    """Let the nodes form a cluster. Has no effect on one that is initialized.
+
+    Raises:
+        ConflictError: a node with the runs of an earlier cluster has reached the store.
+    """
+    registry = context.registry
+    if claim := await describe_other_claim(registry.store, context.cluster_id):
+        raise ConflictError(claim)
+    await registry.commit({}, {AWAITS_INIT_KEY: None})
+
+
+async def set_restored_copy(context: NodeContext, is_copy: bool) -> None:
+    """Store whether the cluster is a restored copy, and let every ingress process learn it."""
+    registry = context.registry
+    if (await registry.store.get(RESTORED_COPY_KEY) is not None) != is_copy:
+        await registry.commit({}, {RESTORED_COPY_KEY: b"" if is_copy else None})
+        names = (await context.directory.refresh()).keys() - context.directory.list_removed_names()
+        requests = dict.fromkeys(sorted(names), CheckRestoredCopy(reads_store=True))
+        await call_replicas(context.transport, requests, bool, COPY_FLAG_TIMEOUT_SECONDS)
+        await asyncio.sleep(2 * COPY_FLAG_POLL_SECONDS)
