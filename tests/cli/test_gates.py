@@ -532,7 +532,10 @@ def test_options_give_the_result_of_the_library(run_command, write_records, boun
 
 def test_repeats_give_pass_rates(run_command):
     Path("trials.csv").write_text("task_id,reward\na,1\na,0\nb,1\nb,1\nc,0\nc,0\nd,0\nd,0\n")
-    rows = [line.split() for line in run_command("pool", "trials.csv").stdout.splitlines()]
+    rows = [
+        line.split()
+        for line in run_command("pool", "trials.csv", "--repeat-column=:row").stdout.splitlines()
+    ]
     rates = {row[0]: float(row[2]) for row in rows if row and row[0].startswith("pass")}
     assert rates == {"pass@2": 0.5, "pass^2": 0.25}
 

@@ -79,7 +79,9 @@ def test_copy_of_an_incomplete_export_keeps_its_mark(client, run_on_cluster, run
 )
 def test_run_and_export_tell_a_rerun_from_another_job(run_on_cluster, run_id, columns, exit_code):
     run_on_cluster("runs", "create", run_id, "--expected-workers=2")
-    for row_count, item in zip((20, 19), columns, strict=True):
+    # A trial that repeats only some tests is refused for another reason.
+    row_counts = (20, 20 if columns[1] == {"trial": 1} else 19)
+    for row_count, item in zip(row_counts, columns, strict=True):
         path = write_table("a.csv", TEST_IDS[:row_count], score=1, **item)
         run_on_cluster("runs", "submit", run_id, path)
     run_on_cluster("runs", "seal", run_id)
@@ -94,7 +96,7 @@ def test_key_that_an_old_release_imported_matches_no_other_metric(other_metrics)
     def define_scores(key, scores):
         imports = ImportedRecords("run")
         metadata = {"scorer": "grade", "reducer": "mean", "left_out_count": 0}
-        imports.add_record("w", {"t": scores | {"score": scores[key]}}, metadata)
+        imports.add_record("w", {"t": scores | {"score": scores[key]}}, metadata, None, 0)
         return imports.list_scores("score")
 
     scores = {"solved": 1, "safety": 0}

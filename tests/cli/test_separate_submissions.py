@@ -7,9 +7,17 @@ import pytest
 from inspect_ai import Epochs
 from inspect_ai.scorer import includes, match, mean, scorer
 
+from forkline import Record, read_records
 from tests.cli.test_score_definitions import scripted_object, submit_unchecked, write_table
 from tests.importers.harness_files import write_harness_output
-from tests.importers.inspect_logs import ERROR, make_sample, make_samples, read_score, write_log
+from tests.importers.inspect_logs import (
+    ERROR,
+    make_sample,
+    make_samples,
+    read_score,
+    write_eval_set,
+    write_log,
+)
 
 __all__ = ["submit_unchecked", "write_log"]
 
@@ -136,9 +144,9 @@ def test_tables_of_a_growing_directory_count_once_each(run_on_cluster, run_id):
     Path("tables").mkdir()
     for count in (5, 10, 18):
         write_table(f"tables/{count}.csv", score=[int(index < count) for index in range(20)])
-        run_on_cluster("runs", "submit", run_id, "tables/", "--create")
+        run_on_cluster("runs", "submit", run_id, "tables/", "--create", "--repeat-column=:file")
     result = run_on_cluster("runs", "seal", run_id, "--json").parse_json()
-    expected = run_on_cluster("pool", "tables/", "--json").parse_json()
+    expected = run_on_cluster("pool", "tables/", "--repeat-column=:file", "--json").parse_json()
     assert result["interval"] == expected["interval"]
     run_on_cluster("check", run_id, "--at-least=0")
 
@@ -157,3 +165,76 @@ def test_tasks_with_different_metric_names_are_compared_with_their_run(run_on_cl
     run_on_cluster("runs", "submit", run_id, "./logs", "--seal")
     document = run_on_cluster("compare", "./logs", run_id, "--json").parse_json()
     assert (document["difference"], document["test_counts"]["common"]) == (0, 80)
+
+
+@pytest.mark.parametrize("is_supplied", [False, True])
+def test_run_of_an_eval_set_needs_every_log(run_on_cluster, run_id, write_log, is_supplied):
+    easy, hard = write_eval_set("logs", ["easy", "hard"])
+    unfinished = hard.rename("hard.eval")
+    run_on_cluster("runs", "submit", run_id, easy, "--create", "--seal", exit_code=4)
+    assert (
+        "without a log: hard" in run_on_cluster("runs", "submit", run_id, easy, "--create").stderr
+    )
+    if is_supplied:
+        run_on_cluster("runs", "submit", run_id, unfinished.rename(hard))
+    run_on_cluster("runs", "seal", run_id)
+    for name in ("export.jsonl", "export.csv"):
+        run_on_cluster("runs", "export", run_id, "-o", name)
+    for name in (run_id, "export.jsonl", "export.csv"):
+        run_on_cluster("check", name, "--at-least=0", exit_code=0 if is_supplied else 4)
+
+
+def test_separately_submitted_rerun_of_failures_is_no_trial(run_on_cluster, run_id, write_log):
+    paths = {
+        "logs": [
+            write_log(make_samples(*values)).location for values in ([[0], [0], [1]], [[1], [1]])
+        ],
+        "tables": [
+            write_table("a.csv", range(3), trial=0, score=[0, 0, 1]),
+            write_table("b.csv", range(2), trial=1, score=1),
+        ],
+    }
+    for name, (first, rerun) in paths.items():
+        run_on_cluster("runs", "submit", run_id + name, first, "--create")
+        run_on_cluster("runs", "submit", run_id + name, rerun, "--seal")
+        gate = "check", run_id + name, "--at-least=0"
+        assert "1 to 2 trials" in run_on_cluster(*gate, exit_code=4).stderr
+        run_on_cluster(*gate, "--repeats=planned")
+
+
+def test_runs_of_two_task_versions_are_not_compared(run_on_cluster, run_id, write_log):
+    for version in "12":
+        log = write_log(make_samples([0], [1]), version=version).location
+        run_on_cluster("runs", "submit", run_id + version, log, "--create", "--seal")
+    for side in log, run_id + "2":
+        assert "task.version" in run_on_cluster("compare", side, run_id + "1", exit_code=4).stderr
+        run_on_cluster("compare", side, run_id + "1", "--allow-mixed-scoring")
+
+
+def test_created_run_has_the_labels(run_on_cluster, run_id):
+    command = "runs", "submit", run_id, write_table("a.csv", score=1)
+    assert "--create" in run_on_cluster(*command, "--label=step=7", exit_code=2).stderr
+    for _ in range(2):
+        run_on_cluster(*command, "--create", "--label=step=7")
+    assert (
+        run_on_cluster("runs", "list", f"--prefix={run_id}", "--label=step=7").stdout.count(run_id)
+        == 1
+    )
+    assert (
+        "whose step is '7'"
+        in run_on_cluster(*command, "--create", "--label=step=8", exit_code=4).stderr
+    )
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_table_export_keeps_trials_and_retries(run_on_cluster, run_id, write_records, suffix):
+    executions = [("a", 0), ("a", 2**53), ("7.0", 1772355600123), (None, 0), (None, 3)]
+    records = [
+        {"worker_id": "w", "trial": trial, "retry": retry, "scores": {"x": [1, 0], "y": [0, 0]}}
+        for trial, retry in executions
+    ]
+    run_on_cluster("runs", "submit", run_id, write_records(records), "--create", "--seal")
+    run_on_cluster("runs", "export", run_id, "-o", f"export.{suffix}")
+    imported = list(map(Record.from_stored, read_records(f"export.{suffix}")))
+    assert {(record.trial, record.retry) for record in imported} == set(executions)
+    assert [record.scores for record in imported] == [item["scores"] for item in records]

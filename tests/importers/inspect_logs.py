@@ -1,5 +1,7 @@
 """Inspect AI logs, written by Inspect AI with its mock model."""
 
+from pathlib import Path
+
 import inspect_ai
 import pytest
 from inspect_ai.dataset import Sample
@@ -57,3 +59,18 @@ def write_log(tmp_path, monkeypatch):
         return log
 
     return write
+
+
+def write_eval_set(directory, task_names):
+    """Evaluate a task of 20 passes for each name, and return the logs. Request `write_log` too."""
+    tasks = [
+        inspect_ai.Task(
+            [make_sample([1], f"{name} {index}") for index in range(20)],
+            name=name,
+            solver=fail_on_request(),
+            scorer=scripted(),
+        )
+        for name in task_names
+    ]
+    inspect_ai.eval_set(tasks, directory, model="mockllm/model", log_realtime=False, display="none")
+    return [next(Path(directory).glob(f"*_{name}_*.eval")) for name in task_names]

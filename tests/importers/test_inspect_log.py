@@ -29,10 +29,14 @@ from inspect_ai.scorer import (
     value_to_float,
 )
 
+import forkline
 from forkline.errors import ConflictError, InvalidRecordError, RunIncompleteError
 from forkline.importers import FileSet, ImportOptions, read_records
+from forkline.importers.definition_checks import check_compared_scores
 from forkline.records import Record
+from forkline.records.record_limits import MAX_RETRY
 from tests.importers.inspect_logs import ERROR, make_sample, make_samples, read_score, scripted
+from tests.importers.joined_records import join_trials
 
 EPOCH_VALUES = (["C", "I", "C"], ["I", "I", "P"], ["C", "C", "C"], ["I", "C", "I"], ["N", "I", "I"])
 
@@ -88,8 +92,8 @@ def last_epoch():
 
 def import_log(log, **options):
     diagnostics = []
-    (stored,) = read_records(log.location, ImportOptions(**options), diagnostics.append)
-    return Record.from_stored(stored), diagnostics
+    records = read_records(log.location, ImportOptions(**options), diagnostics.append)
+    return join_trials(records), diagnostics
 
 
 def open_logs(*logs, **options):
@@ -459,3 +463,133 @@ def test_missing_extra_is_named(tmp_path, monkeypatch):
     (tmp_path / "run.eval").write_bytes(b"PK\x03\x04")
     with pytest.raises(InvalidRecordError, match=r"forkline\[inspect\]"):
         list(read_records(tmp_path / "run.eval"))
+
+
+def copy_log(log, name, **fields):
+    """Return a log of another evaluation, in which the objects of `eval` also have `fields`."""
+    document = json.loads(Path(log.location).read_bytes())
+    for key, value in ({"task_id": name} | fields).items():
+        is_object = isinstance(value, dict)
+        document["eval"][key] = document["eval"].get(key, {}) | value if is_object else value
+    path = Path(log.location).with_name(f"{name}.json")
+    path.write_text(json.dumps(document))
+    return log.model_copy(update={"location": str(path)})
+
+
+SEPARATING_SETTINGS = {
+    "model_args.kv_cache_dtype": {"model_args": {"kv_cache_dtype": "fp8"}},
+    "task_args.tool_timeout": {"task_args": {"tool_timeout": 5}},
+    "task_args.max_retries": {"task_args": {"max_retries": 5}},
+    "config.time_limit": {"config": {"time_limit": 5}},
+    "config.approval": {"config": {"approval": {"approvers": [{"name": "auto", "tools": "*"}]}}},
+    "sandbox": {"sandbox": {"type": "docker"}},
+    "model_roles.user": {"model_roles": {"user": {"model": "mockllm/user"}}},
+    "environment.inspect_ai": {"packages": {"inspect_ai": "0.3.1"}},
+}
+SCORING_SETTINGS = {
+    "task.version": {"task_version": 2},
+    "model_roles.judge": {"model_roles": {"judge": {"model": "mockllm/judge"}}},
+}
+
+
+def compare_logs(*logs, **options):
+    parts = [part for log in logs for part in open_logs(log, **options).list_defined_scores()]
+    check_compared_scores(parts, ImportOptions(**options))
+
+
+def test_every_setting_that_can_change_a_score_separates_logs(write_log):
+    log = write_log(make_samples(["C"], ["I"]), "json")
+    neutral = {"config": {"max_samples": 3}, "model_generate_config": {"seed": 3, "timeout": 9}}
+    assert len(open_logs(log, copy_log(log, "neutral", **neutral)).logs) == 2
+    for name, fields in SEPARATING_SETTINGS.items():
+        with pytest.raises(ConflictError, match=f"differ in {name}"):
+            open_logs(log, other := copy_log(log, name, **fields))
+        compare_logs(log, other)
+    for name, fields in SCORING_SETTINGS.items():
+        for check_logs in open_logs, compare_logs:
+            with pytest.raises(ConflictError, match=f"differ in {name}.*--allow-mixed-scoring"):
+                check_logs(log, other := copy_log(log, name, **fields), metric="score")
+            check_logs(log, other, allow_mixed_scoring=True)
+
+
+def test_shards_of_one_task_need_the_same_settings(write_log):
+    first, second = (write_log([make_sample([1], name, name)], "json") for name in "ab")
+    assert len(open_logs(first, copy_log(second, "shard", task_args={"subject": "law"})).logs) == 2
+    with pytest.raises(ConflictError, match=r"same task, but differ in config\.token_limit"):
+        open_logs(first, copy_log(second, "limited", config={"token_limit": 9}))
+
+
+def test_each_epoch_is_a_trial_that_a_retry_of_the_task_keeps(write_log):
+    log = write_log(make_samples(["C", "I"]), "json", epochs=2)
+    retry = copy_log(log, "retry", task_id=log.eval.task_id, created="2100-01-01T00:00:00+00:00")
+    expected = [f"task/{log.eval.task_id}/epoch={epoch}" for epoch in (1, 2)]
+    for item in log, retry:
+        records = list(map(Record.from_stored, open_logs(item).iterate_records()))
+        assert [record.trial for record in records] == expected
+        assert [record.retry == 4102444800000 for record in records] == [item is retry] * 2
+
+
+def summarize_result(records):
+    result = forkline.pool(records)
+    return result.estimate, result.interval, result.repeated_pass_rates, result.missing_scores
+
+
+def test_records_of_single_samples_and_their_log_count_once(write_log):
+    samples = make_samples(*([index >> bit & 1 for bit in range(3)] for index in range(8)))
+    stored = list(open_logs(write_log(samples, epochs=3)).iterate_records())
+    streamed = [
+        Record(record.worker_id, scores={test_id: value}, trial=record.trial, retry=record.retry)
+        for record in map(Record.from_stored, stored)
+        for test_id, value in record.scores.items()
+    ]
+    expected = summarize_result([join_trials(stored)])
+    for records in stored, streamed, stored + streamed, stored + streamed[::3]:
+        assert summarize_result(records) == expected
+
+
+def test_unfinished_samples_of_a_failed_log_are_placeholders(write_log):
+    samples = make_samples(["C"], [ERROR], *[["I"]] * 8)
+    log = write_log(samples, eval_options={"max_samples": 1})
+    records = list(map(Record.from_stored, open_logs(log, test_id="name").iterate_records()))
+    values = [
+        (item["scripted"], record.retry) for record in records for item in record.scores.values()
+    ]
+    assert len(values) == 10
+    assert {(score is None, retry == MAX_RETRY) for score, retry in values} == {
+        (False, False),
+        (True, True),
+    }
+
+
+def test_log_of_rerun_failures_is_no_planned_trial(write_log):
+    logs = write_log(make_samples(["I"], ["I"], ["C"])), write_log(make_samples(["C"], ["C"]))
+    assert forkline.pool(open_logs(*logs).iterate_records()).estimate == pytest.approx(1 / 3)
+    planned = open_logs(*logs, has_planned_repeats=True)
+    assert forkline.pool(planned.iterate_records()).estimate == pytest.approx(2 / 3)
+
+
+def test_replicates_and_overlapping_shards_keep_all_scores(write_log):
+    logs = [
+        write_log([make_sample([1], name, name) for name in names]) for names in ("ab", "ab", "bc")
+    ]
+    for pair in logs[:2], logs[1:]:
+        assert [len(log.selected_scores) for log in open_logs(*pair).logs] == [2, 2]
+
+
+def test_merged_log_replaces_its_shards(write_log):
+    shard = write_log(make_samples(["C"], ["I"]), "json")
+    entry = {"shard": "0", "log": Path(shard.location).name, "status": "success"}
+    shards = {
+        "selection": "count",
+        "sample_count": 4,
+        "ledger": [entry | {"samples": 2, "size": 1}],
+    }
+    files = open_logs(shard, copy_log(shard, "merged", shards=shards))
+    assert len(files.logs) == 1
+    assert files.gaps[0].endswith("2 of 4 samples")
+
+
+def test_score_value_of_nan_applies_to_errors(write_log):
+    log = write_log(make_samples(["C"], [ERROR]), fail_on_error=False)
+    result = forkline.pool(open_logs(log, score_values={"nan": 0}).iterate_records())
+    assert (result.estimate, result.missing_scores) == (0.5, None)

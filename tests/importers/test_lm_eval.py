@@ -14,6 +14,7 @@ from lm_eval.loggers import EvaluationTracker
 
 from forkline.errors import ConflictError, InvalidRecordError, RunIncompleteError
 from forkline.importers import FileSet, ImportOptions, read_records
+from forkline.importers.definition_checks import check_compared_scores
 from forkline.records import Record
 
 FIRST_RESPONSE = {"function": "take_first"}
@@ -319,7 +320,7 @@ def test_group_score_is_checked(write_samples, group_score, is_refused):
 def test_files_of_different_models_are_not_pooled(write_samples):
     paths = [write_samples(["yes"])[0] for _ in range(2)]
     for path, arguments in zip(
-        paths, ["pretrained=m,dtype=half", {"pretrained": "m"}], strict=True
+        paths, ["pretrained=m,device=cuda", {"pretrained": "m"}], strict=True
     ):
         edit_results(path, config={"model": "hf", "model_args": arguments})
     assert len(open_files(*paths).logs) == 2
@@ -336,9 +337,20 @@ def test_files_of_different_models_are_not_pooled(write_samples):
         ({"model_args": "pretrained=m,load_in_4bit=True"}, "differ in model_args.load_in_4bit"),
         ({"model_args": "pretrained=m,header=secret"}, r"differ in model_args\.header\. Use"),
         ({"model_args": "pretrained=m", "gen_kwargs": "temperature=1"}, "gen_kwargs.temperature"),
+        ({"model_args": "pretrained=m,dtype=half"}, "model_args.dtype"),
+        ({"model_args": "pretrained=m", "model_sha": "82047f5"}, "config.model_sha"),
         ({"model_args": "pretrained=m,seed=2,tensor_parallel_size=8"}, None),
     ],
-    ids=["adapter", "file", "quantization", "secret", "temperature", "runtime"],
+    ids=[
+        "adapter",
+        "file",
+        "quantization",
+        "secret",
+        "temperature",
+        "precision",
+        "weights",
+        "runtime",
+    ],
 )
 def test_runs_with_different_settings_are_not_repeats(write_samples, config, message):
     paths = [write_samples([answer])[0] for answer in ("yes", "no")]
@@ -363,3 +375,64 @@ def test_malformed_file_and_results_file_are_refused(write_samples):
         import_samples(path)
     with pytest.raises(InvalidRecordError, match="--log_samples"):
         import_samples(get_results_path(path))
+
+
+def edit_task_config(path, **fields):
+    config = json.loads(get_results_path(path).read_bytes())["configs"]["scripted"]
+    edit_results(path, configs={"scripted": config | fields})
+
+
+def compare_files(*paths, **options):
+    parts = [part for path in paths for part in open_files(path, **options).list_defined_scores()]
+    check_compared_scores(parts, ImportOptions(**options))
+
+
+@pytest.mark.parametrize(
+    ("fields", "name", "is_scoring"),
+    [
+        ({"doc_to_text": "Q: {{question}}"}, "task.doc_to_text", False),
+        ({"new_field": 1}, "task.new_field", False),
+        ({"metadata": {"max_seq_lengths": [4096]}}, "metadata.max_seq_lengths", False),
+        ({"metadata": {"version": 2.0}}, "task.version", True),
+        ({"doc_to_target": "{{other}}"}, "task.doc_to_target", True),
+        ({"process_results": "def score(): ..."}, "task.process_results", True),
+        ({"filter_list": [FILTERS[1] | {"name": "strict"}]}, "task.filter_list", True),
+        ({"metric_list": [{"metric": "exact_match", "ignore_case": True}]}, "the scorer's", True),
+    ],
+)
+def test_task_settings_separate_runs_and_scoring_separates_sides(
+    write_samples, fields, name, is_scoring
+):
+    paths = [write_samples([answer])[0] for answer in ("yes", "no")]
+    edit_task_config(paths[1], **fields)
+    with pytest.raises(ConflictError, match=f"differ in {name}"):
+        open_files(*paths)
+    if is_scoring:
+        with pytest.raises(ConflictError, match=f"differ in {name}"):
+            compare_files(*paths)
+    compare_files(*paths, allow_mixed_scoring=is_scoring)
+
+
+def test_addresses_paths_and_unselected_filters_separate_no_runs(write_samples):
+    paths = [write_samples(["yes"], FILTERS[:count])[0] for count in (1, 2)]
+    for index, path in enumerate(paths):
+        metadata = {"config_source": f"/home/{index}/task.yaml", "device": f"cuda:{index}"}
+        fewshot_config = {"samples": f"<function list_samples at 0x7f{index}>"}
+        edit_task_config(path, metadata=metadata, fewshot_config=fewshot_config)
+    assert len(open_files(*paths, filter="strict").logs) == 2
+
+
+def test_seeds_are_the_trial_and_the_start_time_is_the_retry(write_samples):
+    paths, notices = [write_samples([answer])[0] for answer in ("yes", "no", "maybe")], []
+    assert import_samples(paths[0]).trial is None
+    for path, seed, date in zip(paths, (0, 0, 1), (20.5, 10, 30), strict=True):
+        edit_results(path, config={"random_seed": seed}, date=date)
+    records = map(Record.from_stored, FileSet(paths, on_notice=notices.append).iterate_records())
+    rerun, first, other = records
+    assert (rerun.trial, rerun.retry, first.retry) == (first.trial, 20_500, 10_000)
+    assert other.trial not in (None, first.trial)
+    assert [notice.startswith(f"{paths[0]} repeats tests of {paths[1]}") for notice in notices] == [
+        True
+    ]
+    planned = open_files(*paths, has_planned_repeats=True).iterate_records()
+    assert len({Record.from_stored(stored).trial for stored in planned}) == 3

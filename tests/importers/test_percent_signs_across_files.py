@@ -3,7 +3,7 @@
 import pytest
 
 from forkline import ConflictError, compare
-from forkline.importers import FileSet, read_records
+from forkline.importers import FileSet, ImportOptions, read_records
 
 
 def write_table(path, id_prefix, format_score):
@@ -17,7 +17,7 @@ def test_percentages_with_and_without_their_sign_are_refused(tmp_path, id_prefix
     signed = write_table(tmp_path / "signed.csv", "a", "{}%".format)
     plain = write_table(tmp_path / "plain.csv", id_prefix, str)
     with pytest.raises(ConflictError, match=r"signed\.csv has percentages.* and .*plain\.csv"):
-        FileSet([plain, signed])
+        FileSet([plain, signed], ImportOptions(repeat_columns=[":file"]))
     comparison = compare(read_records(plain), read_records(signed))
     assert comparison.verdict == "inconclusive"
     assert "percent sign" in comparison.verdict_reason

@@ -14,7 +14,6 @@ from inspect_ai.scorer import mean, scorer
 import forkline
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import FileSet, ImportOptions
-from forkline.importers.tables.repeats import TableRows
 from forkline.records import Record
 from tests.importers.harness_files import NO_METRICS, write_harness_output
 from tests.importers.inspect_logs import ERROR, make_sample, make_samples, read_score
@@ -51,13 +50,15 @@ def pool_files(*paths, **options):
     return forkline.pool(files.iterate_records(), **files.get_pooling_arguments())
 
 
-def count_values(files):
+def count_values(files, **tags):
     """Count each value of the selected metric in the distinct records, as a run holds them."""
     files.remove_other_metrics()
     records = {item.record_id: item for item in map(Record.from_stored, files.iterate_records())}
     counts = Counter()
     for record in records.values():
-        for value in record.scores.values():
+        for test_id, value in record.scores.items():
+            if not tags.items() <= (record.tags or {}).get(test_id, {}).items():
+                continue
             (value,) = value.values() if isinstance(value, dict) else [value]
             counts.update(value if isinstance(value, list) else [value])
     return counts
@@ -83,7 +84,7 @@ def test_rows_are_kept_however_they_are_split(seed):
     files = open_files("output", test_columns=["task_id"], tag_columns=["language"])
     assert (count_values(files), files.gaps) == (expected["go"] + expected["rust"], [])
     files = open_files("output", test_columns=["task_id"], where={"language": "go"})
-    assert count_values(files) == expected["go"]
+    assert count_values(files, language="go") == expected["go"]
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -191,12 +192,6 @@ def test_repeats_are_ordered_by_their_numbers(column, prefix):
     assert pool_files("a.csv", repeat_columns=[column]).estimate == 0.5
 
 
-def test_repeats_are_not_ordered_by_a_measurement():
-    rows = [(test, 90 // number, score) for test, number, score in sorted(RETRIED_ROWS)]
-    write_table("a.csv", ["task_id", "latency", "score"], rows)
-    assert pool_files("a.csv", repeat_columns=["latency"]).estimate == 0.5
-
-
 def test_numbered_retries_keep_their_order_across_files_and_workers():
     rows = [(*row, f"w{index}") for index, row in enumerate(RETRIED_ROWS)]
     write_table("workers.csv", [*TRIAL_COLUMNS, "worker_id"], rows)
@@ -205,7 +200,8 @@ def test_numbered_retries_keep_their_order_across_files_and_workers():
         write_table(f"rounds/{number}.csv", TRIAL_COLUMNS, rows)
     for path in ("workers.csv", "rounds"):
         assert pool_files(path).estimate == 0.5
-        assert "1 to 2 attempts" in open_files(path).gaps[0]
+    assert "1 to 2 attempts" in open_files("workers.csv").gaps[0]
+    assert pool_files("rounds").missing_scores.count == 1
 
 
 def test_number_that_names_a_sandbox_drops_no_score():
@@ -265,17 +261,6 @@ SECTION_ROWS = [(f"{index}-case", 0, int(index % 4 > 0)) for index in range(40)]
 def test_table_with_merged_or_extra_samples_is_refused(name, rows, message):
     with pytest.raises(InvalidRecordError, match=message):
         open_files(write_table(name, TRIAL_COLUMNS, rows))
-
-
-@pytest.mark.parametrize("test_format", ["q{}", "{}-case"])
-def test_tables_are_not_compared_in_all_pairs(monkeypatch, test_format):
-    for index in range(32):
-        rows = [(test_format.format(bit), index >> bit & 1) for bit in range(5)]
-        write_table(f"output/{index}.csv", ["test_id", "score"], rows)
-    pairs = []
-    monkeypatch.setattr(TableRows, "may_renumber", lambda *pair: pairs.append(pair))
-    assert len(open_files("output").logs) == 32
-    assert len(pairs) <= 32
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@ import pytest
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import FileSet, ImportOptions
 from forkline.records import Record, record_limits
+from tests.importers.joined_records import join_trials
 
 CLEAN = "task_id,trial,reward,repo\n1,0,1,x\n1,1,0.5,x\né 2,0,0,x\né 2,1,0,x\n"
 SCORES = {"1": [1, 0.5], "é 2": [0, 0]}
@@ -53,9 +54,9 @@ def list_records(files):
     ],
 )
 def test_saved_table_gives_the_record_of_the_clean_table(open_table, content):
-    (expected,) = list_records(open_table(CLEAN))
+    expected = join_trials(open_table(CLEAN).iterate_records())
     assert (expected.scores, expected.tags["1"]) == (SCORES, {"repo": "x"})
-    assert list_records(open_table(content)) == [expected]
+    assert list_records(open_table(content)) == list_records(open_table(CLEAN))
 
 
 def test_table_is_recognized_without_a_suffix(open_table, monkeypatch):
@@ -80,13 +81,13 @@ def test_options_name_the_columns(open_table):
             "h1",
             lineage=["s", "f1"],
             scores={"a/1": {"ok": 1, "usd": 0.5}},
-            tags={"a/1": {"lang": "go"}},
+            tags={"a/1": {"lang": "go", "suite": "a"}},
         ),
         Record(
             "h2",
             lineage=["s", "f2"],
             scores={"b/1": {"ok": 0, "usd": None}},
-            tags={"b/1": {"lang": "c"}},
+            tags={"b/1": {"lang": "c", "suite": "b"}},
         ),
     ]
 

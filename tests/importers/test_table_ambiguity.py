@@ -21,6 +21,7 @@ EXPECTED = (0.75, 20)
 TESTS = pd.DataFrame({"task_id": [f"t{index}" for index in range(20)], "reward": PASSED})
 NAMED_TESTS = TESTS.assign(task_id=[f"{letter}-sort" for letter in "abcdefghijklmnopqrst"])
 NUMBERED_TESTS = TESTS.assign(task_id=range(20))
+FIRST_TRIAL, SECOND_TRIAL = (NUMBERED_TESTS.assign(trial=trial) for trial in (0, 1))
 TRIALS = TESTS.merge(pd.DataFrame({"trial": range(3)}), how="cross")
 ATTEMPT_IDS = [f"{index * 2654435761 % 2**32:x}z" for index in range(len(TRIALS))]
 FAILING = TESTS.assign(reward=0)
@@ -80,9 +81,10 @@ READABLE_TABLES = {
     "subject": TESTS.rename(columns={"task_id": "id"}).assign(subject=["a", "b"] * 10),
     "cost-without-repeats": TESTS.assign(cost=range(20)),
     "text-result": TESTS.assign(result="some output"),
-    "floats": to_csv(NUMBERED_TESTS) + to_csv(NUMBERED_TESTS.astype(float), header=False),
-    "decimal-comma-ids": to_csv(NUMBERED_TESTS, sep=";")
-    + to_csv(NUMBERED_TESTS.astype(float), sep=";", decimal=","),
+    "floats": to_csv(FIRST_TRIAL) + to_csv(SECOND_TRIAL.astype(float), header=False),
+    "decimal-comma-ids": to_csv(FIRST_TRIAL, sep=";")
+    + to_csv(SECOND_TRIAL.astype(float), sep=";", decimal=","),
+    "measurements-of-trials": TRIALS.assign(cost=range(60), answer=ATTEMPT_IDS),
     "metadata-rows": "Model,m1\nDate,2026-01-01\n\n" + to_csv(TRIALS),
     "function-named-sum": NAMED_TESTS.replace({"c-sort": "sum", "e-sort": "running total"}),
     "multiline-csv": TESTS.assign(answer='Hello, world\nand "1", 0'),
@@ -95,7 +97,6 @@ READABLE_TABLES = {
         "a.csv": NUMBERED_TESTS.assign(seed=1, reward=[1, 0] * 10),
         "b.csv": NUMBERED_TESTS.astype(float).assign(seed=2, reward=1),
     },
-    "replicate-files": {"a.csv": TESTS.assign(reward=[1, 0] * 10), "b.csv": TESTS.assign(reward=1)},
     "hidden-and-other-files": {"a.csv": TESTS, ".old/a.csv": FAILING, "README.md": "# Scores"},
     "records-and-table": {
         "a.csv": TESTS[1:],
@@ -146,7 +147,7 @@ AMBIGUOUS_TABLES = {
     **{
         f"two-of-{column}": (
             stack(column, "a", "b"),
-            f"differ in {column}: .*--where {column}=VALUE.*--repeat-column {column}",
+            f"differ in {column}: .*--where {column}=VALUE",
             {"where": {column: "a"}},
         )
         for column in ("run", "run_id", "filter", "variant", "measure", "judge", "prompt_version")
@@ -177,10 +178,15 @@ AMBIGUOUS_TABLES = {
         "differ in scorer",
         {"where": {"scorer": "a"}},
     ),
-    "measurements-of-attempts": (
-        TRIALS.assign(cost=range(60), answer=ATTEMPT_IDS),
-        "--repeat-column cost --repeat-column answer$",
-        {"repeat_columns": ["cost", "answer"]},
+    "replicate-files": (
+        {"a.csv": TESTS.assign(reward=[1, 0] * 10), "b.csv": TESTS.assign(reward=1)},
+        "two models, use `forkline compare`.*--repeat-column :file",
+        {"repeat_columns": [":file"]},
+    ),
+    "unnumbered-attempts": (
+        TRIALS.drop(columns="trial"),
+        "line 2 and line 3 have the same test 't0'.*if it is a copy.*--repeat-column :row",
+        {"repeat_columns": [":row"]},
     ),
     "runs-in-files": (
         {"a.csv": TESTS.assign(run="a"), "b.csv": TESTS.assign(run="b")},
@@ -188,7 +194,7 @@ AMBIGUOUS_TABLES = {
         {"repeat_columns": ["run"]},
     ),
     "metrics-in-files": (
-        {"a.csv": TESTS, "b.csv": TESTS.rename(columns={"reward": "accuracy"})},
+        {"a.csv": FIRST_TRIAL, "b.csv": SECOND_TRIAL.rename(columns={"reward": "accuracy"})},
         "'reward' and 'accuracy'.*--metric score",
         {"metric": "score"},
     ),

@@ -1,7 +1,5 @@
 """Totals that no label names are found by their scores, and ordinary tables are read."""
 
-import random
-
 import pandas as pd
 import pytest
 
@@ -21,18 +19,6 @@ def write_table(path, scores, test_ids=TEST_IDS):
 def count_scores(path, **options):
     with FileSet([path], ImportOptions(**options)) as files:
         return sum(len(log.selected_scores) for log in files.logs)
-
-
-@pytest.mark.parametrize("seed", range(10))
-def test_tables_of_one_model_with_sandbox_effects_are_read(tmp_path, seed):
-    rng = random.Random(seed)
-    test_ids = [f"{index}-case" for index in range(2000)]
-    for name in range(5):
-        rate = rng.gauss(0.6, 0.05)
-        write_table(
-            tmp_path / f"{name}.csv", [int(rng.random() < rate) for _ in test_ids], test_ids
-        )
-    assert count_scores(tmp_path) == 10_000
 
 
 @pytest.mark.parametrize(

@@ -22,23 +22,8 @@ def is_refused(*paths):
     return True
 
 
-@xfail_with_trigger("tables without a model column look like the reports of two sandboxes")
-def test_tables_of_two_unnamed_models_are_refused(tmp_path, has_trigger):
-    for count, model in (6, "a"), (18, "b"):
-        scores = [int(index < count) for index in range(20)]
-        write_table(tmp_path / f"{model}.csv", scores, **{} if has_trigger else {"model": model})
-    assert_correct(is_refused(tmp_path), "the tables are pooled as replicates")
-
-
 @xfail_with_trigger("a rounded mean with an unknown label looks like a test with that score")
 def test_rounded_mean_with_an_unknown_label_is_refused(tmp_path, has_trigger):
     test_ids = [*TEST_IDS, "Keskiarvo" if has_trigger else "Average"]
     path = write_table(tmp_path / "a.csv", [0.25, 0.75] * 10 + [0.5], test_ids)
     assert_correct(is_refused(path), "it is a test")
-
-
-@xfail_with_trigger("a copy of single attempts equals the second attempts of a deterministic model")
-def test_appended_copy_of_unnumbered_attempts_is_refused(tmp_path, has_trigger):
-    scores = [0, 1] * 10 + ([] if has_trigger else [1, 0] * 10)
-    path = write_table(tmp_path / "a.csv", scores * 2, TEST_IDS * (len(scores) // 10))
-    assert_correct(is_refused(path), "the copies are attempts")

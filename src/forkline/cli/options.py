@@ -318,6 +318,12 @@ class ImportSelection:
     allow_mixed_models: Annotated[
         bool, typer.Option("--allow-mixed-models", help="Pool the scores of different models.")
     ] = False
+    allow_mixed_scoring: Annotated[
+        bool,
+        typer.Option(
+            "--allow-mixed-scoring", help="Logs: task versions and scorer options may differ."
+        ),
+    ] = False
     test_columns: Annotated[
         list[str] | None, _build_column_option("--test-column", "the test ID. Repeatable.")
     ] = None
@@ -336,7 +342,14 @@ class ImportSelection:
     ] = None
     repeat_columns: Annotated[
         list[str] | None,
-        _build_column_option("--repeat-column", "may differ between a test's repeats. Repeatable."),
+        _build_column_option(
+            "--repeat-column",
+            "the number or start time of a test's repeats, or :file or :row. Repeatable.",
+        ),
+    ] = None
+    retry_column: Annotated[
+        str | None,
+        _build_column_option("--retry-column", "the number or start time of a repeat's retries."),
     ] = None
     no_summary_rows: Annotated[
         bool,
@@ -357,7 +370,11 @@ class ImportSelection:
         fields["score_values"] = self._parse_score_values()
         arguments = (run_arguments or {}) | given_arguments
         fields["is_run_metric"] = "metric" not in given_arguments
-        fields |= {name: arguments.get(name) for name in ("metric", "cluster_by", "where")}
+        fields |= {
+            name: arguments.get(name)
+            for name in ("metric", "cluster_by", "stratify_by", "weight_by", "where")
+        }
+        fields["has_planned_repeats"] = arguments.get("repeats") == "planned"
         if fields["cluster_by"] == NO_CLUSTERS:
             del fields["cluster_by"]
         given = {name: value for name, value in fields.items() if value is not None}

@@ -16,6 +16,8 @@ PROBED_RECORD_COUNT = 1000
 
 class _RecordFields(msgspec.Struct):
     worker_id: str
+    trial: str | None = None
+    retry: int = 0
     scores: dict[str, msgspec.Raw] = {}
     metadata: dict[str, object] = {}
 
@@ -38,7 +40,9 @@ def _read_records(client: Client, run: RunInfo) -> ImportedRecords:
         for chunk in chunks:
             lines = io.BytesIO(chunk).readlines()
             for record in map(_DECODER.decode, filter(may_be_imported, lines)):
-                imports.add_record(record.worker_id, record.scores, record.metadata)
+                imports.add_record(
+                    record.worker_id, record.scores, record.metadata, record.trial, record.retry
+                )
             record_count += len(lines)
             if record_count >= PROBED_RECORD_COUNT:
                 break

@@ -154,7 +154,9 @@ class _ExportSummary:
             self.marks[OPTIONS_EXPORT_FIELD] = marks[OPTIONS_EXPORT_FIELD]
         self.has_other_evidence |= bool(record.scores and _list_other_evidence(record))
         self._has_altered_text |= any(not text or text != text.strip() for text in texts)
-        self.imports.add_record(record.worker_id, record.scores, metadata)
+        self.imports.add_record(
+            record.worker_id, record.scores, metadata, record.trial, record.retry
+        )
         return marks
 
     def list_omissions(self) -> list[str]:

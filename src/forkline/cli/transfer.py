@@ -22,6 +22,7 @@ from forkline.cli.options import (
     MethodSelection,
     RunId,
     format_method_options,
+    parse_assignments,
 )
 from forkline.cli.output import print_outcome, print_result
 from forkline.cli.text import format_count, print_diagnostic
@@ -63,6 +64,10 @@ def submit_files(
         str | None,
         typer.Option(help="The worker of the logs and tables. A rerun of a job uses the same ID."),
     ] = None,
+    labels: Annotated[
+        list[str] | None,
+        typer.Option("--label", metavar="NAME=VALUE", help="With --create. Repeatable."),
+    ] = None,
     allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
@@ -72,16 +77,22 @@ def submit_files(
     from forkline.cli.spool import spool_records
     from forkline.gates.exports import get_run_arguments
 
-    given = method.build_arguments()
+    given, run_labels = method.build_arguments(), parse_assignments("--label", labels)
+    if run_labels and not create:
+        raise InvalidRequestError(
+            "--label applies only with --create; use `forkline runs label` for an existing run"
+        )
     with connection.open_client() as client, contextlib.ExitStack() as stack:
         run = _find_target_run(client, run_id, create)
+        if run is not None:
+            _check_labels(run, run_labels)
         run_arguments = get_run_arguments(run) if run else {}
         options = selection.build_options(given, allow_incomplete, run_arguments)
         is_existing_run = run is not None or not create
-        options = dataclasses.replace(options, allow_unscored=is_existing_run)
+        options = dataclasses.replace(options, allow_unscored=is_existing_run, worker_id=worker_id)
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
-        _name_worker(source, worker_id, run)
+        _check_worker_id(source, worker_id, run)
         if is_existing_run:
             _adapt_to_run(source, run, given, arguments, options)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
@@ -89,13 +100,16 @@ def submit_files(
         may_auto_seal = run.auto_seal if run else is_existing_run
         record_count, batches = stack.enter_context(spool_records(records, may_auto_seal))
         source.files.allows_late_gaps = True  # The stored records keep that mark.
+        source.files.allows_absent_logs = not seal
         source.check_complete(allow_incomplete)
+        for sentence in () if seal else source.files.describe_absent_logs():
+            print_diagnostic(f"{sentence}; gates refuse the run until it has them")
         if omission := source.describe_omitted_options(given, arguments | run_arguments):
             if run is None and create:
                 raise InvalidRequestError(omission)
             print_diagnostic(f"{omission} to a gate on run {run_id}", "warning")
         if run is None and create:
-            _create_run(client, run_id, arguments)
+            _create_run(client, run_id, arguments, run_labels)
         if run is not None and source.files.logs:
             _check_against_records(client, run, source, options)
         _label_run(client, run_id, source, run)
@@ -118,23 +132,17 @@ def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | 
     return None
 
 
-def _name_worker(source: "FileSource", worker_id: str | None, run: "RunInfo | None") -> None:
-    """Give `worker_id` to the logs and tables, whose own IDs differ in each execution."""
-    from forkline.importers.tables.attempts import distinguish_equal_attempts
-
-    logs = [log for log in source.files.logs if not log.has_worker_column]
+def _check_worker_id(source: "FileSource", worker_id: str | None, run: "RunInfo | None") -> None:
+    """Refuse a `worker_id` that no file took. Without it, each execution of a job has its own."""
+    logs = [log for log in source.files.logs if not log.is_worker_named]
     if worker_id is not None:
-        if not logs:
+        if all(log.worker_id != worker_id for log in source.files.logs):
             raise InvalidRequestError(
                 f"--worker-id {worker_id!r} applies to none of the inputs; they name their workers"
             )
-        for log in logs:
-            log.replicate_key = [log.worker_id, log.replicate_key]
-            log.worker_id, log.has_worker_column = worker_id, True
-        distinguish_equal_attempts(logs)
     elif logs and run and run.expected_workers:
         print_diagnostic("the run counts its workers; pass --worker-id so that a rerun counts once")
-    elif run and any(log.kind == "table" for log in logs):
+    elif run and any(log.kind == "table" and not log.replicate_keys for log in logs):
         print_diagnostic("pass --worker-id if other submissions have tables of the same tests")
 
 
@@ -170,15 +178,28 @@ def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInf
             ) from None
 
 
-def _create_run(client: "Client", run_id: str, arguments: dict[str, Any]) -> None:
+def _check_labels(run: "RunInfo", labels: dict[str, str]) -> None:
+    """Refuse an existing run without the `labels`, which is then probably of another evaluation."""
+    for name, value in labels.items():
+        if run.labels.get(name) != value:
+            raise ConflictError(
+                f"--label {name}={value} does not match run {run.run_id!r}, whose {name} is "
+                f"{run.labels.get(name)!r}; use a new run ID, or `forkline runs label`"
+            )
+
+
+def _create_run(
+    client: "Client", run_id: str, arguments: dict[str, Any], labels: dict[str, str]
+) -> None:
     """Create a run that pools the files as `forkline pool` does."""
     from forkline.gates.exports import get_run_arguments
 
     try:
-        client.create_run(run_id, **arguments)
+        client.create_run(run_id, labels=labels, **arguments)
     except RunExistsError:
         # Another process created it after `_find_target_run`.
-        if not arguments.items() <= get_run_arguments(client.get_run(run_id)).items():
+        _check_labels(run := client.get_run(run_id), labels)
+        if not arguments.items() <= get_run_arguments(run).items():
             raise
 
 

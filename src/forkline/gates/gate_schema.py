@@ -29,8 +29,9 @@ class GateOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     allow_different_tests: bool = False
     allow_informative_branch_size: bool = False
     allow_tag_conflicts: bool = False
-    # These two apply to the definitions that imported records hold.
+    # These apply to the definitions that imported records hold.
     allow_mixed_models: bool = False
+    allow_mixed_scoring: bool = False
     test_id: Literal["content", "name"] | None = None
 
     def __post_init__(self) -> None:
@@ -75,6 +76,7 @@ class GateArguments(TypedDict, total=False):
     allow_informative_branch_size: bool
     allow_tag_conflicts: bool
     allow_mixed_models: bool
+    allow_mixed_scoring: bool
     test_id: str | None
 
 

@@ -3,14 +3,8 @@
 from collections.abc import Hashable, Sequence
 
 from forkline.errors import ConflictError
-from forkline.importers.import_options import ImportOptions
-from forkline.importers.imported_log import ImportedLog
-from forkline.importers.tables.repeats import TableRows, check_aliases, check_numbered_tests
-
-
-def list_tables(logs: Sequence[ImportedLog]) -> list[TableRows]:
-    """Return the tables that `logs` are from."""
-    return list(dict.fromkeys(log.rows for log in logs if log.rows))
+from forkline.importers.import_options import ImportOptions, format_options
+from forkline.importers.imported_log import ImportedLog, TableIdentities
 
 
 def _check_sample_keys(logs: Sequence[ImportedLog]) -> None:
@@ -40,10 +34,44 @@ def _check_origins(logs: Sequence[ImportedLog]) -> None:
                 )
 
 
+def _check_aliases(tables: Sequence[TableIdentities]) -> None:
+    """Raise `ConflictError` unless the candidates for the test column agree in all `tables`."""
+    first_rows: dict[Hashable, tuple[TableIdentities, Hashable]] = {}
+    for table in tables:
+        for name, cells in table.aliases.items():
+            for pair in cells.items():
+                for key in enumerate(pair):
+                    first, first_pair = first_rows.setdefault((name, key), (table, pair))
+                    if pair != first_pair:
+                        raise ConflictError(
+                            f"columns {table.test_column_names[0]!r} and {name!r} both may name "
+                            f"the test, but {first.file_name} has {first_pair!r:.200} and "
+                            f"{table.file_name} has {pair!r:.200}; choose with --test-column"
+                        )
+
+
+def _check_test_sets(tables: Sequence[TableIdentities]) -> None:
+    """Raise `ConflictError` if two tables give one number to tests of different sets."""
+    first_cells: dict[tuple[str, str], tuple[TableIdentities, str | None]] = {}
+    for table in tables:
+        for name, cells in table.test_sets.items():
+            for test_id, cell in cells.items():
+                first, first_cell = first_cells.setdefault((name, test_id), (table, cell))
+                if cell != first_cell:
+                    raise ConflictError(
+                        f"test {test_id!r:.100} has the {name} {first_cell!r:.100} in "
+                        f"{first.file_name} and {cell!r:.100} in {table.file_name}. If these are "
+                        "two tests, pass "
+                        f"{format_options('--test-column', [name, *table.test_column_names])}; if "
+                        f"they are one, pass {format_options('--repeat-column', [name])}"
+                    )
+
+
 def check_consistency(logs: Sequence[ImportedLog], options: ImportOptions) -> None:
     """Raise `ConflictError` if `logs`, pooled or compared, identify a test differently."""
     if options.test_id is None and len(logs) > 1:
         _check_origins(logs)
         _check_sample_keys(logs)
-    check_aliases(tables := list_tables(logs))
-    check_numbered_tests(tables)
+    if len(tables := list(dict.fromkeys(log.identities for log in logs if log.identities))) > 1:
+        _check_aliases(tables)
+        _check_test_sets(tables)

@@ -1,11 +1,16 @@
 """The checks that scores mean the same, whether they are in logs, tables or a run's records."""
 
-from collections.abc import Collection, Hashable, Iterator, Sequence
+from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 
 from forkline.errors import ConflictError
 from forkline.importers.import_options import ImportOptions, format_names, format_options
 from forkline.importers.score_definition import DefinedScores
 from forkline.records.record_layout import DEFAULT_METRIC
+
+# Shards of one task may differ in the settings that choose their samples, and in their host.
+_SHARD_SETTINGS = ("task_args.", "dataset.", "environment.")
+# A task computes these from its arguments.
+_DERIVED_SETTINGS = ("solver", "sandbox")
 
 
 def _has_same_definition(first: DefinedScores, second: DefinedScores) -> bool:
@@ -93,20 +98,50 @@ def _check_metrics(
     are_named = is_pooled or DEFAULT_METRIC not in (name_a, name_b)
     if name_a != name_b and (is_other_choice or (has_shared_tests and are_named)):
         raise ConflictError(f"{subject} have the metrics {name_a!r} and {name_b!r}; {remedy}")
-    if len({a.scorer_options.get(name_a), b.scorer_options.get(name_b)} - {None}) > 1:
-        raise ConflictError(f"{subject} differ in the scorer's options for {name_a!r}; {remedy}")
 
 
-def _check_same_system(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
-    """Raise `ConflictError` unless two holders of one test have the same task and settings."""
+def _list_differences(first: Mapping[str, str], second: Mapping[str, str]) -> list[str]:
+    """Return the names whose hashes differ. An empty mapping is unknown, and matches any."""
+    return sorted({name for name, _ in first.items() ^ second.items()}) if first and second else []
+
+
+def _check_scoring(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
+    a, b = first.definition, second.definition
+    names = _list_differences(a.scoring, b.scoring)
+    hashes = {
+        part.definition.scorer_options.get(part.source_metric or "") for part in (first, second)
+    }
+    if len(hashes - {None}) > 1 and not options.declares_one_metric:
+        names.append(f"the scorer's options for {first.source_metric!r}")
+    if names:
+        raise ConflictError(
+            f"{first.name} and {second.name} differ in {format_names(names)}, so equal responses "
+            "may have different scores. Score both in the same way, or pass --allow-mixed-scoring "
+            "if you know that the difference changes no score"
+        )
+
+
+def _check_settings(first: DefinedScores, second: DefinedScores, has_shared_tests: bool) -> None:
+    a, b = first.definition, second.definition
+    names = _list_differences(a.settings, b.settings)
+    if a.settings_version != b.settings_version:
+        names = [name for name in names if name in a.settings and name in b.settings]
+    if not has_shared_tests:
+        has_other_arguments = any(name.startswith("task_args.") for name in names)
+        prefixes = _SHARD_SETTINGS + (_DERIVED_SETTINGS if has_other_arguments else ())
+        names = [name for name in names if not name.startswith(prefixes)]
+    if names:
+        raise ConflictError(
+            f"{first.name} and {second.name} have the same "
+            f"{'tests' if has_shared_tests else 'task'}, but differ in {format_names(names)}. Use "
+            "`forkline compare`, or pass --allow-mixed-models for the mean of both"
+        )
+
+
+def _check_same_task(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
+    """Raise `ConflictError` unless two holders of one test have the same task."""
     a, b = first.definition, second.definition
     subject = f"{first.name} and {second.name} hold the same tests"
-    names = sorted({name for name, _ in a.settings.items() ^ b.settings.items()})
-    if names and a.settings and b.settings and not options.allow_mixed_models:
-        raise ConflictError(
-            f"{subject}, but differ in {format_names(names)}. Use `forkline compare`, or pass "
-            "--allow-mixed-models to pool them"
-        )
     is_declared = options.test_id or a.test_id or b.test_id
     are_known = all(item.task and item.is_task_certain for item in (a, b))
     if are_known and a.task != b.task and not is_declared:
@@ -150,7 +185,11 @@ def _check_pairs(parts: Sequence[DefinedScores], options: ImportOptions, is_pool
         if not options.declares_one_metric:
             _check_metrics(first, second, has_shared_tests, is_pooled)
         if has_shared_tests and is_pooled:
-            _check_same_system(first, second, options)
+            _check_same_task(first, second, options)
+        if not options.allow_mixed_scoring:
+            _check_scoring(first, second, options)
+        if is_pooled and not options.allow_mixed_models:
+            _check_settings(first, second, has_shared_tests)
     _check_test_identities(parts, options)
 
 
@@ -159,20 +198,37 @@ def check_compared_scores(parts: Sequence[DefinedScores], options: ImportOptions
     _check_pairs(parts, options, is_pooled=False)
 
 
-def check_pooled_scores(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
-    """Raise `ConflictError` unless `parts` measure one system in one way."""
-    models = {part.definition.model: part.name for part in parts if part.definition.model}
+def check_one_model(sources_by_model: Mapping[str | None, str], options: ImportOptions) -> None:
+    """Raise `ConflictError` if there are several models, unless `options` allow that."""
+    models = [f"{model!r} in {name}" for model, name in sources_by_model.items() if model]
     if len(models) > 1 and not options.allow_mixed_models:
-        listed = format_names([f"{model!r} in {name}" for model, name in models.items()])
+        listed = format_names(models)
         raise ConflictError(
             f"the scores are of different models: {listed}. Use `forkline compare`, select the "
-            "rows of a table with --where, or pass --allow-mixed-models to pool them"
+            "rows of a table with --where, or pass --allow-mixed-models for the mean of all"
         )
+
+
+def check_pooled_scores(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
+    """Raise `ConflictError` unless `parts` measure one system in one way."""
+    check_one_model({part.definition.model: part.name for part in parts}, options)
     _check_pairs(parts, options, is_pooled=True)
-    required_tags = {*options.where, options.cluster_by}
+    required_tags = options.method_tags
     for part in parts:
         if names := [name for name in part.definition.omitted_tags if name in required_tags]:
             raise ConflictError(
                 f"{part.name} was imported without its field {format_names(names)}; gate the "
                 f"files, or submit them to a new run with {format_options('--tag-column', names)}"
+            )
+        if names := [name for name in part.definition.partial_tags if name in options.where]:
+            raise ConflictError(
+                f"{part.name} has tests without a score and without the field "
+                f"{format_names(names)}, which may be in the slice; gate the files, which counts "
+                "them as missing"
+            )
+        if (counts := part.unequal_trial_counts) and not options.has_planned_repeats:
+            raise ConflictError(
+                f"the tests of {part.name} or other submissions have {counts[0]} to {counts[1]} "
+                "trials, so failures may have been rerun or omitted. Submit the files to a new "
+                "run in one command, or pass --repeats planned if no score chose these numbers"
             )

@@ -7,7 +7,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.file_reader import is_inspect_json, name_file_in_errors
+from forkline.importers.file_errors import name_file_in_errors
+from forkline.importers.file_reader import is_inspect_json
 from forkline.importers.import_options import format_names
 from forkline.records.record_files import CHUNK_SIZE
 
@@ -33,7 +34,7 @@ def _iterate_data_files(directory: Path) -> Iterator[Path]:
             yield path
 
 
-def _is_log(path: Path) -> bool:
+def is_log(path: Path) -> bool:
     """Return whether `path` is named as a log, or is a log that was renamed like another file."""
     if _LOG_NAME.fullmatch(path.name):
         return True
@@ -49,7 +50,14 @@ def _is_log(path: Path) -> bool:
 def list_sidecar_files(directory: Path) -> list[Path]:
     """Return the files below `directory` that are named like those beside a log."""
     paths = _iterate_data_files(directory)
-    return [path for path in paths if _SIDECAR_NAME.fullmatch(path.name) and not _is_log(path)]
+    return [path for path in paths if _SIDECAR_NAME.fullmatch(path.name) and not is_log(path)]
+
+
+def list_siblings(directory: Path) -> tuple[list[Path], list[Path]]:
+    """Return the logs in `directory` itself, and the files that are named like those beside one."""
+    paths = sorted(path for path in directory.glob("[!.]*") if path.is_file())
+    logs = list(filter(is_log, paths))
+    return logs, [path for path in paths if _SIDECAR_NAME.fullmatch(path.name) and path not in logs]
 
 
 def expand_directory(path: str | Path) -> list[str | Path]:
@@ -61,7 +69,7 @@ def expand_directory(path: str | Path) -> list[str | Path]:
         raise InvalidRecordError(
             f"{path}: the directory has no file with the suffix {', '.join(DATA_SUFFIXES)}"
         )
-    logs = [item for item in paths if _is_log(item)]
+    logs = [item for item in paths if is_log(item)]
     others = [
         item
         for item in paths

@@ -6,26 +6,30 @@ import io
 import re
 import sys
 import tempfile
-import zlib
 from collections.abc import Iterator
 from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import IO, BinaryIO, Literal, cast
 
-from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.errors import InvalidRecordError
+from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.lm_eval.results_file import find_task_results
 from forkline.importers.lm_eval.samples_file import import_samples
-from forkline.importers.tables.cells import PARQUET_MAGIC, read_parquet_table, read_text_table
+from forkline.importers.tables.cells import (
+    PARQUET_MAGIC,
+    Table,
+    read_parquet_table,
+    read_text_table,
+)
 from forkline.importers.tables.columns import count_known_columns
-from forkline.importers.tables.score_table import import_table
 from forkline.records import record_files
 from forkline.records.export_delimiters import DelimiterCounter
 from forkline.records.formats.partial_format import PARTIAL_MAGIC
 from forkline.records.record_layout import ARCHIVE_MAGIC
-from forkline.records.validation import FIELDS, prefix_error
+from forkline.records.validation import FIELDS
 
 JSON_SUFFIXES = (".json", ".jsonl", ".ndjson")
 TEXT_TABLE_SUFFIXES = (".csv", ".tsv")
@@ -100,18 +104,17 @@ def _is_text_table(head: bytes, path: Path | None) -> bool:
 
 
 def _read_text(
-    chunks: Iterator[bytes], path: Path | None, options: ImportOptions, file_label: str
-) -> list[ImportedLog] | Iterator[bytes]:
+    chunks: Iterator[bytes], path: Path | None, options: ImportOptions
+) -> ImportedLog | Table | Iterator[bytes]:
     head = next(chunks, b"")
     chunks = chain([head], chunks)
     if _is_text_table(head, path):
         options.check_score_options("table")
-        table = read_text_table(b"".join(chunks), partial(count_known_columns, options=options))
-        return import_table(table, options, file_label)
+        return read_text_table(b"".join(chunks), partial(count_known_columns, options=options))
     first_key = _FIRST_KEY.match(head)
     if first_key is not None and first_key[1].decode() not in FIELDS:
         if is_inspect_json(head):
-            return [_import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)]
+            return _import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)
         if _LM_EVAL_RESULTS_KEY.search(head) and first_key[1] != b"doc_id":
             raise ResultsFileError(
                 "an lm-evaluation-harness results file has no per-sample scores; "
@@ -119,7 +122,7 @@ def _read_text(
             )
         if _LM_EVAL_KEY.search(head):
             options.check_score_options("harness samples file")
-            return [import_samples(_iterate_lines(chunks), find_task_results(path), options)]
+            return import_samples(_iterate_lines(chunks), find_task_results(path), options)
     return JsonRecords(chunks)
 
 
@@ -127,9 +130,8 @@ def _read_stream(
     file: BinaryIO,
     path: Path | None,
     options: ImportOptions,
-    file_label: str,
     stack: contextlib.ExitStack,
-) -> list[ImportedLog] | Iterator[bytes]:
+) -> ImportedLog | Table | Iterator[bytes]:
     head = file.read(record_files.CHUNK_SIZE)
     if is_compressed := head.startswith(_GZIP_MAGIC):
         if file.seekable():
@@ -141,13 +143,13 @@ def _read_stream(
     chunks = chain([head], record_files.iterate_file_chunks(file))
     if head.startswith(PARQUET_MAGIC):
         options.check_score_options("table")
-        return import_table(read_parquet_table(b"".join(chunks)), options, file_label)
+        return read_parquet_table(b"".join(chunks))
     if head.startswith(_ZIP_MAGIC):
         if _SPREADSHEET_MEMBER.search(head):
             raise InvalidRecordError("the file is a spreadsheet; save the table as CSV")
         if path and path.is_file() and not is_compressed:
-            return [_import_inspect_log(path.absolute(), "eval", options)]
-        return [_import_inspect_log(io.BytesIO(b"".join(chunks)), "eval", options)]
+            return _import_inspect_log(path.absolute(), "eval", options)
+        return _import_inspect_log(io.BytesIO(b"".join(chunks)), "eval", options)
     if head.startswith(ARCHIVE_MAGIC):
         if path and path.is_file() and not is_compressed:
             return ArchiveRecords(path, chunks)
@@ -159,7 +161,7 @@ def _read_stream(
         return ArchiveRecords(copy_path, record_files.iterate_file_chunks(copy))
     if head.startswith(PARTIAL_MAGIC):
         return _defer_parsing(chunks)
-    return _read_text(record_files.convert_to_utf8(chunks), path, options, file_label)
+    return _read_text(record_files.convert_to_utf8(chunks), path, options)
 
 
 def _defer_parsing(chunks: Iterator[bytes]) -> Iterator[bytes]:
@@ -172,29 +174,13 @@ def get_file_name(path: str | Path) -> str:
 
 
 @contextlib.contextmanager
-def name_file_in_errors(name: str) -> Iterator[None]:
-    """Prefix the message of an import error with the file's `name`."""
-    try:
-        yield
-    except InvalidRecordError as error:
-        raise prefix_error(error, name, file=name) from None
-    except RunIncompleteError as error:
-        raise RunIncompleteError(f"{name}: {error}") from None
-    except (EOFError, zlib.error, gzip.BadGzipFile) as error:
-        raise InvalidRecordError(f"{name}: the gzip stream is damaged: {error}") from None
-
-
-@contextlib.contextmanager
 def open_file(
-    path: str | Path, options: ImportOptions, file_label: str = ""
-) -> Iterator[list[ImportedLog] | Iterator[bytes]]:
-    """Yield the logs in a log or table, or a lazy iterator of another file's stored records.
-
-    `file_label` names the file among those that are pooled with it.
-    """
+    path: str | Path, options: ImportOptions
+) -> Iterator[ImportedLog | Table | Iterator[bytes]]:
+    """Yield a log, a table, or a lazy iterator of another file's stored records."""
     file_path = None if str(path) == "-" else Path(path)
     with contextlib.ExitStack() as stack:
         file = stack.enter_context(open(file_path, "rb")) if file_path else sys.stdin.buffer
         with name_file_in_errors(get_file_name(path)):
-            content = _read_stream(file, file_path, options, file_label, stack)
+            content = _read_stream(file, file_path, options, stack)
         yield content

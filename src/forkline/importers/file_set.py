@@ -1,28 +1,28 @@
 """Files that are pooled together: which of them count, and the settings that they declare."""
 
 import contextlib
+import dataclasses
 import os
 import warnings
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
 from typing import Any, Self
 
-import msgspec
-
-from forkline.errors import ConflictError, InvalidRecordError, LimitExceededError
+from forkline.errors import ConflictError, InvalidRecordError
 from forkline.gates.exports import format_run_options
+from forkline.importers.absent_logs import add_absent_logs
 from forkline.importers.archived_runs import read_archived_runs
-from forkline.importers.consistency import check_consistency, list_tables
+from forkline.importers.consistency import check_consistency
 from forkline.importers.definition_checks import check_pooled_scores
-from forkline.importers.directories import expand_directory, list_sidecar_files
+from forkline.importers.directories import expand_directory, is_log
+from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.file_reader import (
     ArchiveRecords,
     JsonRecords,
     ResultsFileError,
     get_file_name,
-    name_file_in_errors,
     open_file,
 )
 from forkline.importers.import_options import ImportOptions, InputKind, format_names
@@ -34,22 +34,19 @@ from forkline.importers.imported_log import (
     compute_mean,
     list_present_scores,
 )
-from forkline.importers.lm_eval.results_file import find_unsampled_tasks
-from forkline.importers.sample_counts import add_missing_samples
+from forkline.importers.inspect.manifests import is_manifest, read_manifest
+from forkline.importers.log_records import encode_logs
+from forkline.importers.sample_counts import add_missing_samples, impute_missing_scores
 from forkline.importers.score_definition import (
-    IMPORT_FIELD,
     DefinedScores,
     ImportedRecords,
     define_log_scores,
-    describe_import,
-    hash_shard,
 )
-from forkline.importers.slice_repeats import add_missing_repeats
-from forkline.importers.tables.attempts import align_attempts
-from forkline.importers.tables.repeats import check_repeats
+from forkline.importers.tables.cells import Table
+from forkline.importers.tables.path_columns import add_path_columns
+from forkline.importers.tables.score_table import import_tables
 from forkline.importers.tag_selection import assign_tags
-from forkline.records import record_limits
-from forkline.records.canonical import encode_fields
+from forkline.importers.trial_counts import remove_possible_reruns
 from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
@@ -58,12 +55,7 @@ from forkline.records.export_mark import (
     list_marked_gaps,
     read_export_marks,
 )
-from forkline.records.ingest import encode_mapping
 from forkline.records.record_layout import DEFAULT_METRIC, RECORD_ID_SIZE
-
-# Pure Python encodes fewer scores in less time than Numba takes to load.
-_MIN_COMPILED_SCORE_COUNT = 50_000
-_MAX_GAP_LENGTH = 1024
 
 
 class FileSet:
@@ -97,19 +89,19 @@ class FileSet:
         allow_unknown_gaps: bool = False,
     ) -> None:
         self._options, self._on_notice = options or ImportOptions(), on_notice or warnings.warn
-        arguments = list(paths)
+        self._arguments = arguments = list(paths)
         self._directories = [
             Path(os.path.abspath(path)) for path in arguments if Path(path).is_dir()
         ]
         self.paths = [item for path in arguments for item in expand_directory(path)]
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
-        self._results_paths: list[Path] = []  # of the harness, among the arguments
+        self._tables: list[Table] = []  # until all files have been opened
         self.logs: list[ImportedLog] = []
         self.archive_paths: list[Path] = []  # of the archives, or of copies while the set is open
         # The distinct marks that `iterate_records` has read. Each late record has its own entry.
         self._marks: dict[tuple[object, ...], dict[str, str]] = {}
         # Set if the records go to a run, on which a gate finds these gaps until they are closed.
-        self.allows_late_gaps = False
+        self.allows_late_gaps = self.allows_absent_logs = False
         self._open_export_counts: dict[str, int] = {}  # by file name
         self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
         # Of the record files; known once `iterate_records` has ended.
@@ -119,6 +111,8 @@ class FileSet:
                 self.paths, _build_file_labels(self.paths, self._directories), strict=True
             ):
                 self._add_file(path, label)
+            self.logs += import_tables(self._tables, self._options, self._on_notice)
+            self._tables.clear()
             if self.paths and self._options.where and not (self.logs or self._record_files):
                 raise InvalidRecordError(f"{format_names(self.paths)}: --where selects no row")
             if not allow_unused_options:
@@ -155,6 +149,7 @@ class FileSet:
         The gaps of a JSON Lines export are known once `iterate_records` has ended.
         """
         gaps = [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
+        gaps += [] if self.allows_absent_logs else self.describe_absent_logs()
         gaps += self.archived_runs.gaps
         marked = list_marked_gaps(self._marks.values())
         gaps += [gap for gap in marked if not (self.allows_late_gaps and is_late_gap(gap))]
@@ -162,6 +157,15 @@ class FileSet:
             name = max(counts, key=counts.__getitem__)
             gaps.append(f"{name} has the first record of an export, and no file has its last")
         return gaps
+
+    def describe_absent_logs(self) -> list[str]:
+        """Return a sentence on the logs that an Inspect AI manifest lists and the files lack."""
+        return [
+            f"{log.file_name}: a manifest beside it lists tasks without a log: "
+            + format_names(sorted({item.task for item in log.absent_logs}))
+            for log in self.logs
+            if log.absent_logs
+        ]
 
     @property
     def run_options(self) -> set[str]:
@@ -176,7 +180,7 @@ class FileSet:
 
         No two share a test or a task, none has a lineage, and no table names a worker.
         """
-        if self._record_files or any(log.lineage or log.has_worker_column for log in self.logs):
+        if self._record_files or any(log.lineage or log.is_worker_named for log in self.logs):
             return False
         tasks = [log.task for log in self.logs if log.kind != "table"]
         tests = [key for log in self.logs for key in set[str]().union(*log.scores.values())]
@@ -227,20 +231,11 @@ class FileSet:
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records. `forkline.pool` accepts them as they are."""
-        score_count = sum(len(column) for log in self.logs for column in log.scores.values())
-        encode = encode_mapping if score_count >= _MIN_COMPILED_SCORE_COUNT else encode_fields
-        table_counts = Counter(hash_shard(log) for log in self.logs if log.kind == "table")
-        for log in self.logs:
-            if test_ids := list(dict.fromkeys(chain.from_iterable(log.scores.values()))):
-                description = msgspec.to_builtins(describe_import(log, self._options))
-                if (shard_hash := description.get("shard_hash")) and table_counts[shard_hash] > 1:
-                    description["table_count"] = table_counts[shard_hash]
-                with name_file_in_errors(log.file_name):
-                    yield from _encode_log(log, test_ids, description, encode)
+        yield from encode_logs(self.logs, self._options)
         for path, records in self._record_files:
             opened = contextlib.nullcontext(records) if records else open_file(path, self._options)
             with opened as content, name_file_in_errors(get_file_name(path)):
-                if isinstance(content, list):
+                if isinstance(content, ImportedLog | Table):
                     raise InvalidRecordError("the file changed while it was read")
                 if (first_record := next(content, None)) is not None:
                     for stored in chain([first_record], content):
@@ -257,24 +252,29 @@ class FileSet:
                     self._open_export_counts[get_file_name(path)] = count
 
     def _add_file(self, path: str | Path, label: str) -> None:
+        # `DIRECTORY/*` includes the manifests, which `add_absent_logs` reads.
+        if len(self.paths) > 1 and is_manifest(Path(path)) and not is_log(Path(path)):
+            with name_file_in_errors(str(path)):
+                if read_manifest(Path(path)):
+                    return
         with contextlib.ExitStack() as stack:
             try:
-                content = stack.enter_context(open_file(path, self._options, label))
+                content = stack.enter_context(open_file(path, self._options))
             except ResultsFileError:
                 if len(self.paths) == 1:
                     raise
-                self._results_paths.append(Path(path))  # as in `DIRECTORY/*`
                 return
             is_reopenable = str(path) != "-" and Path(path).is_file()
             if isinstance(content, ArchiveRecords):
                 self.archive_paths.append(content.path)
                 is_reopenable = content.path == Path(path)
-            if isinstance(content, list):
-                for log in content:
-                    log.file_name = get_file_name(path)
-                    if log.rows:
-                        log.rows.file_name = log.file_name
-                self.logs += content
+            if isinstance(content, ImportedLog):
+                content.file_name = get_file_name(path)
+                self.logs.append(content)
+            elif isinstance(content, Table):
+                table = dataclasses.replace(content, file_name=get_file_name(path))
+                with name_file_in_errors(table.file_name):
+                    self._tables.append(add_path_columns(table, self._options, label))
             elif is_reopenable:
                 # Opened again later, because a process may hold only so many open files.
                 self._record_files.append((path, None))
@@ -288,7 +288,17 @@ class FileSet:
         for log in self.logs:
             if log.attempt is not None:
                 attempts[log.attempt.task_id].append((log.attempt, log))
-        superseded_ids = set()
+        superseded_ids = set[int]()
+        merged_logs = {
+            name: log for log in self.logs if log.attempt for name in log.attempt.merged_file_names
+        }
+        for log in self.logs:
+            if (merged_log := merged_logs.get(Path(log.file_name).name, log)) is not log:
+                assert log.attempt is not None
+                superseded_ids.update(
+                    id(item) for _, item in attempts[log.attempt.task_id] if item is not merged_log
+                )
+                self._on_notice(f"{log.file_name}: merged into {merged_log.file_name}")
         for (attempt, log), (other_attempt, other) in (
             (first, second) for group in attempts.values() for first in group for second in group
         ):
@@ -315,16 +325,16 @@ class FileSet:
         self._find_truncated_tables()
         add_missing_samples(self.logs, self._options)
         assign_tags(self.logs)
+        impute_missing_scores(self.logs, self._options)
         for log in self.logs:
             for diagnostic in log.diagnostics:
                 self._on_notice(f"{log.file_name}: {diagnostic}")
         check_pooled_scores(self.list_defined_scores(), self._options)
-        check_repeats(list_tables(self.logs))
         check_consistency(self.logs, self._options)
-        self.logs = align_attempts(self.logs)
-        add_missing_repeats(self.logs, self._on_notice)
-        self._find_absent_tasks()
-        self._find_runs_without_samples()
+        if not self._options.has_planned_repeats:
+            remove_possible_reruns(self.logs, self._on_notice)
+        self._report_retries()
+        add_absent_logs(self._arguments, self.logs, self._options)
         self._check_groups()
         if len(metrics := {log.metric for log in self.logs}) > 1:
             names = format_names(sorted(metrics))
@@ -338,11 +348,38 @@ class FileSet:
             self._on_notice(f"the metrics {names} are pooled as one")
         if len(metrics) > 1 or self._options.metric == DEFAULT_METRIC:
             self.alias_metric(DEFAULT_METRIC)
-        cluster_by = self._options.cluster_by
-        for log in self.logs if cluster_by else ():
-            if not any(cluster_by in tags for tags in log.tags.values()):
-                message = f"--cluster-by {cluster_by!r} is not a field of any sample"
-                raise InvalidRecordError(f"{log.file_name}: {message}", field="cluster_by")
+        self._check_method_tags()
+
+    def _check_method_tags(self) -> None:
+        """Refuse a log that lacks a field by which the method is to group or weight its tests."""
+        for name, flag in self._options.method_tags.items():
+            for log in self.logs if flag != "--where" else ():
+                if not any(name in tags for tags in log.tags.values()):
+                    raise InvalidRecordError(
+                        f"{log.file_name}: {flag} {name!r} is not a field of any sample",
+                        field=flag.removeprefix("--").replace("-", "_"),
+                    )
+
+    def _report_retries(self) -> None:
+        """Say which logs repeat the tests and trials of an earlier one, and so do not count."""
+        logs = [log for log in self.logs if log.executions and log.kind != "table"]
+        cells = sorted(
+            (retry, index, test_id, trial)
+            for index, log in enumerate(logs if len(logs) > 1 else ())
+            for test_id, ((trial, retry), *_) in log.executions.items()
+        )
+        first_cells: dict[tuple[str, str | None], tuple[int, int]] = {}
+        first_indexes = {}
+        for retry, index, test_id, trial in cells:
+            first_retry, first_index = first_cells.setdefault((test_id, trial), (retry, index))
+            if first_retry < retry:
+                first_indexes[index] = first_index
+        for index, first_index in first_indexes.items():
+            self._on_notice(
+                f"{logs[index].file_name} repeats tests of {logs[first_index].file_name} with the "
+                "same seeds, so only the earlier scores count; replicates need other seeds"
+                + ("" if self._options.worker_id else " or --repeats planned")
+            )
 
     def _remove_supplied_late_gaps(self) -> None:
         """Remove the gap of each table export whose late records are all in the other tables."""
@@ -358,31 +395,6 @@ class FileSet:
         if sum(log.open_export_count for log in self.logs) > 0:
             log = max(self.logs, key=lambda item: item.open_export_count)
             log.gaps.insert(0, "the table has the first row of an export, and no file has its last")
-
-    def _find_absent_tasks(self) -> None:
-        """Add a gap for each harness run that is read as a whole, and lacks a samples file."""
-        absolute_paths = {os.path.abspath(path) for path in self.paths}
-        logs_by_run = defaultdict(list)
-        for log in self.logs:
-            if log.absent_tasks:
-                logs_by_run[log.absent_tasks].append(log)
-        for absent, logs in logs_by_run.items():
-            is_directory = any(map(absent.results_path.is_relative_to, self._directories))
-            is_listed = str(absent.results_path) in absolute_paths  # as by `DIRECTORY/*`
-            is_whole = is_directory or is_listed or absent.is_group_split or len(logs) > 1
-            if is_whole and absent.present_tasks <= {log.task for log in logs}:
-                names, file_name = format_names(sorted(absent.tasks)), absent.results_path.name
-                logs[0].gaps.append(f"the run of {file_name} lacks the files of {names}")
-
-    def _find_runs_without_samples(self) -> None:
-        """Add a gap for each harness run without samples files, unless others have its tasks."""
-        logs = [log for log in self.logs if log.kind == "harness samples file"]
-        if not (logs and all(log.task for log in logs)):
-            return
-        for path in chain(self._results_paths, *map(list_sidecar_files, self._directories)):
-            if tasks := find_unsampled_tasks(path).difference(log.task for log in logs):
-                names = format_names(sorted(tasks))
-                logs[0].gaps.append(f"the run of {path.name} lacks the files of {names}")
 
     def _check_groups(self) -> None:
         """Check the logs against the score of a harness group whose tasks they are."""
@@ -434,59 +446,6 @@ def _is_part_of_run(records: Iterator[bytes]) -> bool:
 
     description = decode_description(read_description(records.path))
     return description is not None and description.part_count > 1
-
-
-def _build_marks(log: ImportedLog) -> dict[str, str]:
-    """Return what a verdict must know of `log`, wherever its records are pooled."""
-    marks = {INCOMPLETE_EXPORT_FIELD: log.gaps[0][:_MAX_GAP_LENGTH]} if log.gaps else {}
-    if log.run_options:
-        marks[OPTIONS_EXPORT_FIELD] = log.run_options[0]
-    elif log.cluster_by:
-        marks[OPTIONS_EXPORT_FIELD] = msgspec.json.encode({"cluster_by": log.cluster_by}).decode()
-    return marks
-
-
-def _build_fields(
-    log: ImportedLog, test_ids: list[str], description: dict[str, Any]
-) -> dict[str, Any]:
-    metrics = sorted(log.scores, key=lambda name: name != log.metric)
-    scores: dict[str, dict[str, Any]] = {}
-    for name in metrics[: record_limits.MAX_METRICS_PER_RECORD]:
-        column = log.scores[name]
-        for test_id in filter(column.__contains__, test_ids):
-            scores.setdefault(test_id, {})[name] = column[test_id]
-    evidence = {"observation": [log.observation_id]} if log.observation_id else log.evidence
-    return {
-        "worker_id": log.worker_id,
-        "lineage": list(log.lineage),
-        "metadata": log.metadata | _build_marks(log) | {IMPORT_FIELD: description},
-        "scores": scores,
-        "evidence": evidence or None,
-        "tags": {key: log.tags[key] for key in scores if key in log.tags} or None,
-    }
-
-
-def _encode_log(
-    log: ImportedLog,
-    test_ids: list[str],
-    description: dict[str, Any],
-    encode: Callable[[dict[str, Any]], bytes],
-) -> list[bytes]:
-    """Return the record of `test_ids`, or several if one would be past a limit."""
-    # A test that has only omitted metrics does not count toward the limit.
-    if (
-        len(test_ids) <= record_limits.MAX_IDS_PER_RECORD
-        or len(log.scores) > record_limits.MAX_METRICS_PER_RECORD
-    ):
-        try:
-            return [encode(_build_fields(log, test_ids, description))]
-        except LimitExceededError:
-            if len(test_ids) == 1:
-                raise
-    middle = len(test_ids) // 2
-    description = {"test_count": len(test_ids)} | description
-    halves = test_ids[:middle], test_ids[middle:]
-    return [record for half in halves for record in _encode_log(log, half, description, encode)]
 
 
 def read_records(

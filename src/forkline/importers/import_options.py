@@ -25,6 +25,7 @@ _KINDS_BY_OPTION: dict[str, tuple[InputKind, ...]] = {
     **dict.fromkeys(("test_id", "ignore_reported_score"), _LOG_KINDS),
     **dict.fromkeys(("score_values", "tag_columns"), (*_LOG_KINDS, "table")),
     **dict.fromkeys(("test_columns", "score_columns", "repeat_columns"), ("table",)),
+    "retry_column": ("table",),
     **dict.fromkeys(("worker_column", "lineage_columns", "no_summary_rows"), ("table",)),
 }
 
@@ -48,24 +49,41 @@ class ImportOptions:
     ignore_reported_score: bool = False
     allow_incomplete: bool = False
     allow_mixed_models: bool = False
+    allow_mixed_scoring: bool = False
+    worker_id: str | None = None  # of the logs, and of the tables without a worker column
     test_columns: Sequence[str] = ()
     score_columns: Sequence[str] = ()
     worker_column: str | None = None
     lineage_columns: Sequence[str] = ()
     tag_columns: Sequence[str] = ()
-    repeat_columns: Sequence[str] = ()  # in which the repeats of a test may differ
+    repeat_columns: Sequence[str] = ()  # they identify the repeats of a test
+    retry_column: str | None = None  # it orders the executions of one repeat
     no_summary_rows: bool = False  # a row that resembles a total is a test
-    cluster_by: str | None = None  # a tag that the records must keep
-    where: Mapping[str, str] = field(default_factory=dict)  # tags to keep; selects a table's rows
-    allow_unscored: bool = (
-        False  # the files are a part of a run, so all of their scores may be null
-    )
+    # These options of the method name tags, which the records must keep.
+    cluster_by: str | None = None
+    stratify_by: str | None = None
+    weight_by: str | None = None
+    where: Mapping[str, str] = field(default_factory=dict)  # also selects one run of a table
+    has_planned_repeats: bool = False  # the method's option `repeats` is "planned"
+    allow_unscored: bool = False  # the files are a part of a run, so all scores may be null
     is_run_metric: bool = False  # `metric` is that of a run, and not the caller's choice
 
     @property
     def declares_one_metric(self) -> bool:
         """Whether the caller has said that the selected metrics are one, whatever their names."""
         return self.metric == DEFAULT_METRIC and not self.is_run_metric
+
+    @property
+    def method_tags(self) -> dict[str, str]:
+        """The flag of the method's option that reads a tag, by the tag's name."""
+        names = {key: getattr(self, key) for key in ("cluster_by", "stratify_by", "weight_by")}
+        flags = {name: _format_flag(key) for key, name in names.items() if name}
+        return dict.fromkeys(self.where, "--where") | flags
+
+    @property
+    def required_tags(self) -> dict[str, str]:
+        """`method_tags`, and the tags that the caller has named."""
+        return self.method_tags | dict.fromkeys(self.tag_columns, "--tag-column")
 
     def get_requested_metric(self, names: Collection[str]) -> str | None:
         """Return `metric`. `DEFAULT_METRIC` stands for any metric, unless one has that name."""

@@ -6,28 +6,38 @@ import math
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
-from pathlib import Path
-from typing import TYPE_CHECKING, Literal, TypeAlias
+from typing import NamedTuple, TypeAlias
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers.import_description import AbsentLog, ImportDescription, ScoreScale
 from forkline.importers.import_options import ImportOptions, InputKind, format_names
 from forkline.records import record_limits
 
-if TYPE_CHECKING:
-    from forkline.importers.score_definition import ImportDescription
-    from forkline.importers.tables.repeats import TableRows
-
 DiagnosticHandler: TypeAlias = Callable[[str], None]
 RepeatsByTest: TypeAlias = dict[str, list[float | None]]  # None is an attempt that errored
-AttemptRank: TypeAlias = tuple[int, ...]  # the numbers by which a table orders a test's attempts
-# "percentages": mostly cells such as 48%, none above 100%. "points": plain numbers such as 52.
-ScoreScale: TypeAlias = Literal["percentages", "points"]
 
 MAX_AUTOMATIC_TAG_COUNT = 8
 MAX_AUTOMATIC_TAG_LENGTH = 64  # characters of a name or value
 # Covers the summation order and the float32 arithmetic of a harness.
 _REPORTED_SCORE_TOLERANCE = 1e-6
 BOOLEAN_WORDS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
+
+
+class Execution(NamedTuple):
+    """The record fields that a source proves for one score."""
+
+    trial: str | None
+    retry: int = 0
+
+
+@dataclass(eq=False)
+class TableIdentities:
+    """The other columns that say which test an ID of one table is, as cells by name and test ID."""
+
+    file_name: str
+    test_column_names: list[str]
+    aliases: dict[str, dict[str, str | None]]  # columns that could have been chosen as the test
+    test_sets: dict[str, dict[str, str | None]]  # such as `subject`, if the IDs are counters
 
 
 @dataclass(eq=False)
@@ -54,30 +64,30 @@ class ImportedLog:
     scores: dict[str, RepeatsByTest]  # by metric
     # By test ID, the samples or rows of the file to which the selected metric applies.
     sample_counts: Mapping[str, int] = field(default_factory=dict)
-    # Of a table with numbered attempts: one for each of `scores`, ascending within a test.
-    attempt_ranks: dict[str, dict[str, list[AttemptRank]]] = field(default_factory=dict)
-    # By metric and test, the worker's attempts at the tests of a table that `where` leaves out.
-    other_attempt_counts: Mapping[str, Mapping[object, int]] = field(default_factory=dict)
+    # By test ID, one for each of its repeats, or one for all. Empty if the source proves none.
+    executions: dict[str, list[Execution]] = field(default_factory=dict)
     tag_fields: TagFields = field(default_factory=TagFields)
     tags: dict[str, dict[str, str]] = field(default_factory=dict)  # by test ID
     lineage: Sequence[str] = ()
-    observation_id: str | None = None  # keeps the record from merging with an equal one
     metadata: dict[str, object] = field(default_factory=dict)
     model: str | None = None
-    # What else defines the system under test. Logs that share a test must agree on it.
+    # What else defines the system under test. Pooled logs of one task must agree on it.
     settings: dict[str, object] = field(default_factory=dict)
+    # What turns a response into a score. The two sides of a comparison must agree on it too.
+    scoring: dict[str, object] = field(default_factory=dict)
     task: str | None = None
     is_task_certain: bool = True  # False if `task` is only a part of a file's name
-    has_worker_column: bool = False  # or the caller has named the worker
-    replicate_key: object = None  # what tells runs of the same tests apart, such as their seeds
-    trials: Collection[object] = ()  # of a table: the distinct cells of its attempt columns
+    is_worker_named: bool = False  # by a column or the caller; otherwise the ID is derived
+    # What tells jobs with the same tests apart: a log's seeds, or the repeat cells of a table.
+    replicate_keys: Collection[object] = ()
     source_metrics: dict[str, str] = field(default_factory=dict)  # names in the file, by alias
     offered_metrics: Collection[str] = ()  # the metrics of a log, or the columns of a table
     score_scale: ScoreScale | None = None  # of `metric` in a table
     omitted_tags: Collection[str] = ()  # fields of the tests that are not in `tags`
+    partial_tags: Collection[str] = ()  # tags that a test without a score lacks
     scorer_options: dict[str, object] = field(default_factory=dict)  # by metric
     epoch_count: int | None = None  # if the expected score under `reducer` depends on it
-    rows: "TableRows | None" = None  # of the whole table
+    identities: TableIdentities | None = None  # of the whole table
     reducer: str | None = None  # or the harness's filter: it defines the score of a test
     cluster_by: str | None = None
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
@@ -85,7 +95,7 @@ class ImportedLog:
     open_export_count: int = 0  # that of its `Table`, in the table's first log
     execution: str | None = None  # in a table export: which of the worker's records this is
     late_run_id: str | None = None  # in a table export: the run whose seal that record missed
-    exported_description: "ImportDescription | None" = None  # of that record
+    exported_description: ImportDescription | None = None  # of that record
     evidence: dict[str, list[str]] | list[str] = field(default_factory=list)  # other than tests
     run_options: list[str] = field(default_factory=list)  # of exported runs, as JSON
     diagnostics: list[str] = field(default_factory=list)
@@ -94,7 +104,8 @@ class ImportedLog:
     test_ids_by_key: dict[Hashable, str] = field(default_factory=dict)
     origins: dict[str, "SampleOrigin"] = field(default_factory=dict)  # by test ID
     attempt: "Attempt | None" = None
-    absent_tasks: "AbsentTasks | None" = None
+    manifest_keys: list[str] = field(default_factory=list)  # by which a manifest may list it
+    absent_logs: list[AbsentLog] = field(default_factory=list)
     groups: Sequence["ReportedGroup"] = ()
     error: InvalidRecordError | None = None  # of a failed log; raised unless a retry supersedes it
     file_name: str = ""
@@ -140,6 +151,7 @@ class Attempt:
     task_id: str
     sample_ids: frozenset[str]  # planned
     rank: tuple[float, bool, int]  # creation time, success and sample count; the highest is final
+    merged_file_names: frozenset[str]  # of the shards whose samples this log holds too
 
 
 @dataclass(frozen=True)
@@ -152,13 +164,14 @@ class ReportedGroup:
 
 
 @dataclass(frozen=True)
-class AbsentTasks:
-    """The tasks of one harness run that have no samples file beside its results file."""
+class ManifestEntry:
+    """A log that a file beside the logs lists."""
 
-    results_path: Path
-    tasks: frozenset[str]
-    present_tasks: frozenset[str]
-    is_group_split: bool  # whether a group has tasks of both sets
+    task: str
+    model: str | None
+    # The first identifies the log. The second is that of any other log of the same task.
+    keys: tuple[str, str]
+    has_file: bool
 
 
 def hash_content(content: object) -> str:
@@ -183,9 +196,21 @@ def _find_declared_label(value: object, score_values: Mapping[str, float | None]
     """Return the key of `score_values` that has the text or the number of `value`."""
     if not score_values or str(value) in score_values:
         return str(value) if score_values else None
-    number = _parse_number(value)
-    labels = (label for label in score_values if _parse_number(label) == number)
-    return None if number is None else next(labels, None)
+    if (number := _parse_number(value)) is None:
+        return None
+    if math.isnan(number):
+        return _find_nan_label(score_values)
+    return next((label for label in score_values if _parse_number(label) == number), None)
+
+
+def _find_nan_label(score_values: Mapping[str, float | None]) -> str | None:
+    return next((label for label in score_values if label.casefold() == "nan"), None)
+
+
+def get_missing_score(score_values: Mapping[str, float | None]) -> float | None:
+    """Return the number that the label "nan" declares for every score that is missing."""
+    label = _find_nan_label(score_values)
+    return None if label is None else score_values[label]
 
 
 def is_skipped(value: object, score_values: Mapping[str, float | None]) -> bool:

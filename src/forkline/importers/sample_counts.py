@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions
-from forkline.importers.imported_log import ImportedLog, describe_samples
+from forkline.importers.imported_log import ImportedLog, describe_samples, get_missing_score
 from forkline.records.record_layout import DEFAULT_METRIC
 
 
@@ -49,3 +49,18 @@ def add_missing_samples(logs: Sequence[ImportedLog], options: ImportOptions) -> 
             log.scores[log.metric] = scores
             predicate = "have no score and count as missing"
             log.diagnostics.append(describe_samples(names, len(log.sample_counts), predicate))
+
+
+def impute_missing_scores(logs: Sequence[ImportedLog], options: ImportOptions) -> None:
+    """Apply `--score-value nan=NUMBER` to every null. Tools write NaN as null or "" too."""
+    if (number := get_missing_score(options.score_values)) is None:
+        return
+    for log in logs:
+        for scores in log.scores.values():
+            for repeats in scores.values():
+                repeats[:] = [number if score is None else score for score in repeats]
+        if not 0 <= number <= 1:
+            log.unit_metrics = set()
+        log.diagnostics = [
+            text.replace("count as missing", f"count as {number:g}") for text in log.diagnostics
+        ]

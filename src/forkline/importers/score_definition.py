@@ -8,19 +8,25 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from itertools import islice
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.import_options import ImportOptions, InputKind, format_names
+from forkline.importers.import_description import (
+    SETTINGS_VERSION,
+    AbsentLog,
+    ImportDescription,
+    ScoreDefinition,
+)
+from forkline.importers.import_options import ImportOptions, format_names
 from forkline.importers.imported_log import (
     MAX_AUTOMATIC_TAG_LENGTH,
+    Execution,
     ImportedLog,
-    ScoreScale,
     hash_content,
 )
-from forkline.importers.unnamed_workers import UnnamedWorkers
+from forkline.importers.submitted_workers import SubmittedWorkers
 from forkline.records import Record
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import SURPLUS_EXPORT_FIELD
@@ -33,43 +39,6 @@ _MAX_NAME_COUNT = 100
 _MAX_SAMPLE_DIGEST_COUNT = 64
 
 
-class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """What was measured, and how. An empty field is unknown, or was declared not to matter."""
-
-    kind: InputKind
-    task: str | None = None
-    is_task_certain: bool = True
-    model: str | None = None
-    settings: dict[str, str] = {}  # hashes, because a model's arguments may hold a secret
-    reducer: str | None = None
-    epoch_count: int | None = None
-    scorer_options: dict[str, str] = {}  # hashes, by the metric's name in the file
-    score_values: dict[str, float | None] = {}
-    # The name in the file of each metric that is stored under another. None matches any name.
-    source_metrics: dict[str, str | None] = {}
-    excluded_metrics: list[str] = []  # of an import by 0.3.0: those that differ from `score`
-    offered_metrics: list[str] = []  # the metrics of a log, or the columns of a table
-    score_scales: dict[str, ScoreScale] = {}  # by stored name, of a table's selected metric
-    omitted_tags: list[str] = []  # fields that the file has, and its records do not
-    test_id: Literal["content", "name"] | None = None
-
-
-class ImportDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The value of `IMPORT_FIELD`."""
-
-    version: Literal[1]
-    definition: ScoreDefinition
-    # The hash of a sample's test ID, by the hash of its key. The lowest keys are a sample that
-    # overlapping files have in common.
-    sample_digests: dict[str, str] = {}
-    shard_hash: str | None = None  # equal for reruns of a job whose worker ID is derived
-    # One for each of its trials, with its lineage. A rerun shares one. Empty if unknown.
-    trial_hashes: list[str] = []
-    # The distinct tables with this `shard_hash` that its command read, and checked for copies.
-    table_count: int = 1
-    test_count: int | None = None  # of a worker that has several records
-
-
 @dataclass(eq=False)
 class DefinedScores:
     """The tests of a log, or of records, that have one definition."""
@@ -79,6 +48,8 @@ class DefinedScores:
     test_ids: Collection[str]
     sample_digests: Collection[tuple[str, str]]
     metric: str  # the stored name of the one that is pooled
+    # Of records: the range of their tests' trial counts, if some trials may be reruns of failures.
+    unequal_trial_counts: tuple[int, int] | None = None
 
     @property
     def source_metric(self) -> str | None:
@@ -87,8 +58,11 @@ class DefinedScores:
 
 
 def _hash_values(values: Mapping[str, object]) -> dict[str, str]:
-    pairs = ((name, value) for name, value in values.items() if value is not None)
-    return {name[:200]: hash_content(value)[:8] for name, value in islice(pairs, _MAX_NAME_COUNT)}
+    """Return a hash of each value that is not None. Those past the limit share one."""
+    pairs = [(name, value) for name, value in values.items() if value is not None]
+    if other_pairs := pairs[_MAX_NAME_COUNT:]:
+        pairs[_MAX_NAME_COUNT:] = [("other settings", dict(other_pairs))]
+    return {name[:200]: hash_content(value)[:8] for name, value in pairs}
 
 
 def _limit_names(names: Iterable[str]) -> list[str]:
@@ -97,19 +71,19 @@ def _limit_names(names: Iterable[str]) -> list[str]:
     ]
 
 
-def hash_shard(log: ImportedLog) -> str | None:
-    """Return a hash that is equal for reruns of a job, or None if `log` names its worker."""
-    if log.has_worker_column:
-        return None
-    return hash_content([sorted(log.selected_scores), log.lineage, log.replicate_key])[:16]
+def _hash_replicates(log: ImportedLog) -> list[str]:
+    keys = log.replicate_keys or ([None] if log.lineage else [])
+    hashes = (hash_content([log.lineage, key])[:8] for key in keys)
+    return heapq.nsmallest(_MAX_NAME_COUNT, hashes)
 
 
-def _hash_trials(log: ImportedLog) -> list[str]:
-    trials = log.trials or [log.replicate_key]
-    is_known = (log.lineage or any(trials)) and len(trials) <= _MAX_NAME_COUNT
-    if log.has_worker_column or not is_known:
-        return []
-    return sorted(hash_content([log.lineage, trial])[:8] for trial in trials)
+def _remove_waived_fields(definition: ScoreDefinition, options: ImportOptions) -> ScoreDefinition:
+    """Clear the fields that `options` declare not to matter, so that later gates skip them too."""
+    if options.allow_mixed_models:
+        definition = msgspec.structs.replace(definition, model=None, settings={})
+    if options.allow_mixed_scoring:
+        definition = msgspec.structs.replace(definition, scoring={}, scorer_options={})
+    return definition
 
 
 def _restore_description(
@@ -119,8 +93,7 @@ def _restore_description(
     names = exported.definition.source_metrics
     names = names | {alias: name and names.get(name, name) for alias, name in aliases.items()}
     definition = msgspec.structs.replace(exported.definition, source_metrics=names)
-    if options.allow_mixed_models:
-        definition = msgspec.structs.replace(definition, model=None, settings={})
+    definition = _remove_waived_fields(definition, options)
     return ImportDescription(
         version=1, definition=definition, sample_digests=exported.sample_digests
     )
@@ -137,8 +110,10 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         kind=log.kind,
         task=log.task,
         is_task_certain=log.is_task_certain,
-        model=None if options.allow_mixed_models else log.model and log.model[:1024],
-        settings={} if options.allow_mixed_models else _hash_values(log.settings),
+        model=log.model and log.model[:1024],
+        settings=_hash_values(log.settings),
+        settings_version=SETTINGS_VERSION if log.settings else 1,
+        scoring=_hash_values(log.scoring),
         reducer=log.reducer,
         epoch_count=log.epoch_count,
         scorer_options=_hash_values(log.scorer_options),
@@ -147,6 +122,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         offered_metrics=_limit_names(log.offered_metrics),
         score_scales={log.metric: log.score_scale} if log.score_scale else {},
         omitted_tags=_limit_names(log.omitted_tags),
+        partial_tags=_limit_names(log.partial_tags),
         test_id=options.test_id,
     )
     digests = (
@@ -154,12 +130,17 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         for key, test_id in log.test_ids_by_key.items()
         if options.test_id is None
     )
+    trial_hashes = [] if log.is_worker_named else _hash_replicates(log)
+    shard = [sorted(log.selected_scores), trial_hashes]
     return ImportDescription(
         version=1,
-        definition=definition,
+        definition=_remove_waived_fields(definition, options),
         sample_digests=dict(heapq.nsmallest(_MAX_SAMPLE_DIGEST_COUNT, digests)),
-        shard_hash=hash_shard(log),
-        trial_hashes=_hash_trials(log),
+        shard_hash=None if log.is_worker_named else hash_content(shard)[:16],
+        trial_hashes=trial_hashes,
+        has_planned_repeats=options.has_planned_repeats,
+        manifest_keys=log.manifest_keys if log.kind == "Inspect AI log" else [],
+        absent_logs=log.absent_logs,
     )
 
 
@@ -231,14 +212,22 @@ class ImportedRecords:
         self._surplus_counts: set[int] = set()
         # By encoded definition: the definition, its first worker, its tests and their digests.
         self._groups: dict[bytes, tuple[ScoreDefinition, str, set[str], set[tuple[str, str]]]] = {}
-        self._unnamed_workers = UnnamedWorkers()
-        self._split_workers: dict[tuple[str, int], set[str]] = defaultdict(set)
+        self._workers = SubmittedWorkers()
+        self._absent_logs: set[AbsentLog] = set()
+        self._manifest_keys: set[str] = set()
+        self._split_workers: dict[tuple[str, int, Execution], set[str]] = defaultdict(set)
+        self._executions: dict[tuple[str, int], set[Execution]] = defaultdict(set)
 
     def __bool__(self) -> bool:
         return bool(self._groups)
 
     def add_record(
-        self, worker_id: str, scores: Mapping[str, object], metadata: Mapping[str, Any]
+        self,
+        worker_id: str,
+        scores: Mapping[str, object],
+        metadata: Mapping[str, Any],
+        trial: str | None,
+        retry: int,
     ) -> None:
         """Add a record, unless it was not imported."""
         if (description := read_import_description(metadata, scores)) is None:
@@ -252,24 +241,34 @@ class ImportedRecords:
         )
         all_test_ids.update(scores)
         digests.update(description.sample_digests.items())
-        if description.shard_hash:
-            table_count = description.table_count if definition.kind == "table" else 0
-            self._unnamed_workers.add_record(
-                description.shard_hash, worker_id, scores, table_count, description.trial_hashes
-            )
+        self._workers.add_record(worker_id, scores, description, trial, retry)
+        self._absent_logs.update(description.absent_logs)
+        self._manifest_keys.update(description.manifest_keys)
+        execution = Execution(trial, retry)
+        if description.execution_count > 1:
+            self._executions[worker_id, description.execution_count].add(execution)
         if description.test_count:
-            self._split_workers[worker_id, description.test_count].update(scores)
+            self._split_workers[worker_id, description.test_count, execution].update(scores)
 
     def add_stored_record(self, stored: bytes) -> None:
         """Add a record in its stored form, unless it was not imported."""
         if may_be_imported(stored):
             record = Record.from_stored(stored)
-            self.add_record(record.worker_id, record.scores or {}, record.metadata or {})
+            scores, metadata = record.scores or {}, record.metadata or {}
+            self.add_record(record.worker_id, scores, metadata, record.trial, record.retry)
 
     def list_scores(self, metric: str) -> list[DefinedScores]:
         """Return the scores of each definition, where `metric` is the one that is pooled."""
+        trial_counts = self._workers.find_unequal_trial_counts()
         return [
-            DefinedScores(f"{self._name} (worker {worker_id})", definition, tests, digests, metric)
+            DefinedScores(
+                f"{self._name} (worker {worker_id})",
+                definition,
+                tests,
+                digests,
+                metric,
+                trial_counts,
+            )
             for definition, worker_id, tests, digests in self._groups.values()
         ]
 
@@ -277,22 +276,32 @@ class ImportedRecords:
         """Return what the records lack. The arguments are those of their run, if any."""
         gaps = [
             f"{self._name} has {len(test_ids):,} of the {count:,} tests of worker {worker_id!r}"
-            for (worker_id, count), test_ids in self._split_workers.items()
+            for (worker_id, count, _), test_ids in self._split_workers.items()
             if len(test_ids) < count
+        ]
+        gaps += [
+            f"{self._name} has {len(found):,} of the {count:,} records of worker {worker_id!r}"
+            for (worker_id, count), found in self._executions.items()
+            if len(found) < count
         ]
         surplus_count = min(self._surplus_counts, default=None)
         if expected_workers:
             surplus_count = max(0, worker_count - expected_workers)
-        reruns = [] if surplus_count is None else self._unnamed_workers.list_possible_reruns()
+        reruns = [] if surplus_count is None else self._workers.list_possible_reruns()
         if len(reruns) > (surplus_count or 0):
             gaps.append(
                 f"{self._name} may lack expected workers: {format_names(reruns[0])} hold the same "
                 "tests, and without `runs submit --worker-id` they may be reruns of one job"
             )
-        if worker_ids := self._unnamed_workers.find_unchecked_tables():
+        if worker_ids := self._workers.unnumbered_worker_ids:
             gaps.append(
-                f"{self._name} may lack tables: {format_names(worker_ids)} hold the same tests and "
-                "were submitted separately, and without `runs submit --worker-id` any tables "
-                "with equal rows have counted once"
+                f"{self._name} has the tables {format_names(worker_ids)}, which score the same "
+                "test and trial differently. If they are repeats, submit them to a new run with "
+                "a trial column, or each with its own --worker-id"
+            )
+        absent_logs = (log for log in self._absent_logs if self._manifest_keys.isdisjoint(log.keys))
+        if names := sorted({log.task for log in absent_logs}):
+            gaps.append(
+                f"{self._name} lacks the logs of {format_names(names)}, which a manifest lists"
             )
         return gaps

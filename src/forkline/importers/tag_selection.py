@@ -10,6 +10,7 @@ from forkline.importers.imported_log import (
     ImportedLog,
     TagFields,
     format_tag_value,
+    list_present_scores,
     shorten_name,
 )
 from forkline.records import record_limits
@@ -39,7 +40,7 @@ def _count_categories(name: str, texts_by_source: dict[TagFields, dict[str, str]
 
 
 def assign_tags(logs: Sequence[ImportedLog]) -> None:
-    """Set `tags` and `omitted_tags`: the required fields, and those with the fewest values stay."""
+    """Set the tags of `logs`: the required fields, and those with the fewest values."""
     sources = dict.fromkeys(log.tag_fields for log in logs)
     columns: dict[str, dict[TagFields, dict[str, str]]] = defaultdict(dict)
     kept_names: dict[TagFields, set[str]] = {}
@@ -67,3 +68,21 @@ def assign_tags(logs: Sequence[ImportedLog]) -> None:
     for log in logs:
         source = log.tag_fields
         log.tags, log.omitted_tags = tags[source], all_names[source] - kept_names[source]
+    _find_partial_tags(logs)
+
+
+def _find_partial_tags(logs: Sequence[ImportedLog]) -> None:
+    """Set `partial_tags`. A table's row of a test that errored often has no other cells."""
+    tables = [log for log in logs if log.kind == "table" and log.execution is None]
+    unscored_tests = {test_id for log in tables for test_id in log.selected_scores}
+    for log in tables:
+        scores = log.selected_scores.items()
+        unscored_tests -= {test_id for test_id, repeats in scores if list_present_scores(repeats)}
+    all_names, names_by_test = set[str](), {test_id: set[str]() for test_id in unscored_tests}
+    for tags_by_test in {log.tag_fields: log.tags for log in tables if unscored_tests}.values():
+        for test_id, tags in tags_by_test.items():
+            all_names.update(tags)
+            names_by_test.get(test_id, set()).update(tags)
+    for log in tables:
+        test_ids = filter(unscored_tests.__contains__, log.selected_scores)
+        log.partial_tags = {name for key in test_ids for name in all_names - names_by_test[key]}

@@ -154,20 +154,25 @@ def add_import_checks(
         metric=evidence.options.metric,
         is_run_metric=is_run_metric,
         cluster_by=evidence.options.cluster_by,
+        stratify_by=evidence.options.stratify_by,
+        weight_by=evidence.options.weight_by,
         where=evidence.options.where,
         allow_mixed_models=gate.allow_mixed_models,
+        allow_mixed_scoring=gate.allow_mixed_scoring,
         test_id=gate.test_id,
     )
     inputs, all_scores = [], []
     try:
-        for run, result, survey in zip(evidence.inputs, evidence.results, surveys, strict=True):
+        sides = zip(evidence.inputs, evidence.results, surveys, strict=True)
+        for side, (run, result, survey) in enumerate(sides):
             name = f"run {run.name!r}" if run.name == result.run_id else run.name
             imports = survey.collect_imports(name, is_export=result.run_id is None)
             partial_inputs = imports.list_gaps(result.worker_count, result.expected_workers)
             completeness = run.completeness.add_partial_inputs(partial_inputs)
             inputs.append(replace(run, completeness=completeness))
             scores = imports.list_scores(get_metric(evidence))
-            check_pooled_scores(scores, options)
+            is_planned = evidence.options.select_side(side).repeats == "planned"
+            check_pooled_scores(scores, replace(options, has_planned_repeats=is_planned))
             all_scores += scores
         check_compared_scores(all_scores, options)
     except (ConflictError, InvalidRecordError) as error:

@@ -132,6 +132,7 @@ def _compute_import_key(request: GateRequest) -> tuple[object, ...]:
         request.is_run_metric,
         request.needs_verdicts_only,
         gate.allow_mixed_models,
+        gate.allow_mixed_scoring,
         gate.test_id,
         [(item.stream.is_final, item.lost_disks) for item in request.selections],
     )

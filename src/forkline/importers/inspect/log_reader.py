@@ -1,9 +1,8 @@
 """The importer for Inspect AI logs. It needs the optional extra `forkline[inspect]`."""
 
 import json
-import re
 from collections import Counter
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 from datetime import datetime
 from pathlib import Path
 from typing import IO, Literal
@@ -22,16 +21,13 @@ from forkline.importers.imported_log import (
     hash_content,
 )
 from forkline.importers.inspect.log_scores import LogScores, list_declared_metrics
+from forkline.importers.inspect.log_settings import get_scoring, get_seeds, get_settings
+from forkline.importers.inspect.manifests import build_manifest_keys
+from forkline.importers.inspect.trials import LogTrials, get_task_id
 
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
 _MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags
 _REMOVED_MEDIA = "<base64-data-removed>"  # what a log written with --no-log-images holds
-# Settings that choose the samples or say how fast they run. Any other may change the answers.
-_RUNTIME_SETTING = re.compile(
-    r"(.*_)?(seed|shuffle|shard|shards|epochs|trial|repeat|device|timeout|retries|connections"
-    r"|cache|batch|api_key|base_url)(_.*)?|limit|(hf_|auth_)?token"
-)
-_REPLICATE_SETTING = re.compile(r"(.*_)?(seed|trial|repeat)(_.*)?")
 
 
 def _read_log(source: Path | IO[bytes], log_format: Literal["eval", "json"]) -> EvalLog:
@@ -89,30 +85,6 @@ def _identify_samples(
     return identities
 
 
-def _get_settings(log: EvalLog, is_included: Callable[[str], object]) -> dict[str, object]:
-    """Return the agent and its settings whose name `is_included` accepts."""
-    specification = log.eval
-    groups: dict[str, dict[str, object]] = {
-        "model_args": specification.model_args,
-        "task_args": specification.task_args,
-        "config": specification.model_generate_config.model_dump(exclude_none=True)
-        | log.plan.config.model_dump(exclude_none=True)
-        | {name: value for name, value in specification.config if "_limit" in name},
-        "task": {"version": specification.task_version},
-        "model_roles": {
-            role: [model.model for model in (item if isinstance(item, list) else [item])]
-            for role, item in (specification.model_roles or {}).items()
-        },
-        **{f"solver[{index}]": step.params for index, step in enumerate(log.plan.steps)},
-    }
-    return {"solver": [step.solver for step in log.plan.steps]} | {
-        f"{group}.{name}": value
-        for group, values in groups.items()
-        for name, value in values.items()
-        if is_included(name)
-    }
-
-
 def _build_sample_key(log: EvalLog, sample: EvalSample) -> Hashable:
     """Return what stays the same if a task randomizes the text of `sample`."""
     if isinstance(sample.id, str):
@@ -130,7 +102,9 @@ def _build_sample_key(log: EvalLog, sample: EvalSample) -> Hashable:
 
 def _count_planned_samples(log: EvalLog) -> int:
     """Return the number of sample epochs that the task was to run."""
-    listed_count = len(log.eval.dataset.sample_ids or ()) * (log.eval.config.epochs or 1)
+    merged_count = log.eval.shards.sample_count if log.eval.shards else None
+    sample_count = max(len(log.eval.dataset.sample_ids or ()), merged_count or 0)
+    listed_count = sample_count * (log.eval.config.epochs or 1)
     return max(listed_count, log.results.total_samples if log.results else 0)
 
 
@@ -185,6 +159,40 @@ def _add_scores(
     imported.sample_counts = Counter(test_ids[name] for name in sorted(included))
 
 
+def _declare_executions(
+    imported: ImportedLog, log: EvalLog, options: ImportOptions, test_ids: dict[str, str]
+) -> None:
+    """Set `executions`, and add a null for each planned epoch whose test ID is known."""
+    trials, planned_epochs = (
+        LogTrials(log, options.worker_id),
+        range(1, (log.eval.config.epochs or 1) + 1),
+    )
+    samples_by_test: dict[str, dict[int, EvalSample]] = {key: {} for key in test_ids.values()}
+    for sample in log.samples or ():
+        samples_by_test[test_ids[str(sample.id)]][sample.epoch] = sample
+    # A log without scores has selected no reducer.
+    reducer = imported.reducer or options.reducer or (log.eval.config.epochs_reducer or ["mean"])[0]
+    for test_id, samples in samples_by_test.items():
+        executions, absent_count = [trials.get_reduced_execution(reducer)], int(not samples)
+        if reducer == "mean":
+            epochs = [*samples, *(epoch for epoch in planned_epochs if epoch not in samples)]
+            executions = [trials.get_epoch_execution(item, samples.get(item)) for item in epochs]
+            absent_count = len(epochs) - len(samples)
+        for scores in imported.scores.values() if absent_count else ():
+            if test_id in scores or not samples:
+                scores[test_id] = [*scores.get(test_id, ()), *[None] * absent_count]
+        imported.executions[test_id] = executions
+    if not imported.scores:
+        imported.sample_counts = {key: len(item) for key, item in imported.executions.items()}
+    # An epoch to which a metric does not apply has no position in that metric's list.
+    if any(
+        len(repeats) != len(imported.executions[test_id])
+        for scores in imported.scores.values()
+        for test_id, repeats in scores.items()
+    ):
+        imported.executions = {}
+
+
 def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> None:
     """Fill in the scores and tags of `imported`."""
     if not log.samples:
@@ -200,10 +208,16 @@ def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) ->
         _add_scores(imported, log, options, test_ids)
     else:
         imported.offered_metrics = list_declared_metrics(log)
-        imported.sample_counts = Counter(test_ids[str(sample.id)] for sample in log.samples)
+    planned_ids = log.eval.dataset.sample_ids if options.test_id == "name" else None
+    planned_names = {str(item): f"{log.eval.task}/{item}" for item in planned_ids or ()}
+    _declare_executions(imported, log, options, planned_names | test_ids)
     imported.tag_fields = TagFields(
-        {test_ids[name]: {"task": log.eval.task} | item.metadata for name, item in samples.items()},
-        {"task", imported.cluster_by, options.cluster_by, *options.where, *options.tag_columns},
+        {name: {"task": log.eval.task} for name in planned_names.values()}
+        | {
+            test_ids[name]: {"task": log.eval.task} | item.metadata
+            for name, item in samples.items()
+        },
+        {"task", imported.cluster_by, *options.required_tags},
         _MIN_TAG_VALUE_LIMIT,
     )
     for name, sample in samples.items():
@@ -217,21 +231,25 @@ def import_log(
 ) -> ImportedLog:
     """Return the scores of one log. Each sample is one test, whatever its epoch count."""
     log = _read_log(source, log_format)
-    task_id, sample_count = log.eval.task_id or log.eval.eval_id, len(log.samples or ())
+    task_id, sample_count = get_task_id(log), len(log.samples or ())
     is_success, planned_count = log.status == "success", _count_planned_samples(log)
     imported = ImportedLog(
-        worker_id=f"{log.eval.task}/{task_id}",
+        worker_id=options.worker_id or f"{log.eval.task}/{task_id}",
+        is_worker_named=options.worker_id is not None,
         kind="Inspect AI log",
         metric="",
         scores={},
         model=log.eval.model,
-        settings=_get_settings(log, lambda name: not _RUNTIME_SETTING.fullmatch(name)),
-        replicate_key=_get_settings(log, _REPLICATE_SETTING.fullmatch),
+        settings=get_settings(log),
+        scoring=get_scoring(log),
+        replicate_keys=[seeds] if (seeds := get_seeds(log)) else [],
+        manifest_keys=list(build_manifest_keys(task_id, log.eval.task, log.eval.task_args_passed)),
         task=log.eval.task,
         attempt=Attempt(
             task_id,
             frozenset(map(str, log.eval.dataset.sample_ids or ())),
             (datetime.fromisoformat(log.eval.created).timestamp(), is_success, sample_count),
+            frozenset(entry.log for entry in (log.eval.shards.ledger if log.eval.shards else ())),
         ),
     )
     if not is_success or sample_count < planned_count:

@@ -352,10 +352,14 @@ class LogScores:
         for name, repeats in list(scores.items()):
             if not (reduced := reductions.get(name)):
                 scores[name] = [None] * (len(repeats) if self.reducer == "mean" else 1)
-            elif self.reducer != "mean" or not is_same_score(
-                compute_mean([repeats]), compute_mean([reduced])
-            ):
+            elif self.reducer != "mean":
                 scores[name] = list(reduced)
+            elif not is_same_score(compute_mean([repeats]), reduced[0]):
+                # The task converts its values in its own way, so each epoch stands for their mean.
+                has_number = bool(list_present_scores(repeats))
+                scores[name] = [
+                    None if item is None and has_number else reduced[0] for item in repeats
+                ]
         return scores
 
     def _list_reported_metrics(self, source: ScoreSource) -> list[EvalMetric]:

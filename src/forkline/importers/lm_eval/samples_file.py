@@ -14,6 +14,7 @@ from forkline.errors import InvalidRecordError, RunIncompleteError
 from forkline.importers.import_options import ImportOptions, select_choice
 from forkline.importers.imported_log import (
     MAX_AUTOMATIC_TAG_LENGTH,
+    Execution,
     ImportedLog,
     RepeatsByTest,
     TagFields,
@@ -25,8 +26,11 @@ from forkline.importers.imported_log import (
     is_same_score,
     is_skipped,
     list_present_scores,
+    shorten_name,
 )
-from forkline.importers.lm_eval.results_file import TaskResults
+from forkline.importers.lm_eval import run_settings
+from forkline.importers.lm_eval.results_file import TaskResults, build_manifest_keys
+from forkline.records.record_limits import MAX_RETRY
 from forkline.records.validation import build_field_error, prefix_error
 
 DOCUMENT_TAG = "document"
@@ -89,7 +93,7 @@ def _hash_document(fields: dict[str, Any], document: dict[str, Any]) -> str:
     return hashlib.sha256(text.encode(errors="surrogatepass")).hexdigest()
 
 
-def _parse_row(fields: object, position: str, tag_names: set[str | None]) -> _Row:
+def _parse_row(fields: object, position: str, tag_names: set[str]) -> _Row:
     if not isinstance(fields, dict) or not fields.keys() >= {"doc_id", "doc"}:
         raise build_field_error("a sample", "an object with doc_id and doc", fields)
     names = fields.get("metrics", list(fields.keys() - _NON_METRIC_FIELDS))
@@ -141,7 +145,7 @@ def _iterate_samples(lines: Iterable[bytes]) -> Iterator[tuple[str, object]]:
 
 
 def _parse_rows(lines: Iterable[bytes], options: ImportOptions) -> list[_Row]:
-    tag_names = {options.cluster_by, *options.where, *options.tag_columns}
+    tag_names = set(options.required_tags)
     rows = []
     for position, fields in _iterate_samples(lines):
         try:
@@ -304,18 +308,15 @@ def import_samples(
     # The file holds no run ID, and its name changes when it is copied.
     run_hash = hash_content(sorted({(row.content_hash, row.response_hash) for row in rows}))
     log = ImportedLog(
-        worker_id=f"lm-eval/{run_hash[:16]}",
+        worker_id=options.worker_id or f"lm-eval/{run_hash[:16]}",
+        is_worker_named=options.worker_id is not None,
         kind="harness samples file",
         metric=metric,
         scores={},
-        model=results.get_model(),
-        settings=results.get_settings(),
         task=results.task,
         is_task_certain=results.is_task_certain,
-        replicate_key=results.get_seeds(),
         offered_metrics=metrics,
         reducer=filter_name,
-        absent_tasks=results.absent_tasks,
         unit_metrics={name for name in metrics if _has_flag_lists(rows, name)},
         groups=results.list_groups(metric, filter_name),
     )
@@ -346,6 +347,8 @@ def import_samples(
             log.diagnostics.append(f"metric {name!r} is not imported: {error}")
     log.sample_counts = _count_samples(rows, log)
     _describe_tests(log, rows_by_test, results, options)
+    if results.file_name:
+        _describe_run(log, results, options)
     is_scored_by_test: dict[str, bool] = defaultdict(bool)
     for test_id, repeats in log.scores[metric].items():
         document = _get_document(test_id, rows_by_test)
@@ -363,6 +366,30 @@ def import_samples(
     log.metadata = {"metric": metric, "filter": filter_name, "left_out_count": left_out_count}
     log.metadata |= {"model": log.model} if log.model else {}
     return log
+
+
+def _describe_run(log: ImportedLog, results: TaskResults, options: ImportOptions) -> None:
+    """Fill in what only the results file says: the model, the settings and the trial."""
+    document, task = results.document, str(results.task)
+    log.model, log.settings = (
+        run_settings.get_model(document),
+        run_settings.get_settings(document, task),
+    )
+    log.scoring = run_settings.get_scoring(document, task, str(log.reducer))
+    log.scorer_options = {
+        name: run_settings.get_metric_options(document, task, name) for name in log.scores
+    }
+    log.manifest_keys = list(build_manifest_keys(results.file_name, task))
+    seeds, start_time = run_settings.get_seeds(document, task), document.date
+    log.replicate_keys = [seeds] if seeds else []
+    if not (seeds and isinstance(start_time, int | float) and 0 <= start_time < MAX_RETRY / 1000):
+        return
+    # Runs with equal seeds are executions of one trial, unless the caller tells them apart.
+    retry = round(start_time * 1000)
+    names = [task, options.worker_id, f"seeds={hash_content(seeds)[:8]}"]
+    names += [f"start={retry}"] if options.has_planned_repeats and not options.worker_id else []
+    execution = Execution(shorten_name("/".join(filter(None, names))), retry)
+    log.executions = {key: [execution] for key in chain(log.sample_counts, *log.scores.values())}
 
 
 def _get_document(test_id: str, rows_by_test: dict[str, _Row]) -> _Row:
@@ -384,5 +411,4 @@ def _describe_tests(
         log.test_ids_by_key[row.document_id, row.value_hash] = row.test_id
         if results.is_task_certain:
             log.test_ids_by_key[results.task, row.document_id] = row.test_id
-    required_names = ["task", log.cluster_by, options.cluster_by, *options.where]
-    log.tag_fields = TagFields(fields_by_test, {*required_names, *options.tag_columns})
+    log.tag_fields = TagFields(fields_by_test, {"task", log.cluster_by, *options.required_tags})

@@ -5,7 +5,7 @@ import csv
 import io
 import re
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import chain, islice
 from operator import itemgetter
@@ -36,6 +36,14 @@ class Table:
     # For a row that spans lines, by position: the rows that they are if a quote is plain text.
     unquoted_rows: dict[str, list[list[str]]] = field(default_factory=dict)
     open_export_count: int = 0  # the exports that start in the file, less those that end in it
+    file_name: str = ""  # for messages
+
+    def take_rows(self, indexes: Sequence[int]) -> "Table":
+        """Return a table with a copy of the rows at `indexes`."""
+        all_columns = map(self.read_column, range(len(self.header)))
+        columns = [[cells[index] for index in indexes] for cells in all_columns]
+        positions = [self.positions[index] for index in indexes]
+        return replace(self, positions=positions, read_column=columns.__getitem__)
 
 
 @dataclass(frozen=True)

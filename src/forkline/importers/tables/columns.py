@@ -4,7 +4,6 @@ A column is chosen by its name only if it is the one candidate for its role.
 """
 
 import re
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
@@ -17,6 +16,7 @@ from forkline.records.export_mark import EXPORT_FIELDS
 from forkline.records.record_layout import DEFAULT_METRIC
 
 FILE_COLUMN = ":file"  # the name by which options refer to the file of a row
+ROW_COLUMN = ":row"  # and to the index of a row among those of its test
 
 _NO_TEST_COLUMN = "no column is known to name the test; pass --test-column"
 _TEST_NOUNS = ("test", "test_case", "instance", "sample", "question", "problem", "doc", "example")
@@ -42,6 +42,7 @@ _ATTEMPT_NAME = re.compile(
     r"(repeat|repetition|rep|replicate|trial|epoch|seed|attempt|rollout|execution)"
     r"(_(id|name|idx|index|number|num|no))?"
 )
+_RETRY_NAME = re.compile(r"retry(_(idx|index|number|num|no))?")
 _INDEX_NAME = re.compile(r"|index|unnamed:_0|_index_level_0_")  # the row labels of pandas and R
 _SCORE_NAMES = (
     *("score", "reward", "correct", "is_correct", "resolved", "passed", "pass", "success"),
@@ -53,6 +54,18 @@ _OTHER_SCORE_NAME = re.compile(
 )
 _MODEL_NAME = re.compile(
     r"(model|agent|checkpoint|adapter|lora|scaffold)(_(name|id|path|version|name_or_path))?"
+)
+# A value of such a column is a whole evaluation, whose tests need not be those of another value.
+_RUN_NAME = re.compile(r"(run|experiment|eval|evaluation|submission|step)(_(name|id))?")
+# The rows of a test that differ in one of the following columns are never its repeats by default.
+SETTING_NAME = re.compile(
+    r"(.+_)?(variant|config|configuration|condition|arm|setting|prompt|template|filter|judge|grader"
+    r"|scorer|metric|system|policy|solver|strategy|temperature|top_p|effort|dtype|quantization"
+    r"|version|revision|commit|shots|fewshot|model|llm)(_(name|id|version))?"
+)
+TEST_SET_NAME = re.compile(
+    r"(subject|topic|category|domain|data_?set|benchmark|suite|split|subset|repo|repository"
+    r"|language|env|environment|task|subtask)(_(name|id))?"
 )
 
 
@@ -67,10 +80,10 @@ class TableColumns:
     worker: int | None
     lineage: list[int]
     models: list[int]  # their cells together identify a model
-    attempts: list[int]  # in which the repeats of a test may differ
-    attempt_numbers: list[int]  # those of `attempts` that give the order of the repeats
+    repeats: list[int]  # their cells together identify a repeat of a test
+    retry: int | None  # it orders the executions of one repeat
     tags: dict[str, int]  # required, by tag name
-    others: list[int]  # in which the repeats of a test must agree
+    others: list[int]  # without a role
 
 
 def count_known_columns(cells: list[str], options: ImportOptions) -> int:
@@ -86,7 +99,18 @@ def count_known_columns(cells: list[str], options: ImportOptions) -> int:
 def has_conventional_role(name: str) -> bool:
     """Return whether a column `name` is taken for a model or for the number of an attempt."""
     normalized = normalize_column_name(name)
-    return any(item.fullmatch(normalized) for item in (_MODEL_NAME, _ATTEMPT_NAME, _INDEX_NAME))
+    patterns = _MODEL_NAME, _ATTEMPT_NAME, _RETRY_NAME, _INDEX_NAME
+    return any(item.fullmatch(normalized) for item in patterns)
+
+
+def is_run_column(name: str) -> bool:
+    """Return whether the column with the normalized `name` identifies a model or a run."""
+    return bool(_MODEL_NAME.fullmatch(name) or _RUN_NAME.fullmatch(name))
+
+
+def is_counter_column(name: str) -> bool:
+    """Return whether the normalized `name` says that its numbers count a test's attempts."""
+    return bool(_ATTEMPT_NAME.fullmatch(name)) and "seed" not in name
 
 
 class TableHeader:
@@ -226,17 +250,13 @@ def _check_test_has_repeats(
             )
 
 
-def _is_attempt_counter(table: Table, tests: list[int | None], index: int) -> bool:
-    """Return whether a column counts most tests' rows from 0 or 1, as a latency does not."""
-    cells_by_test = defaultdict(list)
-    for *test, cell in read_row_keys(table, *tests, index):
-        cells_by_test[tuple(test)].append(cell)
-    repeated = [cells for cells in cells_by_test.values() if len(cells) > 1]
-    return any(
-        2 * sum(set(cells) == set(map(str, range(start, start + len(cells)))) for cells in repeated)
-        > len(repeated)
-        for start in (0, 1)
-    )
+def _find_retry_column(header: TableHeader, options: ImportOptions, named: set[int]) -> list[int]:
+    if options.retry_column is not None:
+        return header.require_columns("--retry-column", [options.retry_column])
+    indexes = [item for item in header.match_columns(_RETRY_NAME.fullmatch) if item not in named]
+    if len(indexes) > 1:
+        raise header.build_error("several columns number the retries; choose with --retry-column")
+    return indexes
 
 
 def _find_index_column(table: Table, header: TableHeader) -> list[int]:
@@ -266,18 +286,16 @@ def find_columns(table: Table, options: ImportOptions) -> TableColumns:
     lineage = header.require_columns("--lineage-column", options.lineage_columns)
     lineage = lineage or header.find_columns(["lineage"])
     repeats = header.require_columns("--repeat-column", options.repeat_columns)
-    tags: dict[str, int] = {}
-    for option, tag_names in [
-        ("--tag-column", options.tag_columns),
-        ("--cluster-by", [options.cluster_by] if options.cluster_by else []),
-        ("--where", list(options.where)),
-    ]:
-        tags |= dict(zip(tag_names, header.require_columns(option, tag_names), strict=True))
+    tags = {
+        name: header.require_columns(option, [name])[0]
+        for name, option in options.required_tags.items()
+    }
     metric = next(iter(header.find_columns(["metric", "metric_name", "scorer"])), None)
     scores = _find_score_columns(table, header, options, metric is not None, {*tests, *repeats})
     models = header.match_columns(_MODEL_NAME.fullmatch)
     attempts = header.match_columns(_ATTEMPT_NAME.fullmatch)
-    used = {*scores, *workers, *lineage, *header.find_columns(EXPORT_FIELDS)}
+    retries = _find_retry_column(header, options, {*tests, *scores, *repeats, *tags.values()})
+    used = {*scores, *workers, *lineage, *retries, *header.find_columns(EXPORT_FIELDS)}
     used |= set() if metric is None else {metric}
     aliases: list[int] = []
     if not tests:
@@ -296,16 +314,6 @@ def find_columns(table: Table, options: ImportOptions) -> TableColumns:
     elif not header.is_export:
         attempts += header.match_columns(_ROW_ID_NAME.fullmatch)
     used |= {*tests, *tags.values()}
-    attempt_numbers = [
-        index
-        for index in attempts
-        if index not in used and "seed" not in header.normalized_names[index]
-    ]
-    attempt_numbers += [
-        index
-        for index in repeats
-        if index not in {*used, *attempts} and _is_attempt_counter(table, [*tests, metric], index)
-    ]
     attempts = sorted({*attempts, *repeats, *(models if options.allow_mixed_models else ())} - used)
     used |= {*attempts, *_find_index_column(table, header)}
     return TableColumns(
@@ -316,8 +324,8 @@ def find_columns(table: Table, options: ImportOptions) -> TableColumns:
         worker=next(iter(workers), None),
         lineage=lineage,
         models=models,
-        attempts=attempts,
-        attempt_numbers=attempt_numbers,
+        repeats=attempts,
+        retry=next(iter(retries), None),
         tags=tags,
         others=[index for index in range(len(header.names)) if index not in used],
     )

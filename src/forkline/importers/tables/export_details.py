@@ -6,11 +6,10 @@ from collections.abc import Sequence
 import msgspec
 
 from forkline.errors import InvalidRecordError
+from forkline.importers.import_description import ImportDescription
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import ImportedLog
-from forkline.importers.score_definition import ImportDescription
 from forkline.importers.tables.cells import Table, format_cell
-from forkline.importers.tables.columns import EXPORT_COLUMNS, TableHeader, has_conventional_role
 
 DETAILS_COLUMN = "forkline_details"  # JSON, in the first row of each record
 Evidence = dict[str, list[str]] | list[str]
@@ -25,32 +24,14 @@ class ExportDetails(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkn
 
 
 class DetailedExport:
-    """Turns an export into a plain `table` and its `options`. Any other table stays as it is."""
+    """Turns an export into a plain `table` and its `options`."""
 
     def __init__(self, table: Table, options: ImportOptions) -> None:
         self.table, self.options = table, options
         self._details: dict[tuple[str | None, ...], ExportDetails] = {}
         self._tags: dict[str, str] = {}  # by the column's name in `self.table`
-        self._slice_tags: list[str] = []
-        if TableHeader(table.header).is_export:
-            if DETAILS_COLUMN in table.header:
-                self._apply_details()
-            self._defer_slice()
-
-    def _defer_slice(self) -> None:
-        """Keep the rows outside a slice, because the method finds copies and retries in all."""
-        table, where = self.table, self.options.where
-        tests = table.read_column(table.header.index("test_id"))
-        for name in sorted(where.keys() & set(table.header) - {*EXPORT_COLUMNS}):
-            rows = zip(tests, table.read_column(table.header.index(name)), strict=True)
-            pairs = {(test_id, format_cell(cell)) for test_id, cell in rows if cell is not None}
-            if len(dict(pairs)) == len(pairs) and not has_conventional_role(name):
-                self._slice_tags.append(name)
-        self.options = dataclasses.replace(
-            self.options,
-            where={name: value for name, value in where.items() if name not in self._slice_tags},
-            tag_columns=self.options.tag_columns and [*self.options.tag_columns, *self._slice_tags],
-        )
+        if DETAILS_COLUMN in table.header:
+            self._apply_details()
 
     def _apply_details(self) -> None:
         table, options = self.table, self.options
@@ -76,11 +57,15 @@ class DetailedExport:
             # No rule of the importer gives a role to a column with such a name.
             self._tags[f"tag:{tags[name]}"] = tags[name]
             columns[f"tag:{tags[name]}"] = list(map(values.get, columns["test_id"]))
-        self.table = Table(list(columns), table.positions, list(columns.values()).__getitem__)
+        self.table = dataclasses.replace(
+            table, header=list(columns), read_column=list(columns.values()).__getitem__
+        )
         names = {tag: name for name, tag in self._tags.items()}
         self.options = dataclasses.replace(
             options,
             cluster_by=names.get(options.cluster_by or "", options.cluster_by),
+            stratify_by=names.get(options.stratify_by or "", options.stratify_by),
+            weight_by=names.get(options.weight_by or "", options.weight_by),
             where={names.get(tag, tag): value for tag, value in options.where.items()},
             tag_columns=[names.get(tag, tag) for tag in options.tag_columns],
         )
@@ -90,7 +75,7 @@ class DetailedExport:
         for log in logs:
             details = self._details.get((log.worker_id, log.execution), ExportDetails())
             log.evidence, log.exported_description = details.evidence, details.imported_from
-        if not (self._tags or self._slice_tags):
+        if not self._tags:
             return
         source = logs[0].tag_fields
         renamed = dataclasses.replace(
@@ -99,10 +84,7 @@ class DetailedExport:
                 test_id: {self._tags.get(name, name): value for name, value in fields.items()}
                 for test_id, fields in source.fields_by_test.items()
             },
-            required_names=[
-                self._tags.get(name or "", name)
-                for name in (*source.required_names, *self._slice_tags)
-            ],
+            required_names=[self._tags.get(name or "", name) for name in source.required_names],
         )
         for log in logs:
             log.tag_fields = renamed

@@ -1,223 +1,189 @@
-"""The rule by which rows of one test are its repeats, within a table and across tables."""
+"""The rule by which the rows of one test are its repeats, within a table and across tables.
 
-import math
-import re
+A repeat, retry or worker column must tell them apart. Measurements, such as a cost, may then
+differ. A column of the evaluation's design, such as a run or a subject, may not.
+"""
+
+import shlex
 import unicodedata
-from collections.abc import Hashable, Iterator, Sequence
-from dataclasses import dataclass
-from functools import cached_property
-from itertools import chain, groupby
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Sequence
+from typing import NamedTuple
 
-from forkline.errors import ConflictError, InvalidRecordError
+from forkline.errors import ConflictError, ForklineError, InvalidRecordError
 from forkline.importers.import_options import format_names, format_options
-from forkline.importers.tables.columns import FILE_COLUMN
-
-NUMBERED_ID = re.compile(r"(\D*)(\d+)")
-# The probability that so many tests repeat their varying scores by chance is below 2**-20.
-_MIN_COPIED_TEST_COUNT = 20
-# Columns that say which set of tests a number belongs to. Any other may describe a run.
-_TEST_SET_NAME = re.compile(
-    r"(subject|topic|category|domain|data_?set|benchmark|suite|split|subset|repo|repository"
-    r"|language|env|environment|task|subtask)(_(name|id))?"
+from forkline.importers.tables.cells import normalize_column_name
+from forkline.importers.tables.columns import (
+    FILE_COLUMN,
+    ROW_COLUMN,
+    SETTING_NAME,
+    TEST_SET_NAME,
+    is_run_column,
 )
+from forkline.importers.tables.scores import is_missing_score
+from forkline.importers.tables.table_rows import TableRows
+
+# A column of unknown name is part of the design if this share of the tests has the same unequal
+# cells in it. A measurement with two equally likely values reaches one half.
+_MIN_CROSSED_TEST_SHARE = 0.65
 
 
-@dataclass(eq=False)
-class TableRows:
-    """What tells the rows of one table apart. Every list has one item for each row."""
+class _Row(NamedTuple):
+    rows: TableRows
+    row_index: int
 
-    positions: list[str]
-    test_ids: list[str]
-    metrics: list[str | None]
-    attempts: list[Hashable]  # the worker, and the cells in which repeats may differ
-    columns: dict[str, list[str | None]]  # in which repeats must agree, by normalized name
-    tag_names: set[str]  # of the columns in which an empty cell agrees with any other
-    test_names: list[str]  # of the test columns
-    alias_names: list[str]  # of the columns that could have been chosen as the test
-    attempt_names: list[str]  # of the columns that number a test's attempts
-    is_export: bool
-    content: object = None  # equal for copies of a table
-    file_name: str = ""
+    def get_cell(self, name: str) -> str | None:
+        return _read_column(self.rows, name)[self.row_index]
 
-    @cached_property
-    def distinct_ids(self) -> frozenset[str]:
-        """The IDs of the table's tests."""
-        return frozenset(self.test_ids)
-
-    @cached_property
-    def counter_prefix(self) -> str | None:
-        """The text before the number, if every test ID is that text and a number."""
-        prefixes = {
-            (match := NUMBERED_ID.fullmatch(item)) and match[1] for item in self.distinct_ids
-        }
-        return prefixes.pop() if len(prefixes) == 1 else None
-
-    def may_renumber(self, other: "TableRows") -> bool:
-        """Return whether `other`, with the same `counter_prefix`, may number other tests."""
-        if self.counter_prefix:
-            return self.distinct_ids != other.distinct_ids
-        return self.content != other.content
-
-    def format_position(self, index: int, other: "TableRows") -> str:
-        """Return the position of a row, for a message that begins with the file of `other`."""
-        return self.positions[index] + ("" if self is other else f" of {self.file_name}")
+    def format_position(self, first: "_Row") -> str:
+        """Return the position, for a message that begins with the file of `first`."""
+        table = self.rows.table
+        suffix = "" if self.rows is first.rows else f" of {table.file_name}"
+        return table.positions[self.row_index] + suffix
 
 
-def _iterate_differences(
-    tables: Sequence[TableRows], name: str
-) -> Iterator[tuple[TableRows, int, TableRows, int]]:
-    """Yield the table and index of two rows of a test that differ in the column `name`."""
+def _read_column(rows: TableRows, name: str) -> list[str | None]:
+    return rows.read_texts(rows.free_columns.get(name))
+
+
+def _is_crossed_with_tests(tables: Sequence[TableRows], name: str) -> bool:
+    """Return whether most tests have the same unequal cells in the column `name`."""
+    cells_by_test: dict[Hashable, list[str]] = defaultdict(list)
+    for rows in tables:
+        keys = zip(rows.test_ids, rows.metrics, strict=True)
+        for key, text in zip(keys, _read_column(rows, name), strict=True):
+            if text is not None:
+                cells_by_test[key].append(text)
+    counts = Counter(tuple(sorted(cells)) for cells in cells_by_test.values())
+    test_count = max((count for cells, count in counts.items() if cells[0] != cells[-1]), default=0)
+    return test_count > max(1, _MIN_CROSSED_TEST_SHARE * counts.total())
+
+
+def is_design_column(tables: Sequence[TableRows], name: str) -> bool:
+    """Return whether the column `name` was set before the attempts, and is no measurement."""
+    is_known = is_run_column(name) or SETTING_NAME.fullmatch(name) or TEST_SET_NAME.fullmatch(name)
+    return bool(is_known) or _is_crossed_with_tests(tables, name)
+
+
+def _find_difference(tables: Sequence[TableRows], name: str) -> tuple[_Row, _Row] | None:
+    """Return two rows of a test and model that differ in the column `name`."""
     first_rows: dict[Hashable, tuple[TableRows, int, str | None]] = {}
-    for table in tables:
-        is_tag = name in table.tag_names
-        for index, text in enumerate(table.columns.get(name, ())):
-            if text is None and is_tag:
+    for rows in (item for item in tables if name in item.free_columns):
+        is_tag = rows.free_columns[name] in rows.columns.tags.values()
+        scores = rows.table.read_column(rows.columns.scores[0])
+        for index, text in enumerate(_read_column(rows, name)):
+            # The row of an attempt that errored often has no other cells.
+            if text is None and (is_tag or is_missing_score(scores[index], {})):
                 continue
-            key = table.test_ids[index], None if is_tag else table.metrics[index]
-            first, first_index, first_text = first_rows.setdefault(key, (table, index, text))
+            metric = None if is_tag else rows.metrics[index]
+            key = rows.test_ids[index], metric
+            first, first_index, first_text = first_rows.setdefault(key, (rows, index, text))
             if text != first_text:
-                yield first, first_index, table, index
+                return _Row(first, first_index), _Row(rows, index)
+    return None
 
 
-def _check_columns(tables: Sequence[TableRows]) -> None:
-    differences = {
-        name: difference
-        for name in dict.fromkeys(name for table in tables for name in table.columns)
-        if (difference := next(_iterate_differences(tables, name), None))
-    }
-    if not differences:
-        return
-    name, (first, first_index, table, index) = next(iter(differences.items()))
-    message = (
-        f"{first.file_name}: the rows of a test differ in {format_names(differences)}: test "
-        f"{table.test_ids[index]!r:.100} has the {name} {first.columns[name][first_index]!r:.100} "
-        f"at {first.positions[first_index]} and {table.columns[name][index]!r:.100} at "
-        f"{table.format_position(index, first)}. If these are two tests, pass "
-        f"{format_options('--test-column', [name, *table.test_names])}"
+def _find_equal_attempts(tables: Sequence[TableRows]) -> tuple[_Row, _Row] | None:
+    """Return two rows of one attempt and metric."""
+    first_rows: dict[Hashable, tuple[TableRows, int]] = {}
+    for rows in tables:
+        keys = zip(rows.list_attempts(), rows.metrics, strict=True)
+        for index, key in enumerate(keys):
+            if (first := first_rows.setdefault(key, row := (rows, index))) is not row:
+                return _Row(*first), _Row(*row)
+    return None
+
+
+def _build_column_error(name: str, first: _Row, second: _Row) -> InvalidRecordError:
+    """Return the refusal of two rows that a design column or a tag separates."""
+    rows = second.rows
+    test_options = format_options(
+        "--test-column", [name, *rows.get_column_names(rows.columns.tests)]
     )
-    if name not in table.tag_names:
+    remedy = f"Select one with --where {shlex.quote(f'{name}=VALUE')}"
+    if rows.free_columns.get(name) in rows.columns.tags.values():
+        remedy = "A tag must have one value for each test"
+        if TEST_SET_NAME.fullmatch(name):
+            remedy += f"; if each {name} has its own tests, pass {test_options}"
+    elif TEST_SET_NAME.fullmatch(name):
+        remedy += f", or if each {name} has its own tests, pass {test_options}"
+    elif not SETTING_NAME.fullmatch(name):
+        remedy += (
+            f". Pass {format_options('--repeat-column', [name])} only if the rows are repeats of "
+            "one test, with the same system and metric"
+        )
+    return InvalidRecordError(
+        f"{first.rows.table.file_name}: the rows of a test differ in {name}: test "
+        f"{rows.test_ids[second.row_index]!r:.100} has the {name} {first.get_cell(name)!r:.100} at "
+        f"{first.format_position(first)} and {second.get_cell(name)!r:.100} at "
+        f"{second.format_position(first)}. {remedy}",
+        field=name,
+    )
+
+
+def _build_attempt_error(tables: Sequence[TableRows], first: _Row, second: _Row) -> ForklineError:
+    """Return the refusal of two rows of one attempt."""
+    rows = second.rows
+    names = [name for name in rows.free_columns if first.get_cell(name) != second.get_cell(name)]
+    for name in names:
+        if is_design_column(tables, name):
+            return _build_column_error(name, first, second)
+    roles = [*rows.columns.repeats, rows.columns.retry, rows.columns.worker]
+    equal_names = rows.get_column_names([index for index in roles if index is not None])
+    message = (
+        f"{first.rows.table.file_name}: {first.format_position(first)} and "
+        f"{second.format_position(first)} have the same test "
+        f"{rows.test_ids[second.row_index]!r:.100}"
+        + (f" and {format_names(equal_names)}" if equal_names else ", and no column numbers them")
+        + (f"; they differ in {format_names(names)}. " if names else ". ")
+    )
+    if first.rows is rows:
+        return InvalidRecordError(
+            f"{message}Delete one if it is a copy. If they are two attempts, pass --repeat-column "
+            f"with the column of their number or start time, or --repeat-column {ROW_COLUMN} if "
+            "there is none"
+            + (". If they are of two runs or metrics, select one with --where" if names else "")
+        )
+    message += (
+        "If the files are of two models, use `forkline compare`. If they repeat the same tests "
+        f"with one model, pass --repeat-column {FILE_COLUMN}"
+    )
+    if rows.counter_prefix is not None:
+        test_names = [FILE_COLUMN, *rows.get_column_names(rows.columns.tests)]
         message += (
-            f"; if they are two runs, agents or metrics, select one with --where {name}=VALUE; if "
-            f"they are repeats, pass {format_options('--repeat-column', differences)}"
+            ". If they use the same numbers for different tests, pass "
+            f"{format_options('--test-column', test_names)}"
         )
-    raise InvalidRecordError(message, field=name)
-
-
-def _check_numbering(tables: Sequence[TableRows]) -> None:
-    """Refuse rows that only their file tells apart, if the files may each count their own tests."""
-    first_tables: dict[Hashable, TableRows] = {}
-    for table in tables:
-        # `check_aliases` compares the tests of tables that name them twice.
-        if table.counter_prefix is None or table.is_export or table.alias_names:
-            continue
-        keys = zip(table.test_ids, table.metrics, table.attempts, strict=True)
-        # Tables that agree with the first holder of a row agree with each other.
-        for first in dict.fromkeys(first_tables.setdefault(key, table) for key in keys):
-            if first.may_renumber(table):
-                raise ConflictError(
-                    f"{first.file_name} and {table.file_name} use the same numbers in column "
-                    f"{first.test_names[-1]!r}. If each file numbers its own tests, pass "
-                    f"{format_options('--test-column', [FILE_COLUMN, *first.test_names])}; if they "
-                    f"repeat the same tests, pass --repeat-column {FILE_COLUMN}"
-                )
-
-
-def _check_attempt_numbers(table: TableRows) -> None:
-    """Refuse two rows of one attempt, as a table has whose rows were appended twice."""
-    first_indexes: dict[Hashable, int] = {}
-    for index, key in enumerate(zip(table.test_ids, table.metrics, table.attempts, strict=True)):
-        if (first_index := first_indexes.setdefault(key, index)) != index:
-            raise InvalidRecordError(
-                f"{table.file_name}: {table.positions[first_index]} and {table.positions[index]} "
-                f"have the same test {key[0]!r:.100} and {format_names(table.attempt_names)}; "
-                "delete one if it is a copy, or number the attempts apart"
-            )
-
-
-def check_unnumbered_attempts(scores: Sequence[list[float | None]]) -> None:
-    """Raise `InvalidRecordError` if every test repeats its `scores`, and many of those vary."""
-    varying = [repeats for repeats in scores if len({*repeats} - {None}) > 1]
-    if len(varying) < _MIN_COPIED_TEST_COUNT:
-        return
-    advice = "delete the copies, or number the attempts in a column 'trial'"
-    # Whole copies, whose length may differ between tests.
-    for count in range(math.gcd(*map(len, scores)), 1, -1):
-        if all(repeats == repeats[: len(repeats) // count] * count for repeats in scores):
-            raise InvalidRecordError(
-                f"the scores of every test occur {count} times in the same order, as if the rows "
-                f"were appended again; {advice}"
-            )
-    # The last copy may be partial, if enough varying tests have two whole periods.
-    length = sorted(map(len, varying))[-_MIN_COPIED_TEST_COUNT]
-    for period in range(2, min(length // 2 + 1, *map(len, scores))):
-        if all(repeats[period:] == repeats[:-period] for repeats in chain(varying, scores)):
-            raise InvalidRecordError(
-                f"the scores of every test occur {length // period} times in the same order, in "
-                f"whole or in part, as if the rows were appended again; {advice}"
-            )
-    count = math.gcd(*(len(list(equal)) for repeats in scores for _, equal in groupby(repeats)))
-    if count > 1:
-        raise InvalidRecordError(
-            f"the scores of every test occur {count} times in a row, as if each row were copied; "
-            f"{advice}"
-        )
+    return ConflictError(message)
 
 
 def _check_spellings(tables: Sequence[TableRows]) -> None:
     """Refuse IDs that two files spell differently, such as 007 and 7."""
-    first_tables: dict[str, tuple[TableRows, str]] = {}
-    for table in tables:
-        for test_id in table.distinct_ids:
+    first_tables: dict[str, tuple[TableRows, set[str], str]] = {}
+    for rows in tables:
+        for test_id in (test_ids := set(rows.test_ids)):
             key = unicodedata.normalize("NFKC", test_id).casefold().lstrip("0")
-            first, first_id = first_tables.setdefault(key, (table, test_id))
-            if first_id not in table.distinct_ids and test_id not in first.distinct_ids:
+            first, first_ids, first_id = first_tables.setdefault(key, (rows, test_ids, test_id))
+            if first_id not in test_ids and test_id not in first_ids:
+                test_names = [FILE_COLUMN, *first.get_column_names(first.columns.tests)]
                 raise ConflictError(
-                    f"{first.file_name} has the test {first_id!a:.100} and {table.file_name} has "
-                    f"{test_id!a:.100}; spell them alike if they are one test, or pass "
-                    + format_options("--test-column", [FILE_COLUMN, *first.test_names])
+                    f"{first.table.file_name} has the test {first_id!a:.100} and "
+                    f"{rows.table.file_name} has {test_id!a:.100}; spell them alike if they are "
+                    f"one test, or pass {format_options('--test-column', test_names)} if each "
+                    "file has its own tests"
                 )
 
 
 def check_repeats(tables: Sequence[TableRows]) -> None:
-    """Raise an error unless the rows of each test differ only in what numbers attempts."""
-    test_ids = [test_id for table in tables for test_id in table.test_ids]
+    """Raise an error unless the rows of each test and metric are repeats or retries."""
+    test_ids = [test_id for rows in tables for test_id in rows.test_ids]
     if len(set(test_ids)) < len(test_ids):
-        _check_columns(tables)
-        for table in tables:
-            if table.attempt_names and not table.is_export:
-                _check_attempt_numbers(table)
-        if len(tables) > 1:
-            _check_numbering(tables)
-    if len(inexact_tables := [table for table in tables if not table.is_export]) > 1:
-        _check_spellings(inexact_tables)
-
-
-def check_numbered_tests(tables: Sequence[TableRows]) -> None:
-    """Raise `ConflictError` if two tables give one number to tests of different sets."""
-    numbered = [table for table in tables if len(tables) > 1 and table.counter_prefix is not None]
-    names = {name for table in numbered if not table.is_export for name in table.columns}
-    for name in sorted(filter(_TEST_SET_NAME.fullmatch, names)):
-        for first, first_index, table, index in _iterate_differences(numbered, name):
-            raise ConflictError(
-                f"test {table.test_ids[index]!r:.100} has the {name} "
-                f"{first.columns[name][first_index]!r:.100} in {first.file_name} and "
-                f"{table.columns[name][index]!r:.100} in {table.file_name}. If these are two "
-                f"tests, pass {format_options('--test-column', [name, *table.test_names])}; if "
-                f"they are one, pass {format_options('--repeat-column', [name])}"
-            )
-
-
-def check_aliases(tables: Sequence[TableRows]) -> None:
-    """Raise `ConflictError` unless the candidates for the test column agree in all `tables`."""
-    first_rows: dict[Hashable, tuple[TableRows, Hashable]] = {}
-    for table in tables if len(tables) > 1 else ():
-        for name in table.alias_names:
-            for pair in zip(table.test_ids, table.columns[name], strict=True):
-                for key in enumerate(pair):
-                    first, first_pair = first_rows.setdefault((name, key), (table, pair))
-                    if pair != first_pair:
-                        raise ConflictError(
-                            f"columns {table.test_names[0]!r} and {name!r} both may name the test, "
-                            f"but {first.file_name} has {first_pair!r:.200} and {table.file_name} "
-                            f"has {pair!r:.200}; choose with --test-column"
-                        )
+        if pair := _find_equal_attempts(tables):
+            raise _build_attempt_error(tables, *pair)
+        tag_names = set(map(normalize_column_name, tables[0].columns.tags))
+        for name in dict.fromkeys(name for rows in tables for name in rows.free_columns):
+            pair = _find_difference(tables, name)
+            if pair and (name in tag_names or is_design_column(tables, name)):
+                raise _build_column_error(name, *pair)
+    if len(tables) > 1:
+        _check_spellings(tables)

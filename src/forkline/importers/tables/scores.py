@@ -5,7 +5,8 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.imported_log import BOOLEAN_WORDS, ScoreScale, convert_score
+from forkline.importers.import_description import ScoreScale
+from forkline.importers.imported_log import BOOLEAN_WORDS, convert_score
 from forkline.records.validation import build_field_error
 
 _WORDS: dict[str, float] = {

@@ -1,0 +1,38 @@
+"""The columns that the path of a table adds to its rows."""
+
+import re
+from dataclasses import replace
+from urllib.parse import unquote
+
+from forkline.importers.import_options import ImportOptions
+from forkline.importers.tables.cells import Table
+from forkline.importers.tables.columns import FILE_COLUMN, ROW_COLUMN, TableHeader
+
+_PARTITION_DIRECTORY = re.compile(r"([^=]+)=(.*)")
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+
+
+def _list_path_cells(options: ImportOptions, file_label: str) -> dict[str, str | None]:
+    """Return `FILE_COLUMN` if it is used, and the column of each directory named NAME=VALUE."""
+    cells = {
+        unquote(match[1]): None if match[2] in ("", _NULL_PARTITION) else unquote(match[2])
+        for match in filter(None, map(_PARTITION_DIRECTORY.fullmatch, file_label.split("/")[:-1]))
+    }
+    if ROW_COLUMN in options.repeat_columns:
+        cells[ROW_COLUMN] = None  # `TableRows` sets it, once the tests are known.
+    is_used = FILE_COLUMN in (*options.test_columns, *options.repeat_columns)
+    return cells | ({FILE_COLUMN: file_label} if is_used else {})
+
+
+def add_path_columns(table: Table, options: ImportOptions, file_label: str) -> Table:
+    """Return the rows that are not empty. `file_label` is the value of `FILE_COLUMN`."""
+    names, columns = list(table.header), list(map(table.read_column, range(len(table.header))))
+    indexes = [
+        index for index, row in enumerate(zip(*columns, strict=True)) if row.count(None) < len(row)
+    ]
+    for name, cell in _list_path_cells(options, file_label).items():
+        if TableHeader(names).find_column(name) is None:
+            names.append(name)
+            columns.append([cell] * len(table.positions))
+    table = replace(table, header=names, read_column=columns.__getitem__)
+    return table if len(indexes) == len(table.positions) else table.take_rows(indexes)

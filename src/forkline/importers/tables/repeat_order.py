@@ -1,0 +1,121 @@
+"""The order of a test's attempts, which only a column can give.
+
+If failures were retried, only each test's first attempts are unbiased. The position of a row says
+nothing, because tools list the newest row first or sort by score.
+"""
+
+import math
+import re
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Sequence
+from datetime import UTC, datetime
+from typing import TypeAlias
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.import_options import format_names
+from forkline.importers.tables.columns import FILE_COLUMN, ROW_COLUMN, is_counter_column
+from forkline.importers.tables.table_rows import NUMBERED_ID, TableRows
+
+Rank: TypeAlias = tuple[float, ...]  # the sort key of a repeat
+
+_TIME_NAME = re.compile(r"(.+_)?(time|timestamp|ts|date|datetime|at|start|started|created)(_.+)?")
+_MIN_UNIX_TIME = 1e9  # seconds in 2001; a duration is shorter
+_MAX_NUMBER_LENGTH = 64
+
+
+def _parse_number(text: str) -> float:
+    number = int(text) if text.isdecimal() else float(text)
+    if len(text) > _MAX_NUMBER_LENGTH or not math.isfinite(number):
+        raise ValueError(text)
+    return number
+
+
+def _parse_time(text: str) -> float:
+    if text.isdecimal():  # ISO 8601 would read eight digits as a date.
+        raise ValueError(text)
+    time = datetime.fromisoformat(text.removesuffix(" UTC"))
+    return (time if time.tzinfo else time.replace(tzinfo=UTC)).timestamp()
+
+
+def _parse_all(texts: Collection[str], parse: Callable[[str], float]) -> dict[str, float]:
+    """Return the number of each text, or nothing if `parse` refuses one."""
+    try:
+        return {text: parse(text) for text in texts}
+    except (ValueError, OverflowError):
+        return {}
+
+
+def _parse_numbers(texts: Collection[str]) -> dict[str, float]:
+    """Return the number of each text, if all are numbers after a common prefix such as "try-"."""
+    prefixes = {match and match[1] for match in map(NUMBERED_ID.fullmatch, texts)}
+    prefix = (prefixes.pop() or "") if len(prefixes) == 1 else ""
+    return _parse_all(texts, _parse_number) or _parse_all(
+        texts, lambda text: _parse_number(text.removeprefix(prefix))
+    )
+
+
+def _rank_column(name: str, cells_by_test: dict[str, set[str]]) -> dict[str, float]:
+    """Return a sort key for each cell of a repeat column, or nothing if it has no order."""
+    test_counts = Counter(text for cells in cells_by_test.values() for text in cells)
+    numbers = _parse_numbers(test_counts)
+    is_time = _TIME_NAME.fullmatch(name) and min(numbers.values(), default=0) >= _MIN_UNIX_TIME
+    if numbers and (is_time or is_counter_column(name)):
+        return numbers
+    if times := _parse_all(test_counts, _parse_time):
+        return times
+    # Any other column may be a measurement, such as a latency, which correlates with the score.
+    # It counts attempts if its numbers are those of the most repeated test, from 0 or 1.
+    count = max(map(len, cells_by_test.values()), default=0)
+    is_counter = sorted(numbers.values()) in ([*range(count)], [*range(1, count + 1)])
+    if "seed" in name and len(test_counts) == count:
+        # If seeds were tried in turn until a pass, an earlier one has more tests.
+        ordered = sorted(
+            test_counts, key=lambda text: (-test_counts[text], numbers.get(text), text)
+        )
+        return {text: index for index, text in enumerate(ordered)}
+    return numbers if is_counter else {}
+
+
+def rank_repeats(tables: Sequence[TableRows]) -> dict[str, Rank]:
+    """Return a sort key for each of the `repeat_names`. Equal keys have no known order."""
+    columns: dict[str, dict[str, set[str]]] = defaultdict(lambda: defaultdict(set))
+    cells_by_repeat: dict[str, dict[str, str | None]] = defaultdict(dict)
+    for rows in tables:
+        for index in rows.columns.repeats:
+            if (name := rows.header.normalized_names[index]) in (FILE_COLUMN, ROW_COLUMN):
+                continue
+            texts = rows.read_texts(index)
+            for test_id, repeat, text in zip(rows.test_ids, rows.repeat_names, texts, strict=True):
+                cells_by_repeat[repeat][name] = text
+                if text is not None:
+                    columns[name][test_id].add(text)
+    names = sorted(columns, key=lambda name: (not is_counter_column(name), "seed" in name))
+    ranks = {name: _rank_column(name, columns[name]) for name in names}
+    return {
+        # A first attempt may have no number.
+        repeat: tuple(
+            ranks[name].get(cells_by_repeat[repeat].get(name) or "", -math.inf) for name in names
+        )
+        for rows in tables
+        for repeat in set(rows.repeat_names)
+    }
+
+
+def parse_retries(tables: Sequence[TableRows]) -> dict[str | None, float]:
+    """Return the number of each cell of the retry column. An empty cell is the first execution."""
+    texts = {text for rows in tables for text in rows.read_texts(rows.columns.retry) if text}
+    numbers = (
+        _parse_numbers(texts)
+        or _parse_all(texts, _parse_time)
+        or _parse_all(texts, lambda text: ("false", "true").index(text.casefold()))
+    )
+    if texts and min(numbers.values(), default=-1) < 0:
+        rows, index = next(
+            (rows, rows.columns.retry) for rows in tables if rows.columns.retry is not None
+        )
+        raise InvalidRecordError(
+            f"{rows.table.file_name}: column {rows.header.names[index]!r} must order the retries "
+            f"by numbers from 0 or by ISO 8601 times, got {format_names(sorted(texts))}",
+            field="retry",
+        )
+    return {None: 0} | dict(numbers.items())

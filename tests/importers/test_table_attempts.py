@@ -1,0 +1,185 @@
+"""Columns identify and order the attempts of a test. The position of a row does neither."""
+
+import random
+
+import pandas as pd
+import pytest
+
+from forkline.errors import ConflictError, InvalidRecordError
+from tests.importers.table_files import (
+    change_directory,
+    list_records,
+    open_files,
+    pool_files,
+    write_table,
+)
+
+__all__ = ["change_directory"]
+
+# Half of the first attempts pass, and each failure passes its retry. The newest row is first.
+RETRIED_ROWS = [(f"{test}-case", 1, 1) for test in range(4)]
+RETRIED_ROWS += [(f"{test}-case", 0, int(test >= 4)) for test in range(8)]
+ORDERED_CELLS = {
+    "request_time": ("2026-03-01T09:00:00Z", "2026-03-01T10:00:00Z"),
+    "logged": ("2026-03-01 11:00:00+02:00", "2026-03-01 10:00:00+00:00"),
+    "created_at": ("1772355600", "1772359200.5"),
+    "startTimeMs": ("1772355600000", "1772359200000"),
+    "round": ("1", "2"),
+    "attempt": ("try-9", "try-10"),
+    "seed": ("77", "13"),
+}
+
+
+def write_retried_table(name, column, cells):
+    rows = [(test_id, cells[attempt], score) for test_id, attempt, score in RETRIED_ROWS]
+    return write_table(name, f"test_id {column} score", rows)
+
+
+@pytest.mark.parametrize(("column", "cells"), ORDERED_CELLS.items())
+def test_first_attempts_are_those_of_the_repeat_column(column, cells):
+    write_retried_table("a.csv", column, cells)
+    assert pool_files("a.csv", repeat_columns=[column]).estimate == 0.5
+
+
+def test_times_order_attempts_across_parquet_files():
+    frame = pd.read_csv(
+        write_retried_table("a.csv", "at", ORDERED_CELLS["request_time"]), parse_dates=["at"]
+    )
+    frame[:4].to_parquet("a.parquet")
+    frame[4:].to_parquet("b.parquet")
+    assert pool_files("a.parquet", "b.parquet", repeat_columns=["at"]).estimate == 0.5
+
+
+@pytest.mark.parametrize(
+    ("column", "cells"),
+    [
+        ("latency", (90, 45)),
+        ("response_time", (9.5, 2)),
+        ("time", ("2/3/26 9:00", "2/3/26 10:00")),
+        (":row", ("", "")),
+    ],
+)
+def test_unequal_attempts_without_an_order_are_refused(column, cells):
+    write_retried_table("a.csv", column.lstrip(":"), cells)
+    with pytest.raises(InvalidRecordError, match=r"no column orders.*--repeats planned"):
+        open_files("a.csv", repeat_columns=[column])
+    assert list_records("a.csv", repeat_columns=[column], has_planned_repeats=True)
+
+
+@pytest.mark.parametrize(
+    ("column", "cells"),
+    [
+        ("retry", (0, 1)),
+        ("retry", ("", 1)),
+        ("retry", (False, True)),
+        ("at", ORDERED_CELLS["logged"]),
+    ],
+)
+def test_retry_column_declares_retries_of_one_trial_on_any_worker(column, cells):
+    rows = [(test_id, cells[retry], f"w{retry}", score) for test_id, retry, score in RETRIED_ROWS]
+    write_table("a.csv", f"test_id {column} worker score", rows)
+    records = list_records("a.csv", retry_column="at" if column == "at" else None)
+    assert {(item.trial, item.retry, item.estimate) for item in records} == {
+        ("0", 0, 0.5),
+        ("0", 1, 1),
+    }
+
+
+def test_outcome_of_each_attempt_is_a_measurement():
+    rows = [(*row, ("failed", "passed")[row[2]]) for row in RETRIED_ROWS]
+    assert pool_files(write_table("a.csv", "test_id attempt score status", rows)).estimate == 0.5
+
+
+def test_retry_column_without_an_order_is_refused():
+    with pytest.raises(InvalidRecordError, match=r"'retry' must order.*got again, first"):
+        open_files(write_retried_table("a.csv", "retry", ("first", "again")))
+
+
+def test_retry_of_an_undeclared_trial_does_not_count():
+    rows = [("a", 0, 1, 1), ("a", 0, 0, 0), ("a", 1, 0, 0), ("b", 0, 0, 0)]
+    (record,) = list_records(write_table("a.csv", "test_id trial retry score", rows))
+    assert (record.trial, record.scores) == (None, {"a": [0, 0], "b": 0})
+
+
+def build_trial_rows():
+    """Return 3 trials of 20 tasks in each of two domains, with measurements."""
+    rng = random.Random(0)
+    return [
+        (domain, task, trial, rng.randrange(2), rng.random(), rng.choice(["stop", "limit"]))
+        for domain in ("airline", "retail")
+        for task in range(20)
+        for trial in range(3)
+    ]
+
+
+TRIAL_HEADER = "domain task_id trial reward cost reason"
+
+
+def test_trials_may_differ_in_their_measurements():
+    write_table("a.csv", TRIAL_HEADER, build_trial_rows())
+    records = list_records("a.csv", where={"domain": "airline"})
+    assert [(item.trial, len(item.scores)) for item in records] == [
+        (f"trial={i}", 20) for i in range(3)
+    ]
+
+
+def test_refusal_names_the_column_that_separates_tests_and_no_measurement():
+    write_table("a.csv", TRIAL_HEADER, build_trial_rows())
+    with pytest.raises(
+        InvalidRecordError, match="--test-column domain --test-column task_id"
+    ) as raised:
+        open_files("a.csv")
+    assert "cost" not in str(raised.value)
+
+
+def test_unnumbered_attempts_are_not_advised_to_become_tests():
+    write_table("a.csv", "task_id reward cost", [(row[1], *row[3:5]) for row in build_trial_rows()])
+    with pytest.raises(InvalidRecordError, match="--repeat-column :row") as raised:
+        open_files("a.csv")
+    assert "--test-column" not in str(raised.value)
+
+
+def test_column_of_unknown_name_that_divides_each_test_alike_is_refused():
+    rows = [(*row[1:4], "aab"[row[2]]) for row in build_trial_rows()[:60]]
+    with pytest.raises(InvalidRecordError, match=r"differ in flavor.*--where flavor=VALUE"):
+        open_files(write_table("a.csv", "task_id trial reward flavor", rows))
+
+
+def test_trials_are_declared_only_if_all_tests_have_them():
+    write_table("a.csv", TRIAL_HEADER, build_trial_rows()[:59])
+    assert [record.trial for record in list_records("a.csv")] == [None]
+    assert len({record.trial for record in list_records("a.csv", has_planned_repeats=True)}) == 3
+
+
+@pytest.mark.parametrize("row_count", [59, 60])
+def test_order_of_the_rows_changes_no_record(row_count):
+    rows = build_trial_rows()[:row_count]
+    expected = list_records(write_table("a.csv", TRIAL_HEADER, rows))
+    random.Random(1).shuffle(rows)
+    assert list_records(write_table("a.csv", TRIAL_HEADER, rows)) == expected
+
+
+def test_workers_that_number_their_own_trials_share_none():
+    rows = [(test_id, worker, 0, 1) for test_id in "ab" for worker in ("w1", "w2")]
+    records = list_records(write_table("a.csv", "test_id worker trial score", rows))
+    assert [record.trial for record in records] == ["w1/trial=0", "w2/trial=0"]
+
+
+def test_tables_of_two_unnamed_models_are_refused():
+    for name, pass_count in ("a", 6), ("b", 18):
+        rows = [(f"{index}-case", int(index < pass_count)) for index in range(20)]
+        write_table(f"output/{name}.csv", "test_id score", rows)
+    with pytest.raises(ConflictError, match=r"forkline compare.*--repeat-column :file"):
+        open_files("output")
+
+
+def test_appended_copy_of_unnumbered_attempts_is_refused():
+    rows = [(f"{index}-case", index % 2) for index in range(20)]
+    with pytest.raises(InvalidRecordError, match=r"line 2 and line 22.*if it is a copy"):
+        open_files(write_table("a.csv", "test_id score", rows * 2))
+
+
+@pytest.mark.parametrize("cell", ["", "NaN", "nan", "N/A"])
+def test_score_value_of_nan_applies_to_every_missing_score(cell):
+    write_table("a.csv", "test_id score", [("a", 1), ("b", cell)])
+    assert list_records("a.csv", score_values={"nan": 0})[0].scores == {"a": 1, "b": 0}
