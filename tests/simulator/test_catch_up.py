@@ -37,6 +37,7 @@ from tests.simulator.unchecked_steps import (
     get_cluster_status,
     get_outcome,
     get_stored_run,
+    partition_machines,
     simulate,
     stop_cleanly,
 )
@@ -241,6 +242,61 @@ def test_archive_that_no_node_holds_keeps_no_node_unready():
         for machine in cluster.machines:
             machine.start()
             await wait_until_ready(cluster, [machine])
+
+    simulate(steps)
+
+
+def test_restart_of_a_peer_with_a_damaged_file_of_a_lost_archive_makes_no_node_unready():
+    async def steps(cluster):
+        await lose_archive_everywhere(cluster)
+        restarted, *others = cluster.machines
+        volume = restarted.file_system.export_volume()
+        volume.files[ArchiveStore.get_path("x#0")] = bytes(48)
+        restarted.file_system.mount_volume(volume)
+        for machine in cluster.machines:
+            machine.start()
+        await wait_until_ready(cluster, cluster.machines)
+        await stop_cleanly([restarted])
+        block_messages(cluster, [restarted.replica_name], [restarted.reducer_name])
+        restarted.start()
+        await assert_readiness(cluster, others, True, 10)
+
+    simulate(steps)
+
+
+def test_reconnected_node_is_ready_only_with_what_it_missed():
+    async def steps(cluster):
+        isolated, *others = cluster.machines
+        disconnect_store(cluster, [isolated])
+        partition_machines(cluster, [isolated], others)
+        await create_sealed_run(others[0])
+        await asyncio.sleep(15)
+        cluster.network.blockages.clear()
+        delay_copies(cluster, isolated, 10)
+        await wait_until_ready(cluster, [isolated])
+        assert list_paths(isolated, ".archive")
+
+    simulate(steps)
+
+
+def test_status_does_not_take_some_batches_for_the_archive():
+    async def steps(cluster):
+        lagging, other, _ = cluster.machines
+        await create_run(other)
+        await submit_records(other, [0])
+        await asyncio.sleep(1)
+        drop_messages(cluster, lagging, "Append")
+        drop_messages(cluster, lagging, "reply FetchBatches")
+        drop_messages(cluster, lagging, "reply ReadArchive")
+        await submit_records(other, [1])
+        outage = disconnect_store(cluster, [lagging])
+        await seal_run(other)
+        while get_stored_run(cluster).is_active:
+            await asyncio.sleep(0.1)
+        cluster.network.unblock(outage)
+        while not lagging.get_status().pending_run_count:
+            await asyncio.sleep(0.01)
+        assert lagging.get_status().missing_archive_count == 1
 
     simulate(steps)
 

@@ -72,6 +72,21 @@ def test_status_judges_each_node_by_its_own_reserve():
     simulate(steps)
 
 
+@pytest.mark.parametrize("is_second_down", [False, True])
+def test_refusal_for_a_full_disk_names_the_remedy(is_second_down):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_run(first)
+        await submit_records(first, [0])
+        second.file_system.free_bytes = third.file_system.free_bytes = 0
+        await stop_cleanly([second] * is_second_down)
+        outcome = await get_outcome(submit_records(first, [1]))
+        assert "forkline runs delete" in outcome
+        assert f"--name {third.node_name}" not in outcome
+
+    simulate(steps)
+
+
 def test_status_fails_while_etcd_refuses_writes_for_its_quota():
     async def steps(cluster):
         cluster.metadata.commit = lambda *_: MetadataQuotaError("database space exceeded")

@@ -110,7 +110,7 @@ class CatchUp:
         self._phase: Literal["comparing", "copying", "finished"] = "comparing"
         self._created_at = self._began_at = self._ticked_at = self._loop.time()
         self._next_inspection_at = -math.inf
-        self._poll_lag_began_at = math.inf  # since when a peer is known to have a later poll
+        self._poll_lag_began_at = math.inf  # since when a peer may have a much later poll
         self._is_store_down = False  # whether the peers that answer cannot poll it either
         # Both by stream ID, in the order of their next inspections.
         self._blocking: OrderedDict[str, _MissingCopy] = OrderedDict()
@@ -127,6 +127,12 @@ class CatchUp:
     def begin_comparison(self) -> None:
         """Begin a catch-up, because the replica may lack streams that it does not know of."""
         self._phase, self._began_at, self._is_store_down = "comparing", self._loop.time(), False
+        self._poll_lag_began_at = math.inf
+
+    def has_logged_records(self, stream_id: str) -> bool:
+        """Whether the log is known to hold all records of a final stream that `track_run` got."""
+        copy = self._get_missing_copy(stream_id)
+        return copy is not None and self._has_records(stream_id, copy)
 
     def track_run(self, run: Run) -> None:
         """Note which final streams of `run` the disk lacks. `run` can be outdated."""
@@ -309,7 +315,10 @@ class CatchUp:
         if not is_conclusive:
             return
         if copy.state == "archived":
-            holder_count = _count_archive_holders(states)
+            # A peer's restart makes its useless files and batches unverified again, so those can
+            # prolong a wait, but not begin one.
+            is_undecided = stream_id in self._blocking and any(map(_may_build_archive, states))
+            holder_count = sum(state.has_archive for state in states) or int(is_undecided)
         else:
             missing = self._replica.store.find_missing(stream_id, copy.batches or {})
             holder_count = _count_batch_holders(states, missing)
@@ -350,10 +359,13 @@ class CatchUp:
         """Tell an outage of the store, in which no run changes, from a partition of this node."""
         requests = dict.fromkeys(self._context.directory.nodes, ReportCopies({}))
         began_at, reports = self._began_at, await self._call_peers(requests, CopyReport)
-        if self._began_at != began_at or (self._list_peers(requests) and not reports):
+        if self._began_at != began_at:
             return
         now = self._loop.time()
-        peer_age_seconds = min((r.poll_age_seconds for r in reports.values()), default=math.inf)
+        unknown_age_seconds = 0.0 if self._list_peers(requests) else math.inf
+        peer_age_seconds = min(
+            (report.poll_age_seconds for report in reports.values()), default=unknown_age_seconds
+        )
         self._is_store_down = (
             now - peer_age_seconds < self._poller.polled_at + MAX_POLL_SKEW_SECONDS
         )
@@ -377,12 +389,9 @@ def _build_requests(page: Mapping[str, _MissingCopy]) -> dict[str, ReportCopies]
     return requests
 
 
-def _count_archive_holders(states: Collection[CopyState]) -> int:
-    """Count the intact archives. Unverified files and logs can supply one if there is none."""
-    may_have_copy = any(
-        state.may_have_archive or omit_unfinished_transactions(state.batches) for state in states
-    )
-    return sum(state.has_archive for state in states) or int(may_have_copy)
+def _may_build_archive(state: CopyState) -> bool:
+    """Whether a peer has a file or batches that it has yet to compare with the stream's digest."""
+    return state.may_have_archive or bool(omit_unfinished_transactions(state.batches))
 
 
 def _count_batch_holders(states: Collection[CopyState], missing: BatchSet) -> int:

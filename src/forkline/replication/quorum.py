@@ -251,8 +251,10 @@ class _Gathering(Generic[Q]):
             if node not in self._replies
         }
         causes = list(dict.fromkeys(map(str, errors.values())))
-        if not any(map(_is_recovery_error, errors.values())):  # which names its own remedy
-            causes.append(f"if down, start {advise_start(list(errors))}")
+        # The error of a full or recovering replica names its own remedy.
+        names = [name for name, error in errors.items() if not isinstance(error, StorageFullError)]
+        if names and not any(map(_is_recovery_error, errors.values())):
+            causes.append(f"if down, start {advise_start(names)}")
         self._outcome.set_exception(error_class(f"no quorum of replicas: {'; '.join(causes)}"))
 
 

@@ -455,6 +455,7 @@ class Reconciler:
             self._start_reconciling(run.run_id)
 
     def _mark_if_pending(self, run: Run) -> None:
+        self._catch_up.track_run(run)
         # A running job may yet install an archive that this version removes.
         is_pending = run.run_id in self._pending_versions
         if is_pending or self._has_work(run) or self._needs_confirmation(run):
@@ -462,7 +463,6 @@ class Reconciler:
                 run.version, self._pending_versions.get(run.run_id, 0)
             )
             self._note_missing_archives(run, has_failed=False)
-        self._catch_up.track_run(run)
         # Such a run may have no replica left, so its home group reports it too.
         if find_removed_quorum(run, self._removed_names):
             self._orphaned_runs[run.run_id] = run
@@ -508,8 +508,7 @@ class Reconciler:
             return False
         if stream.manifest is not None:
             return bool(replica.store.find_missing(stream_id, stream.manifest))
-        # Nothing shows that the batches are complete, so they count only until a copy has failed.
-        return has_failed or stream_id not in replica.store.streams
+        return has_failed or not self._catch_up.has_logged_records(stream_id)
 
     def _start_reconciling(self, run_id: str) -> None:
         self._reconcile_jobs.start(run_id, functools.partial(self._reconcile_run, run_id))
