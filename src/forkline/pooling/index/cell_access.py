@@ -29,9 +29,8 @@ from forkline.pooling.index.score_index import (
 # Columns of `holders`: the groups that hold a test, and the sum of their workers that do.
 GROUP_COUNT, WORKER_COUNT = range(2)
 # Columns of an entry. A cell has the first three. Tied attempts count whole in ATTEMPT_COUNT.
-# NULL_WEIGHT includes _OMITTED_WEIGHT, to which a declared null score does not apply.
-ENTRY_SIZE = 5
-TOTAL, SCORE_WEIGHT, NULL_WEIGHT, ATTEMPT_COUNT, _OMITTED_WEIGHT = range(ENTRY_SIZE)
+ENTRY_SIZE = 4
+TOTAL, SCORE_WEIGHT, NULL_WEIGHT, ATTEMPT_COUNT = range(ENTRY_SIZE)
 # Columns of `Entries.records`. A record that lacks the metric has the segment of another one.
 # TIES_START is -1 if no other record can have its slots. A list that is shorter than
 # EXPECTED_COUNT omits repeats. In a record without any score, one null stands for MIN_COUNT.
@@ -63,6 +62,19 @@ def get_new_keys(log: Any, segment: Any) -> Any:
 def load_keys(entries: Any, record: Any) -> Any:
     """Return the keys of the tests of `record`."""
     return entries[5][0][: _write_keys(entries, record)]
+
+
+@compile_inline_helper
+def is_plain(entries: Any, record: Any) -> Any:
+    """Return whether `record` has one attempt at each test, and is the only one of its trial."""
+    row = entries[1][record]
+    return not (row[KIND] or row[TIES_START] >= 0 or row[EXPECTED_COUNT] > 1 or len(entries[3]))
+
+
+@intrinsics.compile_inline
+def load_plain_scores(entries: Any, record: Any) -> Any:
+    """Return the keys of a record that `is_plain`, and its scores. A missing one is NaN."""
+    return entries[5][0][: _write_plain_scores(entries, record)], entries[5][2]
 
 
 @intrinsics.compile_inline
@@ -153,7 +165,7 @@ def is_at_mean(value: Any, mean: Any) -> Any:
     return abs(value - mean) <= EQUALITY_TOLERANCE * abs(mean)
 
 
-@compile_helper
+@compile_inline_helper
 def prefetch_records(entries: Any, order: Any, index: Any) -> None:
     """Prefetch the records after `order[index]`, which are scattered over the log."""
     (segments, keys, passes, values, _), records = entries[0], entries[1]
@@ -182,7 +194,7 @@ def _copy_values(source: Any, target: Any) -> None:
         target[i] = source[i]
 
 
-@compile_helper
+@compile_inline_helper
 def _write_keys(entries: Any, record: Any) -> Any:
     log, segment, keys = entries[0], entries[1][record, SEGMENT], entries[5][0]
     _copy_values(get_known_keys(log, segment), keys)
@@ -191,57 +203,57 @@ def _write_keys(entries: Any, record: Any) -> Any:
 
 
 @compile_inline_helper
-def _write_plain_scores(entries: Any, record: Any) -> bool:
-    """If each test of `record` is one whole slot, write its scores or NaN, and return True."""
-    log, row, scores = entries[0], entries[1][record], entries[5][2]
-    segment = log[0][row[SEGMENT]]
-    if row[KIND] or row[TIES_START] >= 0 or row[EXPECTED_COUNT] > 1 or len(entries[3]):
-        return False
+def _write_plain_scores(entries: Any, record: Any) -> Any:
+    log, scores = entries[0], entries[5][2]
+    segment = log[0][entries[1][record, SEGMENT]]
     if segment[VALUES_START] >= 0:
         _copy_values(log[3][segment[VALUES_START] :][: segment[KEY_COUNT]], scores)
     else:
         passes = log[2][segment[PASSES_START] :][: segment[KEY_COUNT]]
         for i in range(len(passes)):
             scores[i] = np.nan if passes[i] == NULL_PASS else np.float64(passes[i])
-    return True
+    for i in range(len(scores[: segment[KEY_COUNT] * (segment[NULL_COUNT] > 0)])):
+        scores[i] = entries[4][1] if np.isnan(scores[i]) else scores[i]
+    return _write_keys(entries, record)
 
 
 @compile_helper
 def _write_entries(entries: Any, record: Any) -> Any:
-    key_count, (keys, rows, scores, _) = _write_keys(entries, record), entries[5]
+    keys = entries[5][0][: _write_keys(entries, record)]
+    rows, description = entries[5][1], entries[1][record]
     key_factors, null_score, start = entries[3], entries[4][1], 0
-    if _write_plain_scores(entries, record):
-        for i in range(np.uint64(key_count)):
-            is_null = np.isnan(scores[i])
-            rows[i, TOTAL], rows[i, SCORE_WEIGHT] = 0.0 if is_null else scores[i], not is_null
-            rows[i, NULL_WEIGHT], rows[i, ATTEMPT_COUNT] = is_null, 1.0
-    else:
-        for index in range(key_count):
-            count, row = get_repeat_count(entries, record, index), rows[index]
-            share = key_factors[keys[index], OMITTED_SHARE] if len(key_factors) else 0.0
-            length = max(count, entries[1][record, MIN_COUNT])
-            omitted_count = length - count + share * (entries[1][record, EXPECTED_COUNT] - length)
-            _sum_repeats(entries, record, start, count, omitted_count, row)
-            start += count
-            ratio = key_factors[keys[index], UNPLACED_RATIO] if len(key_factors) else 0.0
-            if ratio and entries[1][record, KIND] == UNPLACED_PLACEHOLDER:
-                ratio = -1.0  # the test's other entries have its weight
-            row[NULL_WEIGHT] += ratio * (row[SCORE_WEIGHT] + row[NULL_WEIGHT])
-            row[ATTEMPT_COUNT] *= 1 + ratio
-    for index in range(0 if np.isnan(null_score) else key_count):
-        row = rows[index]
-        row[TOTAL] += null_score * row[NULL_WEIGHT]
-        row[SCORE_WEIGHT], row[NULL_WEIGHT] = row[SCORE_WEIGHT] + row[NULL_WEIGHT], 0.0
-    for index in range(key_count if len(key_factors) else 0):
-        rows[index, NULL_WEIGHT] += rows[index, _OMITTED_WEIGHT]
-    return key_count
+    if description[EXPECTED_COUNT] == 1 and not len(key_factors):  # the same, but faster
+        for i in range(len(keys)):
+            score, weight = get_score(entries, record, i), get_attempt_weight(entries, record, i)
+            score = null_score if np.isnan(score) else score
+            is_null = np.isnan(score)
+            rows[i, TOTAL], rows[i, ATTEMPT_COUNT] = 0.0 if is_null else weight * score, weight > 0
+            rows[i, SCORE_WEIGHT], rows[i, NULL_WEIGHT] = weight * (not is_null), weight * is_null
+        return len(keys)
+    for i in range(len(keys)):
+        count, row = get_repeat_count(entries, record, i), rows[i]
+        share = key_factors[keys[i], OMITTED_SHARE] if len(key_factors) else 0.0
+        length = max(count, description[MIN_COUNT])
+        omitted_count = length - count + share * (description[EXPECTED_COUNT] - length)
+        omitted_weight = _sum_repeats(entries, record, start, count, omitted_count, row)
+        ratio = key_factors[keys[i], UNPLACED_RATIO] if len(key_factors) else 0.0
+        # The test's other entries take the weight of an unplaced placeholder.
+        growth = -1.0 if ratio and description[KIND] == UNPLACED_PLACEHOLDER else ratio
+        row[NULL_WEIGHT] += growth * (row[SCORE_WEIGHT] + row[NULL_WEIGHT])
+        row[ATTEMPT_COUNT] *= 1 + growth
+        if not np.isnan(null_score):
+            row[TOTAL] += null_score * row[NULL_WEIGHT]
+            row[SCORE_WEIGHT], row[NULL_WEIGHT] = row[SCORE_WEIGHT] + row[NULL_WEIGHT], 0.0
+        row[NULL_WEIGHT] += omitted_weight  # An omitted repeat is no null, whatever a null scores.
+        start += count
+    return len(keys)
 
 
 @compile_inline_helper
 def _sum_repeats(
     entries: Any, record: Any, start: Any, count: Any, omitted_count: float, row: Any
-) -> None:
-    """Write the entry of one list of repeats to `row`.
+) -> Any:
+    """Write the entry of one list of repeats to `row`, and return the weight of its omitted ones.
 
     The positions of omitted repeats are unknown, so they come first, where they always count. A
     list without a score is null in each of them. If missing scores are left out, they do not count
@@ -269,7 +281,8 @@ def _sum_repeats(
             total, score_weight = total + weight * score, score_weight + weight
             remaining -= 1
     row[TOTAL], row[SCORE_WEIGHT], row[NULL_WEIGHT] = total, score_weight, null_weight
-    row[ATTEMPT_COUNT], row[_OMITTED_WEIGHT] = attempt_count, omitted_weight * has_score
+    row[ATTEMPT_COUNT] = attempt_count
+    return omitted_weight * has_score
 
 
 @compile_helper
@@ -286,16 +299,21 @@ def _write_values(entries: Any, keys: Any, rows: Any) -> Any:
     return np.int64(count)
 
 
-@compile_helper
+@compile_inline_helper
 def _write_scores(entries: Any, record: Any) -> Any:
-    keys, rows, _, weights = entries[5]
-    has_nulls = entries[0][0][entries[1][record, SEGMENT], NULL_COUNT] > 0
-    if has_nulls or entries[4][3] == 0 or not _write_plain_scores(entries, record):
+    (_, _, imputed_score, score_factor), (keys, rows, scores, weights) = entries[4], entries[5]
+    if not is_plain(entries, record) or score_factor == 0:
         return _write_values(entries, keys[: _write_entries(entries, record)], rows)
-    key_count = _write_keys(entries, record)
+    key_count, count = _write_plain_scores(entries, record), np.uint64(0)
     for i in range(np.uint64(key_count)):
         weights[i] = 1.0
-    return key_count
+    if entries[0][0][entries[1][record, SEGMENT], NULL_COUNT] == 0:
+        return key_count
+    for i in range(np.uint64(key_count)):  # branch-free
+        score = imputed_score if np.isnan(scores[i]) else scores[i]
+        keys[count], scores[count] = keys[i], score
+        count += np.uint64(not np.isnan(score))
+    return np.int64(count)
 
 
 @compile_helper

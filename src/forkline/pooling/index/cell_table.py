@@ -6,6 +6,7 @@ imputed score.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -31,9 +32,11 @@ from forkline.pooling.scores.score_queries import Grouping
 # below 2**-33 of the largest.
 _ONE, _FRACTION_BITS = 2**24, 62
 _MIN_MAGNITUDE = 2.0**-990  # _ONE over it must be finite
-# An accumulator has the words of a cell's three sums. Then it counts the workers with a score and
-# all workers, and has the latest of each.
-_WORKER_COUNTS, _LATEST_WORKERS, _ACCUMULATOR_SIZE = 6, 8, 10
+# An accumulator has the words of the total, and counts the scores and the nulls of plain records.
+# For other records, it has the words of both weights, counts the workers with a score and all
+# workers, and has the latest of each.
+_TOTAL, _PLAIN_COUNTS, _WEIGHTS, _WORKER_COUNTS, _LATEST_WORKERS = 0, 2, 4, 8, 10
+_ACCUMULATOR_SIZE = 12
 
 
 @dataclass(frozen=True, eq=False)
@@ -71,26 +74,38 @@ class Cells:
 
 
 @dataclass(frozen=True, eq=False)
-class CellTable:
-    """One metric under one grouping. The arrays other than `cells` have a row for each key."""
+class CellMeans:
+    """The part of a `CellTable` that depends on the imputed score."""
 
-    cells: Cells
-    means: Array  # of the key's cells
+    means: Array
     holders: Array
+    is_held: Array
+    counts: Array  # see `Cells`
 
     @property
     def nbytes(self) -> int:
-        return self.cells.nbytes + self.means.nbytes + self.holders.nbytes
+        return self.means.nbytes + self.holders.nbytes + self.is_held.nbytes + self.counts.nbytes
+
+
+class CellTable:
+    """One metric under one grouping. Its cells are loaded only if a query reads them.
+
+    `means`, `holders` and `is_held` have a row for each key: the mean of its cells, their number,
+    and whether it has any with a value.
+    """
+
+    def __init__(
+        self, means: CellMeans, entries: Entries, get_sums: Callable[[], "CellSums"]
+    ) -> None:
+        self.means, self.holders, self.is_held = means.means, means.holders, means.is_held
+        self.entries, self._counts, self._get_sums = entries, means.counts, get_sums
 
     @cached_property
-    def is_held(self) -> Array:
-        """Whether each key has a value."""
-        is_held: Array = self.holders[:, GROUP_COUNT] > 0
-        return is_held
+    def cells(self) -> Cells:
+        return replace(self._get_sums().cells, entries=self.entries, counts=self._counts)
 
-    @cached_property
-    def sole_groups(self) -> Array:
-        """The group of each key that only one group holds, else -1."""
+    def find_sole_groups(self) -> Array:
+        """Return the group of each key that only one group holds, else -1."""
         groups = np.empty(len(self.means), np.int32)
         _label_keys(self.cells.get_arguments(), groups)
         return np.where(self.holders[:, GROUP_COUNT] == 1, groups, -1)
@@ -116,15 +131,15 @@ class CellSums:
     def nbytes(self) -> int:
         return self.cells.nbytes + self.worker_counts.nbytes
 
-    def build_table(self, entries: Entries) -> CellTable:
-        """Return the table with the imputed score of `entries`."""
+    def compute_means(self, entries: Entries) -> CellMeans:
+        """Return the means with the imputed score of `entries`."""
         cells = replace(self.cells, entries=entries, counts=np.empty_like(self.cells.counts))
         means = allocate_zeros((len(self.worker_counts),), float)
         holders = allocate_zeros((len(means), 2), np.int32)
         is_imputed = entries.selection.imputed_score is not None
         holders[:, WORKER_COUNT] = self.worker_counts[:, int(is_imputed)]
         _average_cells(cells.get_arguments(), means, holders, cells.counts)
-        return CellTable(cells, means, holders)
+        return CellMeans(means, holders, holders[:, GROUP_COUNT] > 0, cells.counts)
 
 
 def sum_cells(entries: Entries, grouping: Grouping, magnitude: float) -> CellSums:
@@ -134,14 +149,16 @@ def sum_cells(entries: Entries, grouping: Grouping, magnitude: float) -> CellSum
     group_records = np.full(group_count, -1, np.int32)
     group_records[grouping.groups[is_alone]] = grouping.positions[is_alone]
     order = tuple(x[~is_alone] for x in (grouping.positions, grouping.groups, grouping.workers))
-    # Only a known key can be in several records. The others share accumulator 0.
-    known_keys = np.flatnonzero(entries.log.is_known.copy())  # which an addition could change
-    accumulator_indexes = allocate_zeros((key_count,), np.uint32)
-    accumulator_indexes[known_keys] = np.arange(1, len(known_keys) + 1)
-    accumulators = allocate_zeros((len(known_keys) + 1, _ACCUMULATOR_SIZE), np.int64)
-    scratch = accumulator_indexes, accumulators, np.empty(len(accumulators), np.uint32)
+    is_known = entries.log.is_known.copy()  # which an addition could change during the kernel
+    known_count = int(np.count_nonzero(is_known))
+    scratch = (
+        is_known,
+        allocate_zeros((key_count,), np.uint32),
+        allocate_zeros((known_count + 1, _ACCUMULATOR_SIZE), np.int64),
+        np.empty(known_count, np.uint32),
+    )
     entry_count = entries.count_entries(order[0])
-    keys, sums = _allocate_cells(min(entry_count, key_count + len(known_keys) * group_count))
+    keys, sums = _allocate_cells(min(entry_count, key_count + known_count * group_count))
     sizes, worker_counts = np.zeros(group_count, np.int64), allocate_zeros((key_count, 2), np.int32)
     exponent = math.frexp(math.nextafter(max(_MIN_MAGNITUDE, magnitude), 0))[1]
     output = keys, sums, sizes, worker_counts
@@ -157,67 +174,91 @@ def _allocate_cells(max_count: int) -> tuple[Array, Array]:
 
 
 @compile_inline_helper
-def _add_fixed_point(accumulator: Any, column: int, value: float) -> None:
+def _add_fixed_point(accumulator: Any, start: int, value: float) -> None:
     whole = np.int64(value)
     if whole != value:
-        fraction = accumulator[2 * column + 1] + np.int64((value - whole) * 2.0**_FRACTION_BITS)
-        accumulator[2 * column + 1] = fraction & (2**_FRACTION_BITS - 1)
+        fraction = accumulator[start + 1] + np.int64((value - whole) * 2.0**_FRACTION_BITS)
+        accumulator[start + 1] = fraction & (2**_FRACTION_BITS - 1)
         whole += fraction >> _FRACTION_BITS
-    accumulator[2 * column] += whole
+    accumulator[start] += whole
 
 
 @compile_inline_helper
-def _move_cell(accumulator: Any, key: Any, scale: float, output: Any, cell: Any) -> None:
+def _convert_fixed_point(whole: Any, fraction: Any) -> Any:
+    if whole < 0:  # With equal signs, a small negative sum loses no bits.
+        whole, fraction = whole + 1, fraction - 2**_FRACTION_BITS
+    return whole + fraction * 2.0**-_FRACTION_BITS
+
+
+@compile_inline_helper
+def _add_entry(accumulator: Any, entry: Any, worker: Any, scale: float) -> None:
+    _add_fixed_point(accumulator, _TOTAL, entry[TOTAL] * scale)
+    _add_fixed_point(accumulator, _WEIGHTS, entry[SCORE_WEIGHT] * _ONE)
+    _add_fixed_point(accumulator, _WEIGHTS + 2, entry[NULL_WEIGHT] * _ONE)
+    for column in range(2):
+        if entry[SCORE_WEIGHT] + column * entry[NULL_WEIGHT]:
+            accumulator[_WORKER_COUNTS + column] += accumulator[_LATEST_WORKERS + column] != worker
+            accumulator[_LATEST_WORKERS + column] = worker
+
+
+@compile_inline_helper
+def _move_cell(accumulator: Any, key: Any, unit: float, output: Any, cell: Any) -> None:
     """Convert `accumulator` to the row `cell` of `output`, and clear it."""
     keys, sums, _, worker_counts = output
-    for column in range(3):
-        whole, fraction = accumulator[2 * column], accumulator[2 * column + 1]
-        if whole < 0:  # With equal signs, a small negative sum loses no bits.
-            whole, fraction = whole + 1, fraction - 2**_FRACTION_BITS
-        factor = 1 / scale if column == TOTAL else 1 / _ONE
-        sums[cell, column] = (whole + fraction * 2.0**-_FRACTION_BITS) * factor
-    keys[cell] = key
+    keys[cell], plain_count = key, 0
+    sums[cell, TOTAL] = _convert_fixed_point(accumulator[_TOTAL], accumulator[_TOTAL + 1]) * unit
     for column in range(2):
-        worker_counts[key, column] += accumulator[_WORKER_COUNTS + column]
+        count, start = accumulator[_PLAIN_COUNTS + column], _WEIGHTS + 2 * column
+        weight = _convert_fixed_point(accumulator[start] + count * _ONE, accumulator[start + 1])
+        sums[cell, SCORE_WEIGHT + column], plain_count = weight / _ONE, plain_count + count
+        worker_counts[key, column] += accumulator[_WORKER_COUNTS + column] + plain_count
     for column in range(_ACCUMULATOR_SIZE):
         accumulator[column] = 0
 
 
 @compile_kernel
 def _sum_cells(entries: Any, order: Any, scale: float, scratch: Any, output: Any) -> int:
-    """Fill `output` from the records of `order`, and return the number of cells."""
+    """Fill `output` from the records of `order`, and return the number of cells.
+
+    The known keys of a group get the accumulators from 1 on. Any other key is in one record only,
+    so it uses accumulator 0, and gets its cell at once.
+    """
     positions, groups, workers = order
-    accumulator_indexes, accumulators, summed_keys = scratch
+    is_known, accumulator_indexes, accumulators, summed_keys = scratch
     cell_count = group_start = summed_count = np.uint64(0)
     for index in range(len(positions)):
         access.prefetch_records(entries, positions, index)
-        keys, rows = access.load_entries(entries, positions[index])
-        worker = workers[index] + 1
+        rows, scores, is_plain = (
+            entries[5][1],
+            entries[5][2],
+            access.is_plain(entries, positions[index]),
+        )
+        if is_plain:
+            keys, scores = access.load_plain_scores(entries, positions[index])
+        else:
+            keys, rows = access.load_entries(entries, positions[index])
         for i in range(len(keys)):
-            key, weight, null_weight = keys[i], rows[i, SCORE_WEIGHT], rows[i, NULL_WEIGHT]
-            if weight + null_weight == 0:
-                continue
-            accumulator = accumulators[accumulator_indexes[key]]
-            is_first = accumulator[_LATEST_WORKERS + 1] == 0
-            if weight:
-                _add_fixed_point(accumulator, TOTAL, rows[i, TOTAL] * scale)
-                _add_fixed_point(accumulator, SCORE_WEIGHT, weight * _ONE)
-                accumulator[_WORKER_COUNTS] += accumulator[_LATEST_WORKERS] != worker
-                accumulator[_LATEST_WORKERS] = worker
-            if null_weight:
-                _add_fixed_point(accumulator, NULL_WEIGHT, null_weight * _ONE)
-            accumulator[_WORKER_COUNTS + 1] += accumulator[_LATEST_WORKERS + 1] != worker
-            accumulator[_LATEST_WORKERS + 1] = worker
-            if accumulator_indexes[key]:
-                summed_keys[summed_count] = key  # branch-free: a new test is unpredictable
-                summed_count += np.uint64(is_first)
+            key = keys[i]
+            if accumulator_indexes[key] == 0 and is_known[key]:
+                summed_keys[summed_count], summed_count = key, summed_count + np.uint64(1)
+                accumulator_indexes[key] = summed_count
+            row = accumulator_indexes[key]
+            if not is_plain:
+                _add_entry(accumulators[row], rows[i], workers[index] + 1, scale)
+            elif np.isnan(scores[i]):
+                accumulators[row, _PLAIN_COUNTS + 1] += 1
             else:
-                _move_cell(accumulator, key, scale, output, cell_count)
+                accumulators[row, _PLAIN_COUNTS] += 1
+                _add_fixed_point(accumulators[row], _TOTAL, scores[i] * scale)
+            if row == 0:
+                _move_cell(accumulators[0], key, 1 / scale, output, cell_count)
                 cell_count += np.uint64(1)
         if index + 1 == len(positions) or groups[index + 1] != groups[index]:
             for key in summed_keys[:summed_count]:
-                _move_cell(accumulators[accumulator_indexes[key]], key, scale, output, cell_count)
-                cell_count += np.uint64(1)
+                _move_cell(
+                    accumulators[accumulator_indexes[key]], key, 1 / scale, output, cell_count
+                )
+                accumulator_indexes[key], cell_count = 0, cell_count + np.uint64(1)
             output[2][groups[index]] = cell_count - group_start
             group_start, summed_count = cell_count, np.uint64(0)
     return int(cell_count)

@@ -10,9 +10,10 @@ from typing import Any
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
-from forkline.pooling.index.cell_access import NULL_WEIGHT, SCORE_WEIGHT, TOTAL
+from forkline.pooling.index.cell_access import ATTEMPT_COUNT, NULL_WEIGHT, SCORE_WEIGHT, TOTAL
 from forkline.pooling.index.score_index import KEY_COUNT, ScoreLog
 from forkline.pooling.scores.score_queries import RECORD_SUM_SCALE, Selection
 from forkline.records.record_limits import MAX_REPEATS
@@ -88,20 +89,34 @@ class Entries:
         return order
 
 
+@compile_inline_helper
+def _add_score(test: Any, score: float, total: float, weight: float) -> None:
+    is_first = test[SCORE_WEIGHT] == 0
+    test[LOWEST_SCORE] = score if is_first else min(score, test[LOWEST_SCORE])
+    test[HIGHEST_SCORE] = score if is_first else max(score, test[HIGHEST_SCORE])
+    test[TOTAL], test[SCORE_WEIGHT] = test[TOTAL] + total, test[SCORE_WEIGHT] + weight
+
+
 @compile_kernel
 def _sum_by_test(entries: Any, positions: Any, sums: Any) -> None:
     for index in range(len(positions)):
         access.prefetch_records(entries, positions, index)
+        if access.is_plain(entries, positions[index]):
+            keys, scores = access.load_plain_scores(entries, positions[index])
+            for i in range(len(keys)):
+                sums[keys[i], ATTEMPT_COUNT] += 1
+                if np.isnan(scores[i]):
+                    sums[keys[i], NULL_WEIGHT] += 1
+                else:
+                    _add_score(sums[keys[i]], scores[i], scores[i], 1.0)
+            continue
         keys, rows = access.load_entries(entries, positions[index])
         for i in range(len(keys)):
-            test, weight = sums[keys[i]], rows[i, SCORE_WEIGHT]
+            test, total, weight = sums[keys[i]], rows[i, TOTAL], rows[i, SCORE_WEIGHT]
+            test[NULL_WEIGHT] += rows[i, NULL_WEIGHT]
+            test[ATTEMPT_COUNT] += rows[i, ATTEMPT_COUNT]
             if weight:
-                score = rows[i, TOTAL] if weight == 1 else rows[i, TOTAL] / weight
-                is_first = test[SCORE_WEIGHT] == 0
-                test[LOWEST_SCORE] = score if is_first else min(score, test[LOWEST_SCORE])
-                test[HIGHEST_SCORE] = score if is_first else max(score, test[HIGHEST_SCORE])
-            for column in range(LOWEST_SCORE):
-                test[column] += rows[i, column]
+                _add_score(test, total / weight, total, weight)
 
 
 @compile_kernel

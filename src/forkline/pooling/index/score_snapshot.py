@@ -122,15 +122,16 @@ class ScoreSnapshot:
     def list_sole_group_pairs(self, sample: Sample) -> Array:
         """Return g * other group count + h for each test that only groups g and h hold."""
         assert sample.other_grouping
-        groups = self._get_table(sample).sole_groups
+        groups = self.selection.get_sole_groups(sample.metric, sample.grouping)
         tests = np.flatnonzero(self._select_tests(sample) & (groups >= 0))
-        other_groups = self._get_other_table(sample).sole_groups[self.selection.other_keys[tests]]
+        other_groups = self._other.get_sole_groups(sample.metric, sample.other_grouping)
+        other_groups = other_groups[self.selection.other_keys[tests]]
         pairs = groups[tests].astype(np.int64) * sample.other_grouping.group_count + other_groups
         return np.compress(other_groups >= 0, pairs)
 
     def sum_by_record(self, sample: Sample, values: Array) -> Array:
         """Return the sum of the integer `values`, one for each key, over each record's tests."""
-        entries = self._get_table(sample).cells.entries
+        entries = self._get_table(sample).entries
         return entries.sum_key_values(
             sample.grouping.positions, self._select_tests(sample) * values
         )

@@ -2,7 +2,7 @@
 
 import copy
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -102,12 +102,18 @@ class SelectedScores:
 
     def get_table(self, metric: str, grouping: Grouping) -> CellTable:
         """Return the cells of `metric` under `grouping`."""
+        entries = self.get_entries(metric, grouping.limited_selection)
+        get_sums, key = (
+            partial(self._get_cell_sums, metric, grouping),
+            ("means", metric, grouping.cache_key),
+        )
+        means = self.cache.get_or_build(key, lambda: get_sums().compute_means(entries))
+        return CellTable(means, entries, get_sums)
 
-        def build_table() -> CellTable:
-            entries = self.get_entries(metric, grouping.limited_selection)
-            return self._get_cell_sums(metric, grouping).build_table(entries)
-
-        return self.cache.get_or_build(("table", metric, grouping.cache_key), build_table)
+    def get_sole_groups(self, metric: str, grouping: Grouping) -> Array:
+        """Return `CellTable.find_sole_groups`."""
+        key = "sole groups", metric, grouping.cache_key
+        return self.cache.get_or_build(key, self.get_table(metric, grouping).find_sole_groups)
 
     def _get_cell_sums(self, metric: str, grouping: Grouping) -> CellSums:
         selection = _get_summed_selection(grouping.limited_selection)

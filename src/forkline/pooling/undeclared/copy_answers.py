@@ -18,7 +18,7 @@ _GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)  # for Fibonacci hashing
 def count_min_holders(scores: SelectedScores, query: MinHoldersQuery) -> Array:
     """Return this partition's answer to `query`."""
     table = scores.get_table(query.sample.metric, query.sample.grouping)
-    entries, holder_counts = table.cells.entries, table.holders[:, access.WORKER_COUNT].copy()
+    entries, holder_counts = table.entries, table.holders[:, access.WORKER_COUNT].copy()
     counts = np.full((2, scores.record_count), NO_HOLDER_COUNT, np.int32)
     lowest_count = int(holder_counts.min(initial=NO_HOLDER_COUNT, where=table.is_held))
     order = entries.sort_by_segment(query.sample.grouping.positions)

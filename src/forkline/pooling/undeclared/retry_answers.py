@@ -54,7 +54,7 @@ def count_own_tests(scores: SelectedScores, query: queries.OwnTestsQuery) -> Arr
     """Return this partition's answer to `query`."""
     table = scores.get_table(query.metric, query.records)
     is_own = table.holders[:, access.GROUP_COUNT] == 1
-    return table.cells.entries.sum_key_values(query.records.positions, is_own.astype(np.int64))
+    return table.entries.sum_key_values(query.records.positions, is_own.astype(np.int64))
 
 
 def _get_carried_totals(scores: SelectedScores, metric: str, carried: CarriedRecords) -> Array:
