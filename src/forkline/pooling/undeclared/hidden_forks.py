@@ -30,7 +30,9 @@ def find_hidden_forks(run: RecordSet, subsets: list[RecordSet], metric: str) -> 
     # If most records have no clone, they show their fork.
     if spans_branches or all(2 * sizes[-2] <= item.test_counts.sum() for _, item in reduced):
         has_clones = run.clone_branch_counts.max() > 1
-        if not (has_clones and len(find_cloned_forks(run.columns, run.fingerprints))):
+        if not (
+            has_clones and len(find_cloned_forks(run.columns, run.columns.metrics.fingerprints))
+        ):
             return factors
         reduced = reduced or [(0, subsets[0])]
     column, fork_count = run.columns.metrics.by_name[metric], len(branches.labels)
