@@ -84,7 +84,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--entries", type=int, default=40_000)
     parser.add_argument("--processes", type=int, default=2, help="cores that a node is sized for")
-    parser.add_argument("--base-port", type=int)
+    parser.add_argument("--base-port", type=int, default=0, help="0 chooses free ports")
     options = parser.parse_args()
     figures: dict[str, Any] = {}
     with (

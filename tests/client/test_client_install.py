@@ -56,8 +56,9 @@ def test_client_needs_no_other_dependency(cluster, run_id):
     script = """
 import forkline
 record = forkline.Record.from_scores({"a": 1, "b": 0, "c": 1}, worker_id="w")
+roster = [{"worker_id": "w", "tests": ["a", "b"]}]
 with forkline.Client(sys.argv[1]) as client:
-    client.create_run(sys.argv[2], score_range=(0, 1))
+    client.create_run(sys.argv[2], roster=roster, score_range=(0, 1))
     client.submit_many(sys.argv[2], [record])
     assert client.seal(sys.argv[2]).record_count == 1
     assert list(client.export_records(sys.argv[2])) == [record]
@@ -96,6 +97,22 @@ def test_command_stores_nothing_of_an_invalid_file(cluster, run_id, tmp_path, co
         assert process.returncode == 2
         assert message in process.stderr
         assert client.get_result(run_id).record_count == 0
+
+
+def test_command_declares_a_trial_and_a_retry_unless_a_record_contradicts_them(cluster, run_id):
+    arguments = [run_id, "-", "--url", cluster.urls[0], "--trial", "seed-1", "--retry", "2"]
+    with Client(cluster.urls) as client:
+        client.create_run(run_id)
+        content = json.dumps([RECORDS[0], RECORDS[1] | {"retry": 0}]).encode()
+        process = run_restricted(SUBMIT_COMMAND, *arguments, stdin=content)
+        assert process.returncode == 2
+        assert b"record index 1: retry must be absent or equal to --retry 2" in process.stderr
+        assert client.get_result(run_id).record_count == 0
+        content = json.dumps([RECORDS[0], RECORDS[1] | {"trial": "seed-1"}]).encode()
+        assert run_restricted(SUBMIT_COMMAND, *arguments, stdin=content).returncode == 0
+        assert set(client.export_records(run_id)) == {
+            Record.from_dict(record | {"trial": "seed-1", "retry": 2}) for record in RECORDS[:2]
+        }
 
 
 def test_full_command_submits_one_record_without_large_libraries(cluster, run_id, tmp_path):
