@@ -11,7 +11,7 @@ from tests.cluster.helpers import get_statistics
 from tests.cluster.test_planned_runs import ROSTER, build_records
 
 ENTRIES = ["w", {"trial": "é", "tests": ["a", "b"]}]
-INCOMPLETE_EXIT_CODE = 5
+INCOMPLETE_EXIT_CODE = 4
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
@@ -63,7 +63,9 @@ def test_offline_commands_take_a_roster(run_command, records):
     lowest = expected.filled_estimates[0].interval.lower
     run_command("check", *arguments, "--at-least", lowest - 0.001)
     run_command("check", *arguments, "--at-least", lowest + 0.001, exit_code=3)
-    comparison = run_command("compare", "records.jsonl", *arguments).parse_json()
+    comparison = run_command(
+        "compare", "records.jsonl", *arguments, "--allow-incomplete"
+    ).parse_json()
     assert comparison["a"]["missing_cell_count"] == comparison["b"]["missing_cell_count"] == 35
 
 
@@ -91,7 +93,9 @@ def test_export_is_gated_only_with_its_roster(
 
 
 def test_roster_of_a_baseline_run_applies_to_a_file(run_on_cluster, run_id, sealed_result):
-    comparison = run_on_cluster("compare", "records.jsonl", run_id, "--json").parse_json()
+    comparison = run_on_cluster(
+        "compare", "records.jsonl", run_id, "--json", "--allow-incomplete"
+    ).parse_json()
     assert comparison["a"]["missing_cell_count"] == 35
     arguments = "check", run_id, "--at-least", 0, "--roster", "roster.json"
     assert "--roster applies only to files" in run_on_cluster(*arguments, exit_code=2).stderr

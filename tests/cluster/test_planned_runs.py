@@ -38,7 +38,7 @@ def build_records(seed=0, omitted_count=0):
 
 def omit_run_fields(result):
     fields = {"run_id": None, "state": "provisional", "sequential_interval": None}
-    return msgspec.structs.replace(result, record_ids=None, **fields)
+    return msgspec.structs.replace(result, record_ids=None, max_sample_ratio=None, **fields)
 
 
 def assert_matches_offline(client, run_id, records, **options):
@@ -99,6 +99,7 @@ def test_work_queue_seals_itself_at_its_last_cell(client, run_id):
     )
     client.submit_many(run_id, [*records, last | {"trial": "c"}, records[0] | {"retry": 1}])
     assert client.get_missing_workers(run_id).missing_cells_by_trial == {"b": 1}
+    assert client.get_result(run_id).is_incomplete
     with pytest.raises(forkline.RunIncompleteError, match="trial 'b'"):
         client.seal(run_id)
     client.submit(run_id, last | {"scores": {TESTS[-1]: None}})
@@ -143,6 +144,19 @@ def test_roster_of_the_baseline_applies_to_the_candidate(client, run_id, partiti
     assert comparison.filled_estimates == expected.filled_estimates != ()
     assert client.get_explanation(f"{run_id}a").result.missing_cell_count is None
     assert client.compare(f"{run_id}renamed", f"{run_id}b").a.missing_cell_count is None
+
+
+def test_candidate_keeps_its_own_missing_workers_under_a_roster_of_trials(client, run_id):
+    records = [record.to_dict() | {"trial": record.worker_id} for record in build_records()]
+    roster = [{"trial": record["trial"], "tests": TESTS} for record in records]
+    for suffix, config in ("a", {"expected_workers": 10}), ("b", {"roster": roster}):
+        client.create_run(run_id + suffix, **config)
+        client.submit_many(run_id + suffix, records)
+        client.seal(run_id + suffix, allow_incomplete=True)
+    result = client.compare(f"{run_id}a", f"{run_id}b").a
+    assert (result.missing_cell_count, result.missing_worker_count) == (0, 2)
+    assert result.is_incomplete
+    assert result.worker_layout is not None
 
 
 def test_plain_json_creates_the_run_that_the_client_creates(cluster, client, run_id):

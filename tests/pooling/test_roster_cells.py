@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from forkline import Record
+from forkline import Record, pool
 from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.pool import LocalReduction
 from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch
@@ -21,6 +21,13 @@ def generate_entry(rng):
     tests = rng.sample(TESTS, rng.choice([1, 5, len(TESTS)]))
     repeats = REPEATS[trial or worker_id]
     return {"worker_id": worker_id, "trial": trial, "tests": tests, "repeats": repeats}
+
+
+def omit_repeated_workers(entries):
+    """Keep one entry without a trial for each worker, because those must share no test."""
+    return list(
+        {i if e.get("trial") else e["worker_id"]: e for i, e in enumerate(entries)}.values()
+    )
 
 
 def generate_record(rng):
@@ -61,7 +68,7 @@ def count_missing_cells(entries, reports):
 def test_missing_cells_of_any_subset_follow_the_definition(pack):
     rng = random.Random(0)
     for _ in range(200):
-        entries = [generate_entry(rng) for _ in range(rng.randrange(1, 6))]
+        entries = omit_repeated_workers(generate_entry(rng) for _ in range(rng.randrange(1, 6)))
         reports = [generate_record(rng) for _ in range(rng.randrange(1, 10))]
         roster, index = ValidRoster(entries), RunIndex(0, 0, rng.choice([1, 3]), True)
         rows = [index.add_batches(pack([record.to_stored()]))[0] for record, _ in reports]
@@ -72,6 +79,29 @@ def test_missing_cells_of_any_subset_follow_the_definition(pack):
             missing = index.table.find_missing_cells(order.rows)
             expected = count_missing_cells(entries, reports[:count])
             assert missing.by_worker_id | missing.by_trial == expected
+
+
+def test_method_lacks_as_many_scores_as_the_roster_lacks_cells():
+    rng = random.Random(1)
+    for _ in range(100):
+        # One kind of owner, because a score can otherwise be a cell of a worker and of a trial.
+        field, names = rng.choice([("worker_id", WORKERS), ("trial", TRIALS)])
+        roster = [
+            {field: name, "tests": rng.sample(TESTS, 5), "repeats": REPEATS[name]}
+            for name in rng.choices(names, k=4)
+        ]
+        records = [
+            Record(
+                rng.choice(WORKERS),
+                scores={test: rng.choices([0, 1], k=length) for test in rng.sample(TESTS, 6)},
+                trial=rng.choice([None, *TRIALS]),
+                retry=rng.randrange(2),
+            )
+            for length in rng.choices([1, 1, 2], k=rng.randrange(1, 8))
+        ]
+        result = pool(records, roster=omit_repeated_workers(roster), repeats="planned")
+        missing_count = result.missing_scores.count if result.missing_scores else 0
+        assert missing_count == result.missing_cell_count, (roster, records)
 
 
 def test_columns_separate_the_records_from_the_placeholders():

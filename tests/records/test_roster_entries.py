@@ -103,6 +103,7 @@ def make_packed_roster(test_indexes, test_count=2, entry_count=1, name="", **fie
         ([make_entry(tests=["a", ""])], "tests[1] must be a non-empty string, got ''"),
         ([make_entry(tests=["a", "a"])], "tests lists 'a' more than once"),
         ([make_entry(tests=["ABCDEF12", "0xabcdef12"])], "tests lists 'abcdef12' more than once"),
+        ([make_entry(), make_entry(tests=["b", "a"])], "tests lists 'a' more than once"),
         ([make_entry(repeats=0)], "repeats must be an integer between 1 and 10000, got 0"),
         ([make_entry(repeats=True)], "got True"),
         ([make_entry(lineage="root")], "lineage must be a list of strings, got 'root'"),

@@ -25,6 +25,7 @@ from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteErr
 if TYPE_CHECKING:
     from forkline.client import Client
     from forkline.results import Result
+    from forkline.schema import Roster
 
 MAX_NAMED_WORKERS = 10
 
@@ -66,15 +67,13 @@ class Amendment:
             self._check_exclusions()
         expected_count = source.expected_workers
         expected_workers = expected_count and max(1, expected_count - len(self._excluded_workers))
-        roster = None
-        if source.roster_digest:
-            roster = sorted(set(client.get_roster(source.run_id)) - self._excluded_workers)
+        roster = self._build_roster() if source.roster_digest else None
         client.create_run(
             new_run_id,
             **get_run_arguments(source),
             require_scores=source.require_scores,
             expected_workers=None if roster else expected_workers,
-            roster=roster or None,
+            roster=roster,
             labels=source.labels | labels | self._build_provenance(),
         )
         kept_lines = (line for line in self._iterate_lines() if not self._is_excluded(line))
@@ -92,6 +91,14 @@ class Amendment:
                 f"run {new_run_id!r} holds records that are not from this amendment"
             )
         return result
+
+    def _build_roster(self) -> "Roster | None":
+        """Return the source's roster without the excluded workers, unless nothing remains."""
+        roster, excluded = self._client.export_roster(self._source.run_id), self._excluded_workers
+        worker_ids = [name for name in roster.worker_ids if name not in excluded]
+        entries = [entry for entry in roster.entries if entry.worker_id not in excluded]
+        roster = msgspec.structs.replace(roster, worker_ids=worker_ids, entries=entries)
+        return roster if worker_ids or entries else None
 
     def _check_exclusions(self) -> None:
         """Refuse a misspelled worker before the new run ID is used up."""

@@ -16,6 +16,7 @@ from forkline.cli.options import (
     Where,
     check_finite,
 )
+from forkline.cli.roster_files import RosterPath
 from forkline.cli.text import escape_text, print_diagnostic, print_json
 from forkline.errors import InvalidRequestError
 
@@ -160,6 +161,7 @@ def check_run(
     method: MethodSelection,
     selection: ImportSelection,
     connection: ConnectionOptions,
+    roster: RosterPath = None,
 ) -> None:
     """Gate on the interval of a sealed run, or of files.
 
@@ -178,7 +180,9 @@ def check_run(
 
     gate = options.build_gate(selection, needs_bound=True)
     given = method.build_arguments(options.where)
-    with open_sources([names], connection, selection, given, options.allow_incomplete) as sources:
+    with open_sources(
+        [names], connection, selection, given, options.allow_incomplete, roster
+    ) as sources:
         report = options.evaluate_sources(sources, given, gate)
     result, name, heading = report.result, sources[0].name, str(report.decision).upper()
     assert result
@@ -207,6 +211,7 @@ def compare_runs(
     method: MethodSelection,
     selection: ImportSelection,
     connection: ConnectionOptions,
+    roster: RosterPath = None,
     allow_different_tests: Annotated[
         bool,
         typer.Option(
@@ -229,7 +234,9 @@ def compare_runs(
         selection, needs_bound=False, allow_different_tests=allow_different_tests
     )
     given, sides = method.build_arguments(options.where), [[name_a], [name_b]]
-    with open_sources(sides, connection, selection, given, options.allow_incomplete) as sources:
+    with open_sources(
+        sides, connection, selection, given, options.allow_incomplete, roster
+    ) as sources:
         report = options.evaluate_sources(sources, given, gate)
     assert report.comparison
     heading, sentences, details = "comparison", [], []

@@ -13,6 +13,7 @@ from forkline.cli.options import (
     Where,
 )
 from forkline.cli.output import print_explanation, print_result
+from forkline.cli.roster_files import RosterPath, read_roster_file
 from forkline.cli.text import print_diagnostic
 
 
@@ -21,6 +22,7 @@ def pool_files(
     method: MethodSelection,
     selection: ImportSelection,
     where: Where = None,
+    roster: RosterPath = None,
     explain: Annotated[bool, typer.Option("--explain", help="Say what sets the width.")] = False,
     allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
@@ -31,6 +33,7 @@ def pool_files(
     given = method.build_arguments(where)
     options = selection.build_options(given, allow_incomplete)
     with FileSource(files, options, allow_unknown_gaps=True) as source:
+        source.set_roster(read_roster_file(roster) if roster else None)
         arguments = resolve_local_arguments(given, [source])
         if explain:
             print_explanation(source.compute_explanation(arguments), as_json)

@@ -1,6 +1,8 @@
 """The file of `--roster`, and the roster that accompanies an export."""
 
+import contextlib
 import json
+import os
 import re
 import sys
 from collections.abc import Sequence
@@ -11,10 +13,11 @@ import msgspec
 import typer
 
 from forkline.cli.text import print_diagnostic
-from forkline.errors import InvalidRequestError
+from forkline.errors import ConflictError, InvalidRequestError, UnavailableError
 
 if TYPE_CHECKING:
-    from forkline.schema import Roster
+    from forkline.client import Client
+    from forkline.schema import Roster, RunInfo
 
 SIDECAR_SUFFIX = ".roster"  # appended to the name of an export
 MAX_ROSTER_FILE_BYTES = 2**30
@@ -29,6 +32,7 @@ RosterPath = Annotated[
     ),
 ]
 
+_PACKED_START = b'{"worker_ids":['
 _JSON_START = re.compile(r'\s*(\[|\{\s*")')  # A worker ID can be a GUID in braces.
 
 
@@ -74,9 +78,25 @@ def get_sidecar_path(export_path: str | Path) -> Path:
     return Path(f"{export_path}{SIDECAR_SUFFIX}")
 
 
+def write_sidecar(client: "Client", run: "RunInfo", export_path: Path) -> None:
+    """Write the roster of `run` beside its export, if it lists tests."""
+    path = get_sidecar_path(export_path)
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        if file.read(len(_PACKED_START)) == _PACKED_START:  # of the export that was replaced
+            path.unlink()
+    if not run.planned_entry_count:
+        return
+    try:
+        path.write_bytes(msgspec.json.encode(client.export_roster(run.run_id)))
+    except (ConflictError, UnavailableError) as error:  # An export must outlast a lost roster.
+        print_diagnostic(f"the export lacks the run's roster: {error}", "warning")
+    else:
+        print_diagnostic(f"wrote the run's roster to {path}")
+
+
 def read_sidecar(export_paths: Sequence[str | Path]) -> "Roster | None":
     """Return the roster that accompanies some of `export_paths`, if there is one."""
-    paths = [path for path in map(get_sidecar_path, export_paths) if path.is_file()]
+    paths = [path for path in map(get_sidecar_path, export_paths) if os.path.isfile(path)]
     if not paths:
         return None
     for path in paths[1:]:

@@ -16,6 +16,7 @@ import msgspec
 
 from forkline.cli.options import ConnectionOptions, ImportSelection, format_method_options
 from forkline.cli.progress_bar import show_progress
+from forkline.cli.roster_files import read_roster_file, read_sidecar
 from forkline.cli.text import print_diagnostic
 from forkline.client import Client
 from forkline.documents import apply_overrides, build_pooling_options
@@ -52,6 +53,7 @@ from forkline.schema import (
     SIDE_OPTION_NAMES,
     MethodOptions,
     PoolingOptions,
+    Roster,
     RunInfo,
 )
 
@@ -135,7 +137,7 @@ class FileSource:
             allow_unused_options=allow_unused_options,
             allow_unknown_gaps=allow_unknown_gaps,
         )
-        self._is_gated = is_gated
+        self._paths, self._is_gated = paths, is_gated
         self.roster: ValidRoster | None = None  # what the files should report
         self.survey = RecordSurvey()  # with `is_gated`, of the records that have been read
 
@@ -144,6 +146,11 @@ class FileSource:
 
     def __exit__(self, *_: object) -> None:
         self.files.__exit__()
+
+    def set_roster(self, given: Roster | None) -> None:
+        """Use the roster of `--roster`, or else the one that accompanies an export."""
+        if roster := given or read_sidecar(self._paths):
+            self.roster = ValidRoster(roster)
 
     def list_declarations(self) -> list[dict[str, Any]]:
         """Return the options of the method that the logs declare, and those of each archive."""
@@ -312,13 +319,21 @@ class RunSource:
 
     def read_late_records(self) -> list[bytes]:
         """Return the stored late records, unless a gate refuses the run because of them."""
-        if not (self.run.has_late_records and self.run.expected_workers):
+        if not (self.run.has_late_records and self.completeness.has_known_size):
             return []
         chunks = self.client.export_ndjson(self.name, late=True, raw=True, for_gate=True)
         return list(parse_record_chunks(chunks))
 
     def add_source_fields(self, result: Result) -> Result:
         """Return `result` with the fields that only the run knows."""
+        if result.missing_cell_count is not None:  # It was pooled with a roster that lists tests.
+            from forkline.pooling.roster_status import keep_own_workers
+
+            own = self.result
+            result = result if self.run.planned_entry_count else keep_own_workers(result, own)
+            return msgspec.structs.replace(
+                result, run_id=own.run_id, state=own.state, lost_disks=own.lost_disks
+            )
         fields = (
             "run_id",
             "state",
@@ -481,6 +496,7 @@ def open_sources(
     selection: ImportSelection,
     arguments: dict[str, Any],
     allow_incomplete: bool,
+    roster_path: Path | None = None,
 ) -> Iterator[list[Source]]:
     """Yield a source for each of `sides`: one run ID, or files.
 
@@ -506,6 +522,14 @@ def open_sources(
             for index, names in enumerate(sides)
             if index not in runs
         }
+        if roster_path and not files:
+            raise InvalidRequestError(
+                f"--roster applies only to files, got {str(roster_path)!r} for runs, which have "
+                "the roster that they were created with"
+            )
+        roster = read_roster_file(roster_path) if roster_path else None
+        for source in files.values():
+            source.set_roster(roster)
         sources = [runs.get(index) or files[index] for index in range(len(sides))]
         kinds = {kind for item in files.values() for kind in item.files.kinds}
         # --test-id content also settles the identities in records that were imported earlier.

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from forkline.errors import RunIncompleteError
+from forkline.records.export_mark import parse_roster_gap
 from forkline.results import Result
 from forkline.schema import GAP_LABEL, RunInfo
 
@@ -55,9 +56,20 @@ class Completeness(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
         )
 
     def add_partial_inputs(self, descriptions: Iterable[str]) -> "Completeness":
-        """Return a copy with further `partial_inputs`."""
+        """Return a copy with further `partial_inputs`.
+
+        The mark of an export is omitted if it is pooled with a roster that shows the same counts.
+        """
         distinct = dict.fromkeys([*self.partial_inputs, *descriptions])
-        return msgspec.structs.replace(self, partial_inputs=tuple(distinct))
+        counts = self._format_worker_counts(), str(self.missing_cell_count or "")
+        kept = (text for text in distinct if self.run_id or parse_roster_gap(text) != counts)
+        return msgspec.structs.replace(self, partial_inputs=tuple(kept))
+
+    def _format_worker_counts(self) -> str:
+        """Return "N of M" if only N of M expected workers have reported, and otherwise ""."""
+        if not (self.missing_worker_count and self.expected_workers):
+            return ""
+        return f"{self.expected_workers - self.missing_worker_count} of {self.expected_workers}"
 
     @property
     def has_known_size(self) -> bool:
@@ -86,11 +98,10 @@ class Completeness(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
         if self.is_open:
             return f"run {self.run_id!r} was not sealed"
         predicates = self.list_predicates(includes_late_records)
-        if self.missing_worker_count and (expected_count := self.expected_workers):
-            worker_count = expected_count - self.missing_worker_count
+        if worker_counts := self._format_worker_counts():
             verb = "was sealed with" if self.run_id else "has"
-            predicates.append(f"{verb} {worker_count} of {expected_count} workers")
-        elif self.missing_cell_count:
+            predicates.append(f"{verb} {worker_counts} workers")
+        if self.missing_cell_count:
             predicates.append(f"lacks {self.missing_cell_count} scores of its roster")
         subject = f"run {self.run_id!r}" if self.run_id else "an input"
         return f"{subject} {' and '.join(predicates)}" if predicates else None

@@ -148,6 +148,10 @@ def compare_stored(
         LocalReduction(buffers, options.select_side(side), partition_count, rosters[side])
         for side, buffers in enumerate(runs)
     ]
+    if (roster := rosters[1]) and roster.cell_count and not (rosters[0] and rosters[0].cell_count):
+        borrowing = LocalReduction(runs[0], options.select_side(0), partition_count, roster)
+        if (status := borrowing.roster_status) and status.has_reported_cells(roster.cell_count):
+            sides[0] = borrowing
     needs_worker_layout |= any(side.columns.needs_worker_layout for side in sides)
     a, b = (replace(side.columns, needs_worker_layout=needs_worker_layout) for side in sides)
     union = None

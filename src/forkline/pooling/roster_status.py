@@ -26,8 +26,40 @@ class RosterStatus(NamedTuple):
         return bool(unplanned_count or self.missing_cell_count)
 
     def update_result(self, result: Result) -> Result:
-        """Return `result` with these fields."""
-        return replace(result, is_incomplete=self.is_incomplete, **self._asdict())
+        """Return `result` with these fields. Only an incomplete one keeps its `worker_layout`."""
+        layout = result.worker_layout if self.is_incomplete else None
+        return replace(
+            result, is_incomplete=self.is_incomplete, worker_layout=layout, **self._asdict()
+        )
+
+    def has_reported_cells(self, cell_count: int) -> bool:
+        """Return whether the records report some of the roster's `cell_count` cells.
+
+        A baseline's roster applies only to such a candidate. Any other has different names for its
+        workers or trials, and would lack every cell although it is complete.
+        """
+        return self.missing_cell_count is not None and self.missing_cell_count < cell_count
+
+
+def keep_own_workers(result: Result, own: Result) -> Result:
+    """Return a candidate's `result` under its baseline's roster, with the workers that it expects.
+
+    `own` has the candidate's worker counts without that roster.
+    """
+    if own.expected_workers is None:
+        return result
+    missing_count = own.missing_worker_count
+    if missing_count is None:
+        missing_count = max(0, own.expected_workers - own.worker_count)
+    planned_count = min(missing_count, result.planned_missing_worker_count)
+    return replace(
+        result,
+        expected_workers=own.expected_workers,
+        missing_worker_count=missing_count,
+        planned_missing_worker_count=planned_count,
+        is_incomplete=bool(result.missing_cell_count or missing_count > planned_count),
+        worker_layout=result.worker_layout or own.worker_layout,
+    )
 
 
 class ReportedWork(NamedTuple):

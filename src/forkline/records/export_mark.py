@@ -22,6 +22,10 @@ _FIELDS_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ENCODED_PREFIX = b'"forkline_'
 _UNNAMED_WORKER_KEY = b'"shard_hash"'  # of `ImportDescription`
 _LATE_GAP_PATTERN = re.compile(r"run '([^']+)' omits late records \(([0-9]{1,18})\), [^']*")
+_ROSTER_GAP_PATTERN = re.compile(
+    r"run '[^']+' (?:was sealed with ([0-9]+ of [0-9]+) workers)?(?: and )?"
+    r"(?:lacks ([0-9]+) scores of its roster)?"
+)
 
 
 def format_late_gap(run_id: str, late_record_count: int) -> str:
@@ -35,6 +39,17 @@ def format_late_gap(run_id: str, late_record_count: int) -> str:
 def is_late_gap(gap: str) -> bool:
     """Return whether `gap` is from `format_late_gap`."""
     return bool(_LATE_GAP_PATTERN.fullmatch(gap))
+
+
+def parse_roster_gap(gap: str) -> tuple[str, ...] | None:
+    """If `gap` says only what a roster shows, return its "N of M" workers and its score count."""
+    match = _ROSTER_GAP_PATTERN.fullmatch(gap)
+    return match.groups("") if match else None
+
+
+def can_cancel_gap(gap: str) -> bool:
+    """Return whether late records or a roster can cancel `gap`, so that it must hide no other."""
+    return is_late_gap(gap) or parse_roster_gap(gap) is not None
 
 
 def list_marked_gaps(marks_by_record: Iterable[Mapping[str, str]]) -> list[str]:
@@ -68,8 +83,8 @@ def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
         added = all_marks if _UNNAMED_WORKER_KEY in encoded else common_marks
         kept = {name: value for name, value in metadata.items() if name not in marks}
         gap, stored_gap = added.get(INCOMPLETE_EXPORT_FIELD), metadata.get(INCOMPLETE_EXPORT_FIELD)
-        if gap and stored_gap is not None and is_late_gap(gap):
-            # This run's late records must not cancel the stored mark, which `gap` replaces.
+        if gap and stored_gap is not None and can_cancel_gap(gap):
+            # Late records or a roster must not cancel the stored mark, which `gap` replaces.
             added = added | {INCOMPLETE_EXPORT_FIELD: f"a record is marked as incomplete; {gap}"}
         record = fields | {"metadata": kept | added}
         if not (kept or added):

@@ -130,17 +130,22 @@ class ValidRoster:
                             )
 
     def _count_cells(self, entries: list[PackedRosterEntry]) -> int:
-        """Count the cells of one owner, and refuse an entry that lists a test twice."""
+        """Count the cells of one owner.
+
+        Shards of a trial can share tests. Any other test that is listed twice could mean one cell
+        or two, so it is refused, unless the whole entry is repeated.
+        """
         repeats_by_rank: dict[int, int] = {}
-        for entry in entries:
-            ranks = self._tests.list_ranks(entry)
-            if len(repeats := dict.fromkeys(ranks, entry.repeats)) < len(ranks):
-                rank = next(
-                    left for left, right in itertools.pairwise(sorted(ranks)) if left == right
-                )
+        distinct = {tuple(sorted(self._tests.list_ranks(entry))): entry for entry in entries}
+        for ranks, entry in distinct.items():
+            repeats = dict.fromkeys(ranks, entry.repeats)
+            duplicates = set() if entry.trial else repeats.keys() & repeats_by_rank.keys()
+            if len(repeats) < len(ranks):
+                duplicates = {left for left, right in itertools.pairwise(ranks) if left == right}
+            if duplicates:
                 with convert_record_errors(_describe_entry(entry)):
                     raise InvalidRecordError(
-                        f"tests lists {self._tests.get_id(rank)!r} more than once; "
+                        f"tests lists {self._tests.get_id(min(duplicates))!r} more than once; "
                         "list it once, and set repeats"
                     )
             repeats_by_rank |= repeats

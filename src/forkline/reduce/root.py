@@ -27,6 +27,7 @@ from forkline.pooling.roster_status import (
     ReportedWork,
     RosterStatus,
     compute_roster_status,
+    keep_own_workers,
     read_reported_work,
 )
 from forkline.pooling.shared_evidence import merge_shared_evidence
@@ -207,10 +208,33 @@ class Root:
             if options != selections[0].config.get_pooling_options():
                 methods.check_metric(result)
             return await complete_result(result, selections[0])
-        a, b = selections
+        own, b = selections
+        a = await self._apply_baseline_roster(own, b)
         compute = functools.partial(self._compute_comparison, a, b, options)
         item = await self._comparisons.get(_compute_key(options, a, b), compute)
-        return replace(item, a=await complete_result(item.a, a), b=await complete_result(item.b, b))
+        result_a = await complete_result(item.a, a)
+        if a is not own:
+            result_a = keep_own_workers(result_a, await complete_result(item.a, own))
+        return replace(item, a=result_a, b=await complete_result(item.b, b))
+
+    async def _apply_baseline_roster(self, a: Selection, b: Selection) -> Selection:
+        """Return `a` with the roster of `b`, if only that lists tests and `a` reports some."""
+        if a.has_placeholders or not b.has_placeholders:
+            return a
+        config = replace(
+            a.config,
+            roster_digest=b.config.roster_digest,
+            expected_workers=b.config.expected_workers,
+            planned_entry_count=b.config.planned_entry_count,
+            planned_cell_count=b.config.planned_cell_count,
+        )
+        borrowing = replace(a, config=config, roster=b.roster, sealed_missing_count=None)
+        status = await self._get_roster_status(borrowing)
+        if not status.has_reported_cells(config.planned_cell_count):
+            return a
+        # Without expected workers, the reduce would omit the layout of those that `a` lacks.
+        expected_count = config.expected_workers or a.config.expected_workers
+        return replace(borrowing, config=replace(config, expected_workers=expected_count))
 
     async def _count_stored(self, selection: Selection) -> int:
         count = functools.partial(self._reader.count_records, selection)

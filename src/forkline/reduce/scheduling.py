@@ -32,7 +32,7 @@ MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
     "seal": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 2},
     "comparison": {"small": 1, "indexed": 1, "unindexed": 1, "partitioned": 1},
     "survey": {"small": 2, "unindexed": 2},  # streams the records
-    "progress": {"indexed": 4},
+    "progress": {"small": 4, "indexed": 4, "unindexed": 1, "partitioned": 1},
     "tail": {"indexed": 2},
 }
 # A job's deadline is this long after its arrival, and again after each quantum that it has run.

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from forkline.batch_sets import BatchSet, subtract_batches
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
+from forkline.metadata.model import get_run_id
 from forkline.records.formats.roster_format import RosterWorkers, decode_roster_workers
 from forkline.reduce.copy_files import CopyFile, CopyFiles
 from forkline.reduce.dispatch import Dispatcher
@@ -138,7 +139,10 @@ class StreamReader:
         )
         worker_ids = workers.worker_ids
         # An accepted loss of disks can leave a roster short, which would hide missing workers.
-        if selection.config.expected_workers not in (None, len(worker_ids)):
+        # A candidate can expect workers although the roster of its baseline has only trials.
+        is_own = get_run_id(roster.stream.stream_id) == get_run_id(selection.stream.stream_id)
+        is_checked = is_own or worker_ids
+        if is_checked and selection.config.expected_workers not in (None, len(worker_ids)):
             raise CorruptDataError(
                 f"the roster of run {selection.run_id!r} has {len(worker_ids)} worker IDs, "
                 f"expected {selection.config.expected_workers}"
