@@ -56,6 +56,7 @@ app.add_typer(
         show=run_commands.show_run,
         watch=run_commands.watch_run,
         missing=run_commands.list_missing_workers,
+        roster=run_commands.print_roster,
         submit=transfer.submit_files,
         seal=run_commands.seal_run,
         explain=run_commands.explain_run,

@@ -22,7 +22,7 @@ from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
-    is_late_gap,
+    can_cancel_gap,
     list_marked_gaps,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
@@ -187,8 +187,8 @@ def write_score_table(
     for omission in (omissions := summary.list_omissions()):
         on_notice(omission)
     if gaps := summary.gaps + omissions:
-        # A table of late records cancels a late gap, which therefore must not stand for others.
-        gap = f"{gaps[1]}; {gaps[0]}" if len(gaps) > 1 and is_late_gap(gaps[0]) else gaps[0]
+        # Late records or a roster can cancel a gap, which therefore must not stand for others.
+        gap = f"{gaps[1]}; {gaps[0]}" if len(gaps) > 1 and can_cancel_gap(gaps[0]) else gaps[0]
         marks = {INCOMPLETE_EXPORT_FIELD: gap} | marks
     header, declared_tags = list(EXPORT_COLUMNS), {}
     header += _DECLARATION_COLUMNS * summary.has_declarations
