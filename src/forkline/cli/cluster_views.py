@@ -16,7 +16,10 @@ def format_progress(run: RunInfo) -> str:
     """Return the distinct workers that have reported, out of the expected ones."""
     count = run.reported_worker_count
     reported = "?" if count is None else f"{count:,}"
-    return reported if run.expected_workers is None else f"{reported} / {run.expected_workers:,}"
+    text = reported if run.expected_workers is None else f"{reported} / {run.expected_workers:,}"
+    return (
+        f"{text} (scores missing: {run.missing_cell_count:,})" if run.missing_cell_count else text
+    )
 
 
 def render_runs(runs: Iterable[RunInfo]) -> RenderableType:

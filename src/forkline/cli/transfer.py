@@ -25,6 +25,7 @@ from forkline.cli.options import (
     parse_assignments,
 )
 from forkline.cli.output import print_outcome, print_result
+from forkline.cli.roster_files import write_sidecar
 from forkline.cli.text import format_count, print_diagnostic
 from forkline.errors import (
     ConflictError,
@@ -286,6 +287,7 @@ def export_run(
                 _write_stream(_download_export(client, run, late), stream)
         else:
             count = _export_to_file(client, run, late, output)
+            write_sidecar(client, run, output)
             document = {"run_id": run_id, "record_count": count, "path": str(output)}
             print_outcome(f"Wrote {format_count(count, 'record')} to {output}.", document, as_json)
 

@@ -43,7 +43,7 @@ def is_late_gap(gap: str) -> bool:
 
 def parse_roster_gap(gap: str) -> tuple[str, ...] | None:
     """If `gap` says only what a roster shows, return its "N of M" workers and its score count."""
-    match = _ROSTER_GAP_PATTERN.fullmatch(gap)
+    match = _ROSTER_GAP_PATTERN.fullmatch(gap.rpartition(": ")[2])  # after a table's file name
     return match.groups("") if match else None
 
 
