@@ -444,6 +444,10 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_metadata_available: bool
     # What keeps the cluster from full redundancy, with the nodes and the command that resolves it.
     problems: list[str] = []
+    warnings: list[str] = []  # what will become a problem; they do not affect `is_healthy`
+    # None if the metadata store has no quota, or does not report it.
+    metadata_used_bytes: int | None = None
+    metadata_quota_bytes: int | None = None
     under_replicated_run_count: int = 0  # runs with too few copies on the members that answer
     is_healthy: bool = False  # no problem, every node ready, and the metadata store available
 

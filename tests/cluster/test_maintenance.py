@@ -20,7 +20,7 @@ from tests.cluster.helpers import (
     send_request,
     wait_until,
 )
-from tests.metadata.etcd_quota import SMALL_QUOTA_ARGUMENTS, exceed_quota
+from tests.metadata.etcd_quota import SMALL_QUOTA_ARGUMENTS, SMALL_QUOTA_BYTES, exceed_quota
 
 StartCluster = Callable[..., LocalCluster]
 
@@ -146,6 +146,8 @@ def test_cluster_recovers_from_a_full_etcd(start_cluster: StartCluster) -> None:
     records = generate_records(20)
     with forkline.Client(cluster.urls) as client:
         client.create_run("run")
+        gauge = f"forkline_metadata_quota_bytes {SMALL_QUOTA_BYTES:g}"
+        wait_until(lambda: gauge in send_request(cluster.nodes[0], "GET", "/metrics").text)
         asyncio.run(exceed_quota(cluster.metadata.urls, cluster.metadata.login))
         client.submit_many("run", records)
         assert_pools(client.get_result("run"), records)

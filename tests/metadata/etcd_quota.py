@@ -6,7 +6,8 @@ from forkline.metadata import etcd_messages
 from forkline.metadata.endpoints import Endpoints, MetadataQuotaError
 from forkline.settings import MetadataLogin
 
-SMALL_QUOTA_ARGUMENTS = ["--quota-backend-bytes=4000000"]
+SMALL_QUOTA_BYTES = 4_000_000
+SMALL_QUOTA_ARGUMENTS = [f"--quota-backend-bytes={SMALL_QUOTA_BYTES}"]
 
 
 async def exceed_quota(urls: list[str], login: MetadataLogin | None = None) -> None:

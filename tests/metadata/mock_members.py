@@ -1,7 +1,7 @@
 """Mock etcd members, which hold one key."""
 
 import asyncio
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, asynccontextmanager
 
 import msgspec
 from aiohttp import web
@@ -32,14 +32,23 @@ async def answer_request(request, revision=7):
     return build_reply(revision, responses=[response for _ in document.get("success", ())])
 
 
-def run_with_members(handlers, use_store):
+@asynccontextmanager
+async def connect_store(urls, **options):
+    store = open_store(urls, **options)
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+def run_with_members(handlers, use_store, timeout_seconds=3, login=None):
     """Run `use_store` on a client of one member for each handler. It tries the first one first."""
 
     async def start_and_run():
         async with AsyncExitStack() as stack:
             servers = [await stack.enter_async_context(RawTestServer(item)) for item in handlers]
-            store = open_store([str(server.make_url("")) for server in servers], timeout_seconds=3)
-            stack.push_async_callback(store.close)
-            return await use_store(store)
+            urls = [str(server.make_url("")) for server in servers]
+            async with connect_store(urls, login=login, timeout_seconds=timeout_seconds) as store:
+                return await use_store(store)
 
     return asyncio.run(start_and_run())

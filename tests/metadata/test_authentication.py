@@ -11,12 +11,21 @@ import pytest
 import trustme
 
 from forkline.metadata import open_store
+from forkline.metadata.authentication import AUTHENTICATE_PATH
 from forkline.metadata.endpoints import MetadataAccessError
-from forkline.node.etcd_login import enable_authentication
+from forkline.node.etcd_login import enable_authentication, run_with_endpoints
 from forkline.node.listeners import reserve_port
 from forkline.node.local_metadata import run_metadata
 from forkline.node.local_process import wait_until_ready
 from forkline.settings import MetadataLogin, TlsSettings
+from tests.metadata.mock_members import (
+    KEY,
+    answer_request,
+    build_refusal,
+    build_reply,
+    connect_store,
+    run_with_members,
+)
 
 ROOT = MetadataLogin("root", "root's password")
 
@@ -65,6 +74,38 @@ def test_user_confined_to_the_prefix_works_across_enabling_and_a_restart(tmp_pat
         ]:
             with pytest.raises(MetadataAccessError, match=advice):
                 asyncio.run(write_key(metadata.urls, login=other_login, key=key))
+
+
+@pytest.mark.parametrize("message", ["revision in header is old", "revision of auth store is old"])
+def test_outdated_jwt_is_renewed_with_the_message_of_each_release(message: str) -> None:
+    tokens = iter(["outdated", "current"])
+
+    async def answer_as_member(request):
+        if request.path == AUTHENTICATE_PATH:
+            return build_reply(7, token=next(tokens))
+        if request.headers["Authorization"] == "outdated":
+            return build_refusal(500, message)
+        return await answer_request(request)
+
+    entry = run_with_members([answer_as_member], lambda store: store.get(KEY), login=ROOT)
+    assert entry.revision == 7
+
+
+def test_jwt_is_renewed_after_a_change_of_users(tmp_path: Path) -> None:
+    async def add_role(endpoints) -> None:
+        await endpoints.send_once(endpoints.preferred_url, "/v3/auth/role/add", {"name": "other"})
+
+    async def write_across_change(urls) -> None:
+        async with connect_store(urls, login=ROOT, timeout_seconds=30) as store:
+            await store.commit({KEY: 0}, {KEY: b"before"})
+            run_with_endpoints(urls, None, ROOT, add_role)
+            assert (await store.get(KEY)).value == b"before"
+
+    trustme.CA().private_key_pem.write_to_path(key_path := tmp_path / "jwt.pem")
+    arguments = [f"--auth-token=jwt,priv-key={key_path},sign-method=ES256"]
+    with run_metadata(tmp_path, "etcd", etcd_arguments=arguments) as metadata:
+        enable_authentication(metadata.urls, None, ROOT)
+        asyncio.run(write_across_change(metadata.urls))
 
 
 def test_client_certificate_must_have_no_common_name(tmp_path: Path) -> None:

@@ -5,6 +5,8 @@ import re
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+
 from forkline.errors import UnavailableError
 from forkline.metadata import etcd_messages
 from tests.metadata.mock_members import KEY, answer_request, build_refusal, run_with_members
@@ -57,9 +59,10 @@ def test_history_is_compacted_under_the_etcd_user_of_the_deployment_guide():
     assert revisions == [6]
 
 
-def test_request_fails_over_from_a_learner():
-    async def answer_as_learner(request):
-        return build_refusal(400, "rpc not supported for learner")
+@pytest.mark.parametrize("message", ["rpc not supported for learner", "not capable"])
+def test_request_fails_over_from_a_member_that_cannot_serve_it(message):
+    async def refuse_request(request):
+        return build_refusal(400, message)
 
-    entry = run_with_members([answer_as_learner, answer_request], lambda store: store.get(KEY))
+    entry = run_with_members([refuse_request, answer_request], lambda store: store.get(KEY))
     assert entry.revision == 7

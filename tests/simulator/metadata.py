@@ -9,6 +9,8 @@ from typing import Any, NamedTuple
 import msgspec
 
 from forkline.errors import StorageFullError, UnavailableError
+from forkline.metadata.endpoints import MetadataQuotaError
+from forkline.metadata.quota import StoreUsage
 from forkline.metadata.registry import CLUSTER_ID_KEY, GENERATION_KEY, decode_generation
 from forkline.metadata.store import Entry, Snapshot
 from forkline.replication.witness.witness_store import HEADER_KEY, WITNESS_FILE_NAME
@@ -41,6 +43,7 @@ class MetadataServer:
         self.entries: dict[str, Entry] = {CLUSTER_ID_KEY: Entry(CLUSTER_ID_KEY, CLUSTER_ID, 2)}
         self.revision = 2
         self.was_replaced = False
+        self.usage: StoreUsage | None = None
         # That a successful commit is reported as a failed comparison, or as an unknown outcome.
         self.ambiguity_probability = 0.0
         self._rng = rng
@@ -109,6 +112,13 @@ class SimulatedStore:
 
     async def require_writable(self) -> None:
         await self._call("probe", self._server.commit, {"forkline/": 1}, {"forkline/": b""})
+
+    async def require_headroom(self) -> None:
+        if (usage := self._server.usage) and not usage.has_headroom:
+            raise MetadataQuotaError(usage.format_warning())
+
+    async def read_usage(self) -> StoreUsage | None:
+        return self._server.usage
 
     async def compact(self) -> None:
         """The simulated store keeps no superseded revisions."""

@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from forkline.metadata.endpoints import MetadataQuotaError
+from forkline.metadata.quota import StoreUsage
 from forkline.replication.replica_messages import PeekStream
 from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress
@@ -14,6 +15,7 @@ from tests.simulator.test_recovery_faults import (
     call_ingress,
     create_run,
     delete_files,
+    seal_run,
     start_machines,
     submit_records,
 )
@@ -93,6 +95,33 @@ def test_status_fails_while_etcd_refuses_writes_for_its_quota():
         status = await get_cluster_status(cluster.machines[0])
         assert not status.is_healthy
         assert "--quota-backend-bytes" in status.problems[0]
+        await asyncio.sleep(2)
+        assert "--quota-backend-bytes" in await check_ready(cluster.machines[0])
+
+    simulate(steps)
+
+
+@pytest.mark.parametrize(
+    ("used_percent", "warning_count", "problem_count"), [(79, 0, 0), (80, 1, 0), (96, 0, 1)]
+)
+def test_status_warns_before_the_quota_and_only_new_runs_are_refused_near_it(
+    used_percent, warning_count, problem_count
+):
+    async def steps(cluster):
+        node = cluster.machines[0]
+        await create_run(node)
+        await asyncio.sleep(3)
+        cluster.metadata.usage = usage = StoreUsage(used_percent * 2**20, 100 * 2**20)
+        status = await get_cluster_status(node)
+        assert (status.metadata_used_bytes, status.metadata_quota_bytes) == usage
+        assert status.warnings == [usage.format_warning()] * warning_count
+        assert status.problems == [usage.format_warning()] * problem_count
+        assert status.is_healthy == (not problem_count)
+        outcome = await get_outcome(create_run(node, "new"))
+        assert "--quota-backend-bytes" in outcome if problem_count else outcome == "ok"
+        await create_run(node)  # a repetition
+        await submit_records(node, [0])
+        assert (await seal_run(node)).record_count == 1
 
     simulate(steps)
 

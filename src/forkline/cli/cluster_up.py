@@ -37,6 +37,9 @@ def start_cluster(
         MetadataOption, typer.Option(help="Embedded SQLite, or etcd from PATH.")
     ] = MetadataOption.SQLITE,
     etcd_members: Annotated[int, typer.Option(help="Members of the etcd cluster: 1 or 3.")] = 1,
+    etcd_quota_gib: Annotated[
+        float | None, typer.Option(min=0.002, help="Size limit of etcd's database. Default: 2.")
+    ] = None,
     replication_factor: node_command.ReplicationFactor = None,
     memory_budget_gib: node_command.MemoryBudgetGib = node_command.DEFAULTS.memory_budget_bytes
     / GIB,
@@ -62,6 +65,10 @@ def start_cluster(
         if replication_factor > nodes:
             raise ConfigurationError(f"replication factor {replication_factor} exceeds {nodes=}")
         arguments += ["--replication-factor", str(replication_factor)]
+    etcd_arguments = []
+    if etcd_quota_gib is not None:
+        quota_bytes = node_command.convert_gib_to_bytes("etcd-quota-gib", etcd_quota_gib)
+        etcd_arguments.append(f"--quota-backend-bytes={quota_bytes}")
     cluster = LocalCluster(
         data_directory,
         nodes,
@@ -73,6 +80,7 @@ def start_cluster(
         secret=node_command.load_secret(secret_file),
         tls=node_command.build_tls_settings(tls_certificate_file, tls_key_file, tls_ca_file),
         node_arguments=arguments,
+        etcd_arguments=etcd_arguments,
         recover_metadata=recover_metadata,
     )
     for signal_number in (signal.SIGINT, signal.SIGTERM):

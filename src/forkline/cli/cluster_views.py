@@ -80,6 +80,7 @@ def render_cluster(status: ClusterStatus) -> list[RenderableType]:
     if status.is_restored_copy:
         identity += ", a restored copy until `forkline cluster promote`"
     problems = [build_text(problem, "bold red") for problem in status.problems]
+    problems += (build_text(warning, "yellow") for warning in status.warnings)
     return [build_table(headers, map(_build_node_row, status.nodes)), identity, summary, *problems]
 
 

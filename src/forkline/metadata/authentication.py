@@ -8,7 +8,13 @@ AUTHENTICATE_PATH = "/v3/auth/authenticate"
 AUTHENTICATION_DISABLED_TEXT = "authentication is not enabled"
 MISSING_TOKEN_TEXT = "user name is empty"
 PERMISSION_DENIED_TEXT = "permission denied"
-TOKEN_REJECTION_TEXTS = (MISSING_TOKEN_TEXT, "invalid auth token", "revision of auth store is old")
+TOKEN_REJECTION_TEXTS = (
+    MISSING_TOKEN_TEXT,
+    "invalid auth token",
+    # A JWT predates a change of users or roles. The second text is that of etcd 3.4.16.
+    "revision of auth store is old",
+    "revision in header is old",
+)
 
 _ADVICE_BY_TEXT = {
     "CommonName of client": (
@@ -27,7 +33,8 @@ _ADVICE_BY_TEXT = {
 }
 _MISSING_GATEWAY_ADVICE = (
     "no etcd v3 JSON gateway at this URL: use a client URL of etcd 3.4 or later, with "
-    "enable-grpc-gateway set to true (a configuration file must set it explicitly)"
+    "enable-grpc-gateway set to true (a configuration file must set it explicitly); if etcd has "
+    "--listen-client-http-urls, use one of those"
 )
 
 

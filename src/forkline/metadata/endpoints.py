@@ -12,12 +12,15 @@ from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata import authentication, etcd_messages
 from forkline.metadata.etcd_messages import EtcdResponse
+from forkline.metadata.quota import RAISE_QUOTA_ADVICE
 from forkline.settings import MetadataLogin, TlsSettings
 from forkline.tls import create_client_context
 
 HEDGE_DELAY_SECONDS = 0.25  # doubles after each round over the endpoints
 QUOTA_ERROR_TEXT = "database space exceeded"
-LEARNER_ERROR_TEXT = "rpc not supported for learner"  # with status 400 from etcd 3.6 on
+LARGE_MESSAGE_ERROR_TEXT = "received message larger than max"
+# States of one member, which have status 400 from etcd 3.6 on.
+MEMBER_ERROR_TEXTS = ("rpc not supported for learner", "etcdserver: not capable")
 
 
 class MetadataRequestError(ForklineError):
@@ -26,8 +29,12 @@ class MetadataRequestError(ForklineError):
     code = "metadata_request_rejected"
 
 
+class MessageTooLargeError(MetadataRequestError):
+    """A request or reply exceeds a limit of gRPC. Up to etcd 3.4.16, that of a reply is 4 MiB."""
+
+
 class MetadataQuotaError(UnavailableError):
-    """etcd is past its quota. It can report this after applying the write."""
+    """etcd is near or past its quota. It can report the latter after applying the write."""
 
 
 class EndpointError(UnavailableError):
@@ -165,7 +172,7 @@ class Endpoints:
     ) -> EtcdResponse:
         """Send `request` to the member at `url`, without a retry."""
         minimum_revision = self._highest_revision
-        post = functools.partial(self._post_request, url, path, request, timeout_seconds)
+        post = functools.partial(self._send_request, url, path, request, timeout_seconds)
         token = await self._get_token(url)
         try:
             status, body = await post(token)
@@ -183,19 +190,27 @@ class Endpoints:
             self._check_header(url, response.header, minimum_revision)
         return response
 
-    async def _post_request(
+    async def fetch_metrics(self) -> bytes:
+        """Return the Prometheus exposition of the preferred member, or b"" if it serves none."""
+        status, body = await self._send_request(
+            self.preferred_url, etcd_messages.METRICS_PATH, None
+        )
+        return body if status == 200 else b""
+
+    async def _send_request(
         self,
         url: str,
         path: str,
-        request: msgspec.Struct,
+        request: msgspec.Struct | None,
         timeout_seconds: float | None = None,
         token: str = "",
     ) -> tuple[int, bytes]:
-        body, headers = msgspec.json.encode(request), {"Authorization": token} if token else None
+        method, body = ("GET", None) if request is None else ("POST", msgspec.json.encode(request))
+        headers = {"Authorization": token} if token else None
         try:
             async with (
                 asyncio.timeout(timeout_seconds or self._timeout_seconds),
-                self._session.post(url + path, data=body, headers=headers) as reply,
+                self._session.request(method, url + path, data=body, headers=headers) as reply,
             ):
                 return reply.status, await reply.read()
         except aiohttp.ClientConnectorError as error:
@@ -224,7 +239,7 @@ class Endpoints:
 
     async def _fetch_token(self, url: str, login: MetadataLogin) -> str:
         request = authentication.AuthenticateRequest(login.user, login.password)
-        status, body = await self._post_request(url, authentication.AUTHENTICATE_PATH, request)
+        status, body = await self._send_request(url, authentication.AUTHENTICATE_PATH, request)
         if authentication.AUTHENTICATION_DISABLED_TEXT.encode() in body:
             return ""  # The nodes can receive their login before authentication is enabled.
         return _decode_response(url, status, body).token
@@ -263,10 +278,12 @@ def _decode_response(url: str, status: int, body: bytes) -> EtcdResponse:
     if QUOTA_ERROR_TEXT in text:
         raise MetadataQuotaError(
             f"{url}: etcd {QUOTA_ERROR_TEXT}, so the outcome of the write is unknown; "
-            "raise --quota-backend-bytes if compaction does not free enough space"
+            f"if compaction does not bring etcd below its quota, {RAISE_QUOTA_ADVICE}"
         )
+    if LARGE_MESSAGE_ERROR_TEXT in text:
+        raise MessageTooLargeError(f"{url}: HTTP {status}: {text}")
     if advice := authentication.explain_refusal(status, text):
         raise MetadataAccessError(f"{url}: {advice} (HTTP {status})")
-    is_invalid = status == 400 and LEARNER_ERROR_TEXT not in text
+    is_invalid = status == 400 and not any(part in text for part in MEMBER_ERROR_TEXTS)
     error_class = MetadataRequestError if is_invalid else EndpointError
     raise error_class(f"{url}: HTTP {status}: {text}")

@@ -1,27 +1,27 @@
 """`KeyValueStore` over etcd's v3 JSON gateway, which the SQLite server also implements."""
 
 import functools
-import logging
 import math
-import time
+import sys
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 
-import msgspec
 from msgspec.structs import replace
 
 from forkline.call_batching import CallBatcher
 from forkline.concurrency import retry_while_unavailable
+from forkline.errors import UnavailableError
 from forkline.metadata import etcd_messages
 from forkline.metadata.endpoints import (
-    EndpointError,
     Endpoints,
-    MetadataAccessError,
+    MessageTooLargeError,
     MetadataQuotaError,
     MetadataRequestError,
 )
 from forkline.metadata.etcd_messages import (
-    Alarm,
+    PROBE_DELETION,
+    PROBE_KEY,
+    PROBE_PUT,
     EtcdResponse,
     KeyValue,
     Operation,
@@ -29,26 +29,20 @@ from forkline.metadata.etcd_messages import (
     RevisionComparison,
     TxnRequest,
 )
+from forkline.metadata.etcd_space import MAINTENANCE_TIMEOUT_SECONDS, EtcdSpace
+from forkline.metadata.quota import StoreUsage
 from forkline.metadata.store import Entry, KeyValueStore, Snapshot
 from forkline.settings import MetadataLogin, TlsSettings
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
-MAINTENANCE_TIMEOUT_SECONDS = 60.0
-QUOTA_COMPACTION_SECONDS = 30.0  # least time between compactions that refused writes trigger
-MIN_FREE_QUOTA_BYTES = 2**19  # with less after a defragmentation, etcd still counts as full
 KEY_PAGE_SIZE = 5000
 KEY_NUMBER_BYTES = 256  # more than any key has
 SCAN_RETRY_SECONDS = 10.0  # an election must not end a scan that takes minutes
-MAX_BATCH_COMMITS = etcd_messages.MAX_TXN_OPERATIONS // 2  # leaves as many to each nested txn
+# Leaves as many operations to each nested txn, and one to the txn that wraps the batch.
+MAX_BATCH_COMMITS = (etcd_messages.MAX_TXN_OPERATIONS - 1) // 2
 MAX_BATCH_BYTES = 2**19  # etcd's default limit is 1.5 MiB
 # No UTF-8 sequence contains this byte, so `prefix + it` sorts after every key with `prefix`.
 PREFIX_END = b"\xff"
-# Never written, and within the prefix to which an etcd role may confine the nodes.
-REVISION_PROBE_KEY = b"forkline/"
-# etcd orders a txn in its Raft log if either branch has a write. A deletion needs no quota.
-UNREACHABLE_WRITES = [Operation(request_delete_range=KeyValue(REVISION_PROBE_KEY))]
-
-logger = logging.getLogger(__name__)
 
 
 def open_store(
@@ -71,7 +65,7 @@ class EtcdStore:
 
     def __init__(self, endpoints: Endpoints) -> None:
         self._endpoints = endpoints
-        self._next_quota_compaction_time = 0.0
+        self._space = EtcdSpace(endpoints)
         self._reads = CallBatcher(self._read_ranges, _split_ranges)
         self._commits = CallBatcher(self._send_txns, _split_txns)
 
@@ -84,7 +78,10 @@ class EtcdStore:
         request = RangeRequest(start, prefix.encode() + PREFIX_END, limit)
         if limit:
             return await self._reads.call(request)
-        response = await self._read_large_range(request)
+        try:
+            response = await self._read_large_range(request)
+        except MessageTooLargeError:
+            return await self._read_in_pages(request)
         return Snapshot(_list_entries(response), response.header.revision)
 
     async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
@@ -137,29 +134,25 @@ class EtcdStore:
         return response.header.revision if response.succeeded else None
 
     async def require_writable(self) -> None:
-        await self._probe_quota(0)
+        try:
+            await self._space.require_writable()
+        except MetadataQuotaError:
+            self._space.start_reclamation()  # an unready node may get no request that would
+            raise
+
+    async def require_headroom(self) -> None:
+        await self._space.require_headroom()
+
+    async def read_usage(self) -> StoreUsage | None:
+        return await self._space.read_usage()
 
     async def compact(self) -> None:
-        try:
-            await self._compact_and_clear_alarms()
-        except MetadataAccessError as error:
-            logger.warning("cannot compact etcd, which needs its auto-compaction then: %s", error)
-
-    async def _compact_and_clear_alarms(self) -> None:
-        # Past its quota, etcd 3.4.16 refuses every txn. An outdated revision only compacts less.
-        probe = RangeRequest(REVISION_PROBE_KEY)
-        response = await self._endpoints.send_hedged(etcd_messages.RANGE_PATH, probe)
-        revision = response.header.revision
-        response = await self._endpoints.send_hedged(etcd_messages.ALARM_PATH, Alarm())
-        alarms = [alarm for alarm in response.alarms if alarm.alarm == "NOSPACE"]
-        if alarms:
-            await self._clear_quota_alarms(alarms, revision)
-        else:
-            await self._compact_history(self._endpoints.preferred_url, revision)
+        await self._space.compact()
 
     async def close(self) -> None:
         await self._reads.close()
         await self._commits.close()
+        await self._space.close()
         await self._endpoints.close()
 
     @asynccontextmanager
@@ -167,10 +160,7 @@ class EtcdStore:
         try:
             yield
         except MetadataQuotaError:
-            # A node cannot start without a write, so periodic compaction alone may never come.
-            if time.monotonic() >= self._next_quota_compaction_time:
-                self._next_quota_compaction_time = time.monotonic() + QUOTA_COMPACTION_SECONDS
-                await self.compact()
+            await self._space.reclaim_space()
             raise
 
     async def _read_key_page(self, request: RangeRequest) -> list[bytes]:
@@ -183,18 +173,51 @@ class EtcdStore:
         return [pair.key for pair in response.kvs]
 
     async def _read_ranges(self, requests: Sequence[RangeRequest]) -> list[Snapshot]:
-        distinct = dict.fromkeys(requests)
-        reads = [Operation(request_range=request) for request in distinct]
-        txn = TxnRequest([], reads, UNREACHABLE_WRITES)
-        async with self._compact_on_quota_error():
-            response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, txn)
-        snapshots = {
-            request: Snapshot(
-                _list_entries(item.response_range or EtcdResponse()), response.header.revision
-            )
-            for request, item in zip(distinct, response.responses, strict=True)
-        }
+        distinct = list(dict.fromkeys(requests))
+        snapshots = dict(zip(distinct, await self._read_distinct_ranges(distinct), strict=True))
         return [snapshots[request] for request in requests]
+
+    async def _read_distinct_ranges(self, requests: list[RangeRequest]) -> list[Snapshot]:
+        """No request can limit the bytes of its reply, so one that is refused is halved."""
+        reads = [Operation(request_range=request) for request in requests]
+        try:
+            async with self._compact_on_quota_error():
+                response = await self._endpoints.send_hedged(
+                    etcd_messages.TXN_PATH, TxnRequest([], reads, [PROBE_DELETION])
+                )
+        except MessageTooLargeError:
+            if not (middle := len(requests) // 2):
+                return [await self._read_in_pages(requests[0])]
+            first_half = await self._read_distinct_ranges(requests[:middle])
+            return first_half + await self._read_distinct_ranges(requests[middle:])
+        return [
+            Snapshot(_list_entries(item.response_range or EtcdResponse()), response.header.revision)
+            for item in response.responses
+        ]
+
+    async def _read_in_pages(self, request: RangeRequest) -> Snapshot:
+        """Read a range that does not fit in one reply. All pages are of the same revision."""
+        request = replace(request, revision=await self._read_revision())
+        entries: list[Entry] = []
+        total_limit = request.limit or sys.maxsize
+        page_limit = math.ceil(min(total_limit, KEY_PAGE_SIZE) / 2)
+        while limit := min(page_limit, total_limit - len(entries)):
+            try:
+                response = await self._endpoints.send_hedged(
+                    etcd_messages.RANGE_PATH, replace(request, limit=limit)
+                )
+            except MetadataRequestError as error:
+                if etcd_messages.COMPACTED_ERROR_TEXT in str(error):
+                    raise UnavailableError(f"etcd was compacted during a read: {error}") from error
+                if limit == 1 or not isinstance(error, MessageTooLargeError):
+                    raise
+                page_limit = limit // 2
+                continue
+            entries += _list_entries(response)
+            if len(response.kvs) < limit:
+                break
+            request = replace(request, key=response.kvs[-1].key + b"\0")
+        return Snapshot(entries, request.revision)
 
     async def _send_txns(self, requests: Sequence[TxnRequest]) -> list[int | None]:
         """Each of `requests` succeeds or fails by itself, and is safe to repeat."""
@@ -209,48 +232,22 @@ class EtcdStore:
             )
             for item in requests
         ]
-        response = await self._endpoints.send_hedged(
-            etcd_messages.TXN_PATH, TxnRequest(shared, nested)
+        # Most etcd releases apply neither their quota nor its alarm to the puts of nested txns.
+        has_put = any(operation.request_put for item in requests for operation in item.success)
+        wrapper = TxnRequest(
+            [],
+            [Operation(request_txn=TxnRequest(shared, nested))],
+            [PROBE_PUT if has_put else PROBE_DELETION],
         )
-        if not response.succeeded:
+        response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, wrapper)
+        batch = response.responses[0].response_txn
+        if not (batch and batch.succeeded):
             return [None] * len(requests)
-        outcomes = [item.response_txn for item in response.responses]
+        outcomes = [item.response_txn for item in batch.responses]
         return [response.header.revision if item and item.succeeded else None for item in outcomes]
 
-    async def _clear_quota_alarms(self, alarms: list[Alarm], revision: int) -> None:
-        """Shrink each member's file, whose size the quota limits, then allow writes again."""
-        logger.warning("etcd exceeded its quota; defragmenting its members")
-        for url in self._endpoints.urls:  # one at a time: a member blocks while it defragments
-            try:
-                await self._compact_history(url, revision)
-                await self._send_maintenance(url, etcd_messages.DEFRAGMENT_PATH, msgspec.Struct())
-            except EndpointError as error:
-                logger.warning("cannot defragment an etcd member: %s", error)
-        for alarm in alarms:
-            request = replace(alarm, action="DEACTIVATE")
-            await self._endpoints.send_hedged(etcd_messages.ALARM_PATH, request)
-        await self._probe_quota(MIN_FREE_QUOTA_BYTES)
-
-    async def _probe_quota(self, size: int) -> None:
-        """Have etcd raise its alarm unless `size` bytes fit. It checks that before it compares."""
-        comparison = RevisionComparison(REVISION_PROBE_KEY, 1)
-        put = Operation(request_put=KeyValue(REVISION_PROBE_KEY, bytes(size)))
-        await self._endpoints.send_hedged(etcd_messages.TXN_PATH, TxnRequest([comparison], [put]))
-
-    async def _compact_history(self, url: str, revision: int) -> None:
-        """Compact up to `revision`, and wait until the member at `url` has freed the pages."""
-        request = etcd_messages.CompactionRequest(revision - 1, physical=True)
-        try:
-            await self._send_maintenance(url, etcd_messages.COMPACTION_PATH, request)
-        except MetadataRequestError as error:
-            if "has been compacted" not in str(error):
-                raise
-
-    async def _send_maintenance(self, url: str, path: str, request: msgspec.Struct) -> None:
-        await self._endpoints.send_once(url, path, request, MAINTENANCE_TIMEOUT_SECONDS)
-
     async def _read_revision(self) -> int:
-        return (await self._reads.call(RangeRequest(REVISION_PROBE_KEY))).revision
+        return (await self._reads.call(RangeRequest(PROBE_KEY))).revision
 
     async def _read_large_range(self, request: RangeRequest) -> EtcdResponse:
         """Read outside the Raft log, whose later entries would wait for the range."""

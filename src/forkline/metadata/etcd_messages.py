@@ -14,6 +14,8 @@ TXN_PATH = "/v3/kv/txn"
 COMPACTION_PATH = "/v3/kv/compaction"
 ALARM_PATH = "/v3/maintenance/alarm"
 DEFRAGMENT_PATH = "/v3/maintenance/defragment"
+METRICS_PATH = "/metrics"
+COMPACTED_ERROR_TEXT = "has been compacted"
 # The SQLite server checks this header. etcd ignores it.
 CREDENTIAL_HEADER = "Forkline-Metadata-Credential"
 
@@ -28,6 +30,7 @@ class RangeRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     limit: int = 0
     keys_only: bool = False
     count_only: bool = False
+    revision: int = 0  # 0: the latest, which is the only one that the SQLite server reads
 
 
 class RevisionComparison(msgspec.Struct):
@@ -94,6 +97,14 @@ class EtcdResponse(msgspec.Struct, omit_defaults=True):
     alarms: list[Alarm] = []
     members: list[Member] = []
     token: str = ""
+
+
+# Never written, and within the prefix to which an etcd role may confine the nodes.
+PROBE_KEY = b"forkline/"
+# For a branch that is never taken. etcd orders a txn in its Raft log if either branch has a write,
+# and applies its quota if either has a put.
+PROBE_DELETION = Operation(request_delete_range=KeyValue(PROBE_KEY))
+PROBE_PUT = Operation(request_put=KeyValue(PROBE_KEY))
 
 
 def decode_message(body: bytes, message_type: type[MessageT]) -> MessageT:

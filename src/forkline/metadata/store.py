@@ -3,6 +3,8 @@
 from collections.abc import AsyncIterator, Mapping
 from typing import NamedTuple, Protocol
 
+from forkline.metadata.quota import StoreUsage
+
 
 class Entry(NamedTuple):
     key: str
@@ -48,6 +50,12 @@ class KeyValueStore(Protocol):
 
     async def require_writable(self) -> None:
         """Raise `MetadataQuotaError` if the store is past its quota. It changes nothing."""
+
+    async def require_headroom(self) -> None:
+        """Raise `MetadataQuotaError` if the store is too near its quota for a new run."""
+
+    async def read_usage(self) -> StoreUsage | None:
+        """Return a recent measurement, or None if the store has no quota or does not report it."""
 
     async def compact(self) -> None:
         """Discard superseded revisions, and lift a quota alarm. Call it every few minutes."""

@@ -6,13 +6,16 @@ import shutil
 import socket
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
 
-from forkline.errors import ConfigurationError, CorruptDataError
+from forkline.errors import ConfigurationError, CorruptDataError, UnavailableError
+from forkline.metadata.endpoints import Endpoints, MetadataQuotaError
+from forkline.metadata.etcd_space import EtcdSpace
+from forkline.metadata.quota import RAISE_QUOTA_ADVICE
 from forkline.metadata.sqlite_server import SqliteServer
 from forkline.node.atomic_files import write_file_atomically
 from forkline.node.etcd_login import enable_authentication, load_or_create_login, run_with_endpoints
@@ -97,6 +100,8 @@ def run_metadata(
                 raise
             with _rename_damaged_directory(directory):
                 metadata = stack.enter_context(run_store())
+        if kind == "etcd":
+            run_with_endpoints(metadata.urls, tls, metadata.login, _clear_quota_alarm)
         layout = _read_layout(directory / "layout.json")
         if kind == "etcd" and layout.peer_scheme == "http":
             run_with_endpoints(metadata.urls, tls, metadata.login, add_https_peer_urls)
@@ -105,6 +110,22 @@ def run_metadata(
             write_file_atomically(directory / "layout.json", msgspec.json.encode(layout))
             metadata = stack.enter_context(run_store())
         yield metadata
+
+
+async def _clear_quota_alarm(endpoints: Endpoints) -> None:
+    """Raise `ConfigurationError` if etcd stays past its quota, since no node could start."""
+    space = EtcdSpace(endpoints)
+    with suppress(UnavailableError):  # the nodes retry or report any other failure
+        try:
+            await space.require_writable()
+        except MetadataQuotaError:
+            await space.compact()
+        try:
+            await space.require_writable()
+        except MetadataQuotaError as error:
+            raise ConfigurationError(
+                f"etcd is past its quota even after a defragmentation; {RAISE_QUOTA_ADVICE}"
+            ) from error
 
 
 @contextmanager
@@ -257,7 +278,7 @@ def _create_etcd_members(
                 f"--initial-cluster={initial_cluster}",
             ],
             log_path=directory.parent / "logs" / f"{name}.log",
-            ready_path="/health",
+            ready_path="/health?exclude=NOSPACE",
             ssl_context=create_client_context(tls),
         )
         for name, url in zip(names, urls[:member_count], strict=True)

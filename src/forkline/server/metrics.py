@@ -55,6 +55,10 @@ _REPLICA_GAUGES = {
     "corruption_count": ("corruptions", "Checksum failures since the replica process started."),
     "is_scrubbing": ("scrubbing", "1 while a scrub runs on this node."),
 }
+_METADATA_GAUGES = {
+    "metadata_used_bytes": "Bytes in use in etcd's database, including superseded revisions.",
+    "metadata_quota_bytes": "etcd's quota. New runs are refused near it.",
+}
 _NODE_STATES = ("ready", "recovering", "storage_full", "unreachable")
 
 
@@ -164,6 +168,9 @@ def _collect_cluster(node_name: str, cluster: ClusterStatus | None) -> Iterator[
             "Runs with fewer copies on answering members than the replication factor.",
             cluster.under_replicated_run_count,
         )
+        for field_name, description in _METADATA_GAUGES.items():
+            if (value := getattr(cluster, field_name)) is not None:
+                yield GaugeMetricFamily(f"forkline_{field_name}", description, value)
     if replica is not None:
         for field_name, (name, description) in _REPLICA_GAUGES.items():
             value = getattr(replica, field_name)

@@ -10,9 +10,11 @@ from forkline.concurrency import Coalescer
 from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
+from forkline.metadata.cached_read import CachedRead
 from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run, get_replication_factor
+from forkline.metadata.quota import RAISE_QUOTA_ADVICE
 from forkline.replication.archive_placement import get_membership
 from forkline.replication.recovery.blockers import (
     advise_start,
@@ -54,9 +56,10 @@ METADATA_TIMEOUT_SECONDS = 2.0
 # The replicas learn of an operator's change at their next poll, for which its request waits.
 ADOPTION_TIMEOUT_SECONDS = 2.0
 ADOPTION_POLL_SECONDS = 0.1
+QUOTA_WAIT_SECONDS = 0.25  # of a readiness check, which must also pass during an outage of etcd
 QUOTA_MESSAGE = (
-    "etcd is past its quota, so no run can be created or sealed; if that lasts, raise its "
-    "--quota-backend-bytes"
+    "etcd is past its quota, so no run can be created, sealed or deleted, and no node can start; "
+    f"if that lasts, {RAISE_QUOTA_ADVICE}"
 )
 NO_VOTE_MESSAGE = (
     "votes once it has copied and verified the metadata and reached the other nodes of its group"
@@ -94,6 +97,7 @@ class ClusterService:
         self._context = context
         self._audit = StoreAudit(context)
         self._contact_checks = Coalescer(self._require_contact)
+        self._quota_probe = CachedRead(self._is_past_quota)
 
     async def get_status(self) -> ClusterStatus:
         is_metadata_available, layout = True, Layout()
@@ -110,6 +114,13 @@ class ClusterService:
             is_metadata_available, problems = False, [QUOTA_MESSAGE]
         except (UnavailableError, TimeoutError):
             is_metadata_available = False
+        has_store_answered = is_metadata_available or QUOTA_MESSAGE in problems
+        usage = await self._context.registry.store.read_usage() if has_store_answered else None
+        warnings = []
+        if usage and is_metadata_available and not usage.has_headroom:
+            problems.append(usage.format_warning())
+        elif usage and is_metadata_available and usage.needs_warning:
+            warnings.append(usage.format_warning())
         nodes = self._list_nodes()
         membership = get_membership(self._context)
         replicas, under_replicated_count = await self._count_live_copies(
@@ -151,6 +162,9 @@ class ClusterService:
             cluster_id=format_cluster_id(self._context.cluster_id),
             is_restored_copy=is_restored_copy,
             problems=[UNINITIALIZED_MESSAGE] if is_uninitialized and not refusals else problems,
+            warnings=warnings,
+            metadata_used_bytes=usage.used_bytes if usage else None,
+            metadata_quota_bytes=usage.quota_bytes if usage else None,
             under_replicated_run_count=under_replicated_count,
             replication_factor=replication_factor,
             is_metadata_available=is_metadata_available,
@@ -170,6 +184,9 @@ class ClusterService:
         The replica must count toward every quorum, and have caught up as
         `forkline.replication.catch_up` defines it.
         """
+        # First, because a replica does not answer while etcd refuses its new epoch.
+        if await self._quota_probe.get_value(QUOTA_WAIT_SECONDS):
+            raise UnavailableError(QUOTA_MESSAGE)
         status = await self.get_local_status()
         if status.metadata_error:
             raise UnavailableError(
@@ -222,6 +239,13 @@ class ClusterService:
         replies = await broadcast(self._context, names, StartScrub(), object)
         if silent_names := [name for name in names if name not in replies]:
             raise UnavailableError(f"the scrub has not started on {advise_start(silent_names)}")
+
+    async def _is_past_quota(self) -> bool:
+        try:
+            await self._context.registry.store.require_writable()
+        except MetadataQuotaError:
+            return True
+        return False
 
     async def _require_contact(self, _: None) -> None:
         context = self._context

@@ -126,6 +126,7 @@ class Lifecycle:
         )
         if run is None:
             config = config if is_restoring else validate_names(config)
+            await self._registry.store.require_headroom()
             run = await self._place_run(run_id, config, created_at, nodes, is_restoring)
         run = await self.runs.confirm_run(run)
         configs = require_live(run).config, config

@@ -48,7 +48,7 @@ function renderCluster(cluster, isStale) {
     : "The metadata store is unavailable, so runs cannot be created or sealed.";
   return [
     createElement("h1", {}, "Cluster", createBadge(cluster.is_healthy ? "healthy" : "degraded")),
-    cluster.problems.map((text) => createWarning(text)),
+    [...cluster.problems, ...cluster.warnings].map((text) => createWarning(text)),
     createCard(
       "Nodes",
       `${readyCount} of ${cluster.nodes.length} nodes ready. Each run is stored on ${cluster.replication_factor} nodes. ${metadata}`,

@@ -1,0 +1,45 @@
+"""A recent result of a read, for callers that must not wait for a slow store."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Generic, TypeVar
+
+from forkline.concurrency import BackgroundTasks
+from forkline.errors import UnavailableError
+
+T = TypeVar("T")
+
+MAX_AGE_SECONDS = 1.0
+
+
+class CachedRead(Generic[T]):
+    """Runs at most one `read` at a time, and only on demand."""
+
+    def __init__(self, read: Callable[[], Awaitable[T | None]]) -> None:
+        self._read = read
+        self._value: T | None = None
+        self._expires_at = -math.inf
+        self._tasks = BackgroundTasks()
+
+    async def get_value(self, max_wait_seconds: float) -> T | None:
+        """Refresh an expired value, and return the result of the last read that has ended.
+
+        That is None if no read has ended within `max_wait_seconds`, or the last one has failed.
+        """
+        if not self._tasks and asyncio.get_running_loop().time() >= self._expires_at:
+            self._tasks.start(self.refresh_value())
+        if self._tasks and max_wait_seconds:
+            await asyncio.wait(self._tasks, timeout=max_wait_seconds)
+        return self._value
+
+    async def refresh_value(self) -> T | None:
+        value = None
+        with suppress(UnavailableError):
+            value = await self._read()
+        self._value, self._expires_at = value, asyncio.get_running_loop().time() + MAX_AGE_SECONDS
+        return value
+
+    async def close(self) -> None:
+        await self._tasks.cancel_all()
