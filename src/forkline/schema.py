@@ -399,6 +399,13 @@ class Acknowledgement(msgspec.Struct, gc=False, omit_defaults=True):
     )
 
 
+class PendingRun(msgspec.Struct, frozen=True):
+    """A run that a node has yet to archive, copy, move or delete."""
+
+    run_id: str
+    error: str | None  # of the last attempt, if that has failed
+
+
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """What a reachable node reports about its storage."""
 
@@ -415,6 +422,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     under_replicated_run_count: int = 0
     under_replicated_run_ids: list[str] = []  # at most five that the nodes are copying
     pending_run_count: int = 0  # runs that it has yet to archive, copy, move or delete
+    pending_runs: list[PendingRun] = []  # at most 20 of them; those with an error come first
     archive_count: int
     archive_bytes: int
     log_bytes: int

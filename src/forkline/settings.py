@@ -61,5 +61,6 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     auto_init: bool = True
     recover_metadata: bool = False  # rebuild a store that is behind this node's disk
     allow_missing_nodes: bool = False  # finish that recovery without a majority of the disks
+    allow_unclean_upgrade: bool = False  # open a directory in which 0.2.0 or 0.3.0 has crashed
     request_timeout_seconds: float = 10.0  # submissions and metadata requests
     reduce_timeout_seconds: float = 120.0  # reads, seals and explanations

@@ -1,4 +1,4 @@
-"""Extracts the data directories of killed clusters that earlier releases wrote."""
+"""Extracts the data directories of clusters that earlier releases wrote."""
 
 import sqlite3
 import struct
@@ -7,18 +7,20 @@ from contextlib import closing
 from pathlib import Path
 
 import msgspec
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
+from forkline.metadata.model import HEADER_SIZE
 from forkline.node.linux_host import LinuxHost
 from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX
 from forkline.replication.recovery.hosts import ProcessIdentity
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-SLOT_HEADER = struct.Struct("<QI")  # of a checkpoint file of 0.3.0: the checksum and the size
+HOST_FIELDS = "boot_id", "device", "directory_inode", "log_inode", "restored_at_ns", "memory_name"
+SLOT_HEADER = struct.Struct("<QI")  # of a checkpoint file: the checksum and the size
 
 
-def extract_killed_cluster(name: str, directory: Path) -> None:
-    """Extract the fixture `name` as if its nodes had been killed in `directory`, on this machine.
+def extract_cluster(name: str, directory: Path) -> None:
+    """Extract the fixture `name` as if its nodes had run in `directory`, on this machine.
 
     A checkpoint names the boot and the inodes of its writer. With those of another machine, every
     disk would count as a copy of a node that may still run.
@@ -44,8 +46,9 @@ def extract_killed_cluster(name: str, directory: Path) -> None:
 
 def _replace_host(value: bytes, process: ProcessIdentity) -> bytes:
     """Edit a checkpoint, or a slot with one, without types: it keeps the fields of its release."""
-    document = msgspec.msgpack.decode(value[1:])
-    document.get("checkpoint", document)["process"].update(
-        boot_id=process.boot_id, device=process.device, directory_inode=process.directory_inode
-    )
-    return value[:1] + msgspec.msgpack.encode(document)
+    version, has_checksum = value[:1], value[0] > 1
+    document = msgspec.msgpack.decode(value[HEADER_SIZE if has_checksum else 1 :])
+    stored = document.get("checkpoint", document)["process"]
+    stored.update({name: getattr(process, name) for name in HOST_FIELDS if name in stored})
+    payload = msgspec.msgpack.encode(document)
+    return version + (xxh3_64_digest(payload, seed=value[0]) if has_checksum else b"") + payload

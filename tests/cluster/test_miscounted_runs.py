@@ -8,7 +8,7 @@ import forkline
 from forkline.backup import restore_backup, write_backup
 from forkline.cli.exit_codes import ExitCode
 from tests.cluster.helpers import assert_pools, count_archives, export_raw, wait_until
-from tests.cluster.release_fixtures import extract_killed_cluster
+from tests.cluster.release_fixtures import extract_cluster
 
 
 def check_runs(cluster, client, runs):
@@ -22,7 +22,7 @@ def check_runs(cluster, client, runs):
 
 
 def test_miscounted_runs_keep_their_bytes_and_are_archived_and_restored(start_cluster, tmp_path):
-    extract_killed_cluster("release-0.3.0-miscounted", tmp_path / "old")
+    extract_cluster("release-0.3.0-miscounted", tmp_path / "old")
     runs = json.loads((tmp_path / "old/runs.json").read_text())
     assert json.loads(runs["wrong-digest"]["result"])["record_count"] == 13
     assert json.loads(runs["right-digest"]["result"])["distinct_evidence"]["count"] == 20

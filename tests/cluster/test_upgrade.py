@@ -27,7 +27,7 @@ from tests.cluster.helpers import (
     send_request,
     wait_until,
 )
-from tests.cluster.release_fixtures import extract_killed_cluster
+from tests.cluster.release_fixtures import extract_cluster
 
 OPTIONS = {"confidence": 0.9, "fixed_kinds": ["base_model"]}
 SEALED_RUN_IDS = ("archived", "just-sealed")
@@ -36,7 +36,7 @@ SEALED_RUN_IDS = ("archived", "just-sealed")
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("release-0.1.0")
-    extract_killed_cluster("release-0.1.0", directory)
+    extract_cluster("release-0.1.0", directory)
     with LocalCluster(directory, processes=1) as upgraded_cluster:
         yield upgraded_cluster
 
@@ -132,11 +132,24 @@ async def read_group_names(cluster):
     return layout.group_names
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
-def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, release):
-    extract_killed_cluster(f"release-{release}-six-nodes", tmp_path)
+@pytest.mark.parametrize(
+    ("fixture_name", "arguments"),
+    [
+        ("0.1.0-six-nodes", []),
+        ("0.2.0-stopped", []),
+        ("0.2.0-six-nodes", ["--allow-unclean-upgrade"]),
+        ("0.3.0-stopped", []),
+        ("0.3.0-six-nodes", ["--allow-unclean-upgrade"]),
+        ("0.4.0-six-nodes", []),
+    ],
+)
+def test_runs_of_six_nodes_move_to_their_home_groups(
+    start_cluster, tmp_path, fixture_name, arguments
+):
+    """The nodes were killed, unless the fixture's name says that they were stopped."""
+    extract_cluster(f"release-{fixture_name}", tmp_path)
     runs = json.loads((tmp_path / "runs.json").read_text())
-    options = {"data_directory": tmp_path, "node_arguments": ["--replication-factor", "3"]}
+    options = {"data_directory": tmp_path, "node_arguments": ["--replication-factor=3", *arguments]}
     for is_recovery in False, True:
         cluster = start_cluster(6, recover_metadata=is_recovery, **options)
         with forkline.Client(cluster.urls) as client:
@@ -146,7 +159,8 @@ def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, re
                 for is_late, kind in enumerate(("records", "late_records")):
                     exported = export_by_id(client, run_id, late=bool(is_late))
                     assert exported == normalize_records(run[kind])
-                assert run_id == "open" or client.export_result(run_id).decode() == run["result"]
+                if not run_id.startswith("open"):
+                    assert client.export_result(run_id).decode() == run["result"]
             wait_until(lambda client=client: not client.get_cluster_status().problems)
         groups = asyncio.run(read_group_names(cluster))
         assert sorted(map(len, groups)) == [3, 3]
@@ -157,8 +171,25 @@ def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, re
             (tmp_path / name / "witness.sqlite3").unlink()
 
 
+def test_scored_runs_of_0_4_0_keep_their_rosters_and_continue(start_cluster, tmp_path):
+    extract_cluster("release-0.4.0-six-nodes", tmp_path)
+    runs = json.loads((tmp_path / "runs.json").read_text())
+    records = [*runs["open-scores"]["records"].values()]
+    new_records = [records[i] | {"worker_id": f"worker-{12 + i}"} for i in range(4)]
+    cluster = start_cluster(6, data_directory=tmp_path, node_arguments=["--replication-factor=3"])
+    with forkline.Client(cluster.urls) as client:
+        sealed_reply = send_request(cluster.nodes[0], "GET", "/v1/runs/sealed-scores/result")
+        assert sealed_reply.text == runs["sealed-scores"]["result"]
+        assert client.get_explanation("sealed-scores").result.worker_count == 12
+        with pytest.raises(forkline.RunIncompleteError):
+            client.seal("open-scores")
+        client.submit_many("open-scores", new_records)
+        assert client.seal("open-scores").worker_count == 16
+        assert client.compare("open-scores", "sealed-scores").b.worker_count == 12
+
+
 def test_upgraded_runs_survive_the_loss_of_the_metadata(start_cluster, tmp_path):
-    extract_killed_cluster("release-0.1.0", tmp_path)
+    extract_cluster("release-0.1.0", tmp_path)
     runs = json.loads((tmp_path / "runs.json").read_text())
     start_cluster(data_directory=tmp_path).stop()
     shutil.rmtree(tmp_path / "metadata")

@@ -21,6 +21,8 @@ class Echo(PeerRequest, frozen=True):
 
 
 async def answer_echo(request):
+    if request.data == b"cancel":
+        raise asyncio.CancelledError
     if request.data == b"fail":
         raise RunSealedError("sealed", late_record_ids=["ab"])
     if request.data == b"hang":
@@ -74,6 +76,11 @@ def test_a_closed_server_starts_no_handler():
 
     with pytest.raises(UnavailableError, match="the process is stopping"):
         asyncio.run(call_after_close())
+
+
+def test_a_cancelled_handler_tells_its_caller():
+    with pytest.raises(UnavailableError, match="the process is stopping"):
+        asyncio.run(call_echo(b"cancel"))
 
 
 def test_a_call_without_a_reply_times_out():

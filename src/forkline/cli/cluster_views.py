@@ -81,6 +81,12 @@ def render_cluster(status: ClusterStatus) -> list[RenderableType]:
         identity += ", a restored copy until `forkline cluster promote`"
     problems = [build_text(problem, "bold red") for problem in status.problems]
     problems += (build_text(warning, "yellow") for warning in status.warnings)
+    problems += (
+        build_text(f"run {run.run_id} is pending on {node.name}: {run.error}", "yellow")
+        for node in status.nodes
+        for run in (node.replica.pending_runs if node.replica else ())
+        if run.error
+    )
     return [build_table(headers, map(_build_node_row, status.nodes)), identity, summary, *problems]
 
 
@@ -98,6 +104,7 @@ def _build_node_row(node: NodeStatus) -> list[Cell]:
         notes += ["scrubbing"] if replica.is_scrubbing else []
         counts = {
             "runs recovering": replica.recovering_run_count,
+            "runs pending": replica.pending_run_count,
             "archives missing": replica.missing_archive_count,
             "checksum failures": replica.corruption_count,
         }

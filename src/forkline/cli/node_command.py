@@ -205,6 +205,13 @@ def run_node_command(
     ] = None,
     recover_metadata: RecoverMetadata = False,
     allow_missing_nodes: AllowMissingNodes = False,
+    allow_unclean_upgrade: Annotated[
+        bool,
+        declare_option(
+            "allow-unclean-upgrade",
+            "Upgrade a directory in which 0.2.0 or 0.3.0 has crashed, without verifying it.",
+        ),
+    ] = False,
 ) -> None:
     """Run one node of a deployment until SIGTERM or SIGINT.
 
@@ -251,6 +258,7 @@ def run_node_command(
         auto_init=configuration.is_loopback_host(host) if auto_init is None else auto_init,
         recover_metadata=recover_metadata,
         allow_missing_nodes=allow_missing_nodes,
+        allow_unclean_upgrade=allow_unclean_upgrade,
         request_timeout_seconds=request_timeout_seconds,
         reduce_timeout_seconds=reduce_timeout_seconds,
     )

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import mmap
 import os
+import re
 import secrets
 from collections.abc import Iterator
 from pathlib import Path
@@ -140,8 +141,9 @@ def remove_memory_files_on_exit(root: Path) -> Iterator[None]:
 
 
 def _derive_memory_name(identity_path: Path) -> str:
-    content = bytes(identity_path) + identity_path.read_bytes()
-    return MEMORY_NAME_PREFIX + xxh3_128_hexdigest(content)
+    """The name stays that of 0.4.0, or every upgrade of the directory would count as a reboot."""
+    content = re.sub(rb'"format_version":\d+', b'"format_version":4', identity_path.read_bytes())
+    return MEMORY_NAME_PREFIX + xxh3_128_hexdigest(bytes(identity_path) + content)
 
 
 def _create_memory_file() -> int:

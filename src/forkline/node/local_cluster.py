@@ -13,6 +13,7 @@ from typing import Self
 import msgspec
 
 from forkline.errors import ConfigurationError
+from forkline.migrations.preconditions import UNCLEAN_UPGRADE_OPTION, require_upgradable
 from forkline.node import configuration
 from forkline.node.atomic_files import write_file_atomically
 from forkline.node.directory_lock import lock_directory
@@ -21,6 +22,7 @@ from forkline.node.local_metadata import LocalMetadata, MetadataKind, run_metada
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
 from forkline.node.supervisor import PROCESS_FILE_NAME
 from forkline.settings import TlsSettings
+from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
 
 CLUSTER_FILE_NAME = "cluster.json"
@@ -111,6 +113,7 @@ class LocalCluster:
             self.cluster_file.unlink(missing_ok=True)
             self._check_node_count()
             self._check_recoverable()
+            self._check_upgradable()
             # Named ports are reserved before free ones, and the store names its earlier ports.
             indexes = range(self._node_count)
             ports = list(map(self._reserve_node_port, indexes)) if self._base_port else []
@@ -163,6 +166,13 @@ class LocalCluster:
             raise ConfigurationError(
                 f"{self.data_directory} has no node's data from which to recover the metadata"
             )
+
+    def _check_upgradable(self) -> None:
+        """Check every node first: once one is upgraded, the earlier release cannot start."""
+        allows_unclean_stop = UNCLEAN_UPGRADE_OPTION in self._node_arguments
+        for index in range(self._node_count):
+            disk = LocalDisk(str(self.data_directory / f"{NODE_NAME_PREFIX}{index}"))
+            require_upgradable(disk, allows_unclean_stop=allows_unclean_stop)
 
     def _reserve_node_port(self, index: int) -> int:
         """Keep the port from other sockets even while its node is down."""

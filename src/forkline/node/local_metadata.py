@@ -17,9 +17,9 @@ from forkline.metadata.endpoints import Endpoints, MetadataQuotaError
 from forkline.metadata.etcd_space import EtcdSpace
 from forkline.metadata.quota import RAISE_QUOTA_ADVICE
 from forkline.metadata.sqlite_server import SqliteServer
+from forkline.migrations.etcd_peer_urls import add_https_peer_urls
 from forkline.node.atomic_files import write_file_atomically
 from forkline.node.etcd_login import enable_authentication, load_or_create_login, run_with_endpoints
-from forkline.node.etcd_peer_urls import add_https_peer_urls
 from forkline.node.listeners import open_listener, reserve_port
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
 from forkline.settings import MetadataLogin, TlsSettings

@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 import uvloop
 
-from forkline.concurrency import wait_unless_stopped
+from forkline.concurrency import BackgroundTasks, wait_unless_stopped
 from forkline.context import NodeContext, open_context
 from forkline.errors import ConfigurationError
 from forkline.logs import configure_logging, log_loop_exception
@@ -112,7 +112,17 @@ async def _serve_role(
         # Opening the context waits for as long as the metadata store is unavailable.
         context = await wait_unless_stopped(stack.enter_async_context(opening), stop)
         if context is not None:
+            stack.push_async_callback(_cancel_other_tasks)
             await main(context, listener, stop=stop)
+
+
+async def _cancel_other_tasks() -> None:
+    """End the peers' handlers and all shared work, before the context and the executor close.
+
+    The listeners are closed already, but a task can start another one while it unwinds.
+    """
+    while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+        await BackgroundTasks(tasks).cancel_all()
 
 
 async def _run_in_background(

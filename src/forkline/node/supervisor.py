@@ -46,13 +46,15 @@ def run_node(settings: NodeSettings) -> None:
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with lock_directory(data_directory, LOCK_TIMEOUT_SECONDS):
         reserve_port(settings.host, settings.port).close()  # fail before a slow compilation
-        _write_process_file(data_directory, [])
 
         gc.disable()  # imports create little garbage, so collections would only delay the start
         # Imported here because BLAS reads its thread count when NumPy is first imported.
+        from forkline.migrations.data_directory import upgrade_data_directory
         from forkline.node.kernels import load_kernels
         from forkline.node.roles import create_children
 
+        upgrade_data_directory(data_directory, allows_unclean_stop=settings.allow_unclean_upgrade)
+        _write_process_file(data_directory, [])
         load_kernels()
         stages = create_children(settings)
         gc.freeze()  # a collection in a child would otherwise copy the shared pages

@@ -56,7 +56,7 @@ from forkline.replication.witness.run_counts import UnderReplicatedCounts
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import ReportDeletionBlocker
 from forkline.rpc.transport import Handlers
-from forkline.schema import ReplicaStatus
+from forkline.schema import PendingRun, ReplicaStatus
 from forkline.storage.ballast import (
     TOMBSTONE_BYTES,
     get_ballast_bytes,
@@ -74,6 +74,7 @@ MAX_COMPARISON_AGE_SECONDS = 10.0  # a poll and two repairs take about 3 s
 ARCHIVE_CHECK_SECONDS = 1.0
 SCRUB_INTERVAL_SECONDS = 7 * 86_400.0
 MAX_JOB_COUNT = 256
+MAX_LISTED_PENDING_RUNS = 20
 SWEEP_PAGE_SIZE = 100
 VERSIONS_PER_EPOCH = 2**40
 
@@ -118,6 +119,7 @@ class Reconciler:
         self._verify_jobs: Jobs[str] = Jobs(group)
         # Runs for which this node has work, with the newest version that has shown it.
         self._pending_versions: dict[str, int] = {}
+        self._pending_errors: dict[str, str] = {}  # of those runs whose last job has failed
         self._missing_archives: set[str] = (
             set()
         )  # those of `_pending_versions` that lack stored records
@@ -307,6 +309,7 @@ class Reconciler:
             catch_up_stream_count=self._catch_up.blocking_stream_count,
             missing_archive_count=len(self._missing_archives),
             pending_run_count=len(self._pending_versions),
+            pending_runs=self._list_pending_runs(),
             has_checked_archives=self._has_swept_without(request.removed_names)
             and request.membership_key in (None, self._membership_key),
             is_stale=age_seconds > MAX_COMPARISON_AGE_SECONDS + self._compute_poll_interval(),
@@ -324,6 +327,14 @@ class Reconciler:
             has_metadata_copy=self._witness.has_metadata_copy and not self._has_unrecorded_repair(),
             metadata_error=str(refusal) if refusal else self._witness.other_claim,
         )
+
+    def _list_pending_runs(self) -> list[PendingRun]:
+        errors = self._pending_errors
+        run_ids = itertools.chain(errors, (i for i in self._pending_versions if i not in errors))
+        return [
+            PendingRun(run_id, errors.get(run_id))
+            for run_id in itertools.islice(run_ids, MAX_LISTED_PENDING_RUNS)
+        ]
 
     async def list_blockers(self, request: ListBlockers) -> dict[str, Blocker]:
         blockers = {
@@ -555,6 +566,7 @@ class Reconciler:
                 if self._pending_versions[run_id]:
                     raise
                 await self._free_unlisted_streams(run_id, set())
+                self._pending_errors.pop(run_id, None)
                 if not self._pending_versions[run_id]:  # else the run has been stored meanwhile
                     del self._pending_versions[run_id]
                 return
@@ -570,6 +582,7 @@ class Reconciler:
                 level = logging.DEBUG if run_id in self._storage_full_run_ids else level
                 self._storage_full_run_ids.add(run_id)
             logger.log(level, "run %s is not reconciled: %s", run_id, error)
+            self._pending_errors[run_id] = str(error)
             self._pending_versions[run_id] = self._pending_versions.pop(
                 run_id
             )  # the others go first
@@ -577,6 +590,7 @@ class Reconciler:
                 self._note_missing_archives(run, has_failed=True)
         else:
             version = self._pending_versions.pop(run_id)
+            self._pending_errors.pop(run_id, None)
             if version > run.version:
                 self._pending_versions[run_id] = version
             self._missing_archives.discard(run_id)

@@ -230,8 +230,9 @@ class Replica:
         reserved_bytes = int(self.context.settings.reserved_disk_bytes * reserve_fraction)
         if free_bytes < reserved_bytes:
             raise StorageFullError(
-                f"{self.name} has {max(free_bytes, 0)} bytes free and reserves {reserved_bytes}; "
-                "enlarge its disk, or run `forkline runs delete`"
+                f"{self.name} has {max(free_bytes, 0)} bytes free and reserves {reserved_bytes}, "
+                f"so it needs {reserved_bytes - free_bytes} more; enlarge its disk, or run "
+                "`forkline runs delete`"
             )
 
     def is_storage_full(self) -> bool:

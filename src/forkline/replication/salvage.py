@@ -63,7 +63,10 @@ async def require_unlisted(replica: Replica, runs: ConfirmedRuns, stream_id: str
     """Raise unless a forced recovery has lost the stream, and no node is left to return with it."""
     context, generation = replica.context, replica.context.registry.generation
     if not precedes_forced_recovery(stream_id, generation):
-        raise UnavailableError(f"the metadata store lacks the stream {stream_id!r}")
+        raise UnavailableError(
+            f"the metadata store lacks the stream {stream_id!r} of this node's log, as after a "
+            "backup was copied over newer files; to discard its records, create and delete the run"
+        )
     for node in (await context.directory.refresh()).values():
         if node.membership != "removed" and node.epoch <= generation.forgotten_epoch:
             raise UnavailableError(f"node {node.name!r} may return with the stream {stream_id!r}")

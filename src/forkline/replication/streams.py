@@ -115,7 +115,7 @@ class StreamTable:
 
     def is_caught_up(self, stream: Stream) -> bool:
         """Whether this replica holds every batch of `stream` that its node ever confirmed."""
-        return self.get_trust(stream.stream_id, stream.epochs) == Trust.INTACT
+        return self.may_confirm(stream.stream_id, stream.epochs)
 
     def is_damaged(self, stream: Stream) -> bool:
         return self.get_trust(stream.stream_id, stream.epochs) == Trust.DAMAGED
@@ -126,7 +126,7 @@ class StreamTable:
         Such a process, and peers that have not heard of the new epoch, would form a majority that
         shares no process with this one's. Recovery tells the epoch to enough peers to prevent that.
         """
-        return self.get_trust(stream_id, opened_epochs) >= Trust.UNVERIFIED
+        return self.get_trust(stream_id, opened_epochs) == Trust.INTACT
 
     def add_recovery(self, stream_id: str) -> None:
         """The disk now holds the stream durably. A damaged one counts once that is stored."""

@@ -16,6 +16,8 @@ from forkline.rpc.peer_connection import PeerConnection, check_frame_size
 from forkline.rpc.transport import Handlers, PeerRequest
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING
 
+STOPPING_MESSAGE = "the process is stopping"
+
 logger = logging.getLogger(__name__)
 
 
@@ -42,7 +44,7 @@ class _ServerConnection(PeerConnection):
             self._tasks.start(self._answer_call(call_id, self._decoder.decode(body)))
             self._awaited_call_ids.add(call_id)
         else:
-            self._send_error(call_id, UnavailableError("the process is stopping"))
+            self._send_error(call_id, UnavailableError(STOPPING_MESSAGE))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._awaited_call_ids.clear()
@@ -54,6 +56,9 @@ class _ServerConnection(PeerConnection):
             check_frame_size(body)
         except ForklineError as error:
             self._send_error(call_id, error)
+        except asyncio.CancelledError:
+            self._send_error(call_id, UnavailableError(STOPPING_MESSAGE))
+            raise
         except Exception as error:
             logger.exception("the handler of %s failed", type(request).__name__)
             self._send_error(call_id, ForklineError(f"{type(error).__name__} in a peer"))

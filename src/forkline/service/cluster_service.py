@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from forkline.concurrency import Coalescer
 from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
-from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.cached_read import CachedRead
+from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run, get_replication_factor

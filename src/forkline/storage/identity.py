@@ -27,11 +27,20 @@ class Identity(msgspec.Struct):
     directory_id: str = ""  # random; tells an emptied or new directory from the previous one
 
 
-def read_cluster_id(disk: Disk) -> bytes | None:
-    """Return the cluster to which the directory belongs, if it has a readable identity file."""
+def read_identity(disk: Disk) -> Identity | None:
+    """Return None if the directory has no readable identity file."""
     [content] = disk.read_ranges(IDENTITY_PATH, [(0, MAX_IDENTITY_SIZE)])
     try:
-        return bytes.fromhex(msgspec.json.decode(content, type=Identity).cluster_id)
+        return msgspec.json.decode(content, type=Identity)
+    except ValueError:
+        return None
+
+
+def read_cluster_id(disk: Disk) -> bytes | None:
+    """Return the cluster to which the directory belongs, if it has a readable identity file."""
+    identity = read_identity(disk)
+    try:
+        return bytes.fromhex(identity.cluster_id) if identity else None
     except ValueError:
         return None
 

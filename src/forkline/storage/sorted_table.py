@@ -17,7 +17,6 @@ from forkline.errors import CorruptDataError, StorageFullError
 from forkline.storage.key_hashes import KeyHashes
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
 from forkline.storage.range_digests import END_KEY, RangeDigests
-from forkline.storage.sqlite_wal import find_wal_damage
 
 MAX_STATEMENT_ROWS = 48  # so few distinct statements all stay in the connection's cache
 # Free pages in the file, and as much journal, let small writes succeed on a full disk.
@@ -80,7 +79,6 @@ class SqliteTable:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._connection: sqlite3.Connection | None = None
-        self._has_wal = False  # of an earlier release; the disk had no space to merge it
         self._lock = threading.RLock()
         self._is_discarded = False
         # It stays open with the connection: closing any descriptor releases SQLite's POSIX lock.
@@ -110,8 +108,6 @@ class SqliteTable:
         rows = [(k, v, _compute_checksum(k, v)) for k, v in changes.items() if v is not None]
         deleted_keys = [(key,) for key, value in changes.items() if value is None]
         with self._use_connection() as connection:
-            if self._has_wal:
-                self._set_journal_mode(connection)
             keys = [(key,) for key in changes]
             old_rows = _execute_in_pages(connection, _SELECT + " key IN ({})", "?", keys)
             self._verify_rows(old_rows)
@@ -182,8 +178,8 @@ class SqliteTable:
 
     def _verify_rows(self, rows: Iterable[_Row]) -> None:
         """Under its exclusive lock, SQLite does not notice that the file was overwritten."""
-        expected = self._stored_digest.to_bytes(4, signed=True)  # a WAL can have a later header
-        if not self._has_wal and os.pread(self._descriptor, 4, _USER_VERSION_OFFSET) != expected:
+        expected = self._stored_digest.to_bytes(4, signed=True)
+        if os.pread(self._descriptor, 4, _USER_VERSION_OFFSET) != expected:
             raise CorruptDataError(f"{self._path}: another program has overwritten the file")
         for key, value, checksum in rows:
             is_well_formed = isinstance(key, str) and isinstance(value, bytes)
@@ -212,7 +208,7 @@ class SqliteTable:
     def _reserve_space(self, connection: sqlite3.Connection) -> None:
         """SQLite reuses the pages of a deleted row, and never shrinks a persistent journal."""
         [(free_bytes,)] = connection.execute(_COUNT_FREE_BYTES).fetchall()
-        if self._has_wal or free_bytes >= RESERVED_BYTES // 2:
+        if free_bytes >= RESERVED_BYTES // 2:
             return
         try:
             with Path(f"{self._path}-journal").open("ab") as journal:
@@ -244,15 +240,13 @@ class SqliteTable:
                 raise CorruptDataError(f"{self._path}: {error}") from error
 
     def _open_database(self) -> sqlite3.Connection:
-        wal_path = Path(f"{self._path}-wal")
-        if wal_path.exists() and (offset := find_wal_damage(wal_path.read_bytes())) is not None:
-            raise CorruptDataError(f"{wal_path}: invalid checksum or salt at offset {offset}")
         self._path.touch(mode=0o600)
         connection = sqlite3.connect(self._path, check_same_thread=False)
         try:
             # With an exclusive lock, the WAL of an earlier release needs no shared-memory file.
             connection.execute("PRAGMA locking_mode = EXCLUSIVE")
-            self._set_journal_mode(connection)
+            # No WAL: SQLite takes a damaged frame for its end, and drops all later commits.
+            connection.execute("PRAGMA journal_mode = PERSIST")
             connection.execute("PRAGMA synchronous = FULL")
             # Otherwise the journal of a large statement spills to the temporary directory.
             connection.execute("PRAGMA temp_store = MEMORY")
@@ -267,17 +261,6 @@ class SqliteTable:
         self._digest, self._verified_key, self._verified_digest = self._stored_digest or None, "", 0
         self._ranges = RangeDigests()
         return connection
-
-    def _set_journal_mode(self, connection: sqlite3.Connection) -> None:
-        """SQLite takes a damaged frame of a WAL for its end, so keep one only on a full disk."""
-        try:
-            connection.execute("PRAGMA journal_mode = PERSIST")
-        except sqlite3.Error as error:
-            if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
-                raise
-            self._has_wal = True
-        else:
-            self._has_wal = False
 
 
 def _execute_in_pages(

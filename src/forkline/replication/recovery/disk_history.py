@@ -27,8 +27,12 @@ class Trust(IntEnum):
 
     DAMAGED = 0  # the disk is provably new or behind: it counts for nothing
     CONTESTED = 1  # the disk may be old, or a clone of a running node's: it confirms nothing
-    UNVERIFIED = 2  # a crash before 0.4.0 left its last writes unknown: it confirms new batches
-    INTACT = 3  # the disk holds all that the node confirmed: it also answers reads and seals
+    INTACT = 3  # the disk holds all that the node confirmed: it serves every request
+
+    @classmethod
+    def _missing_(cls, value: object) -> "Trust | None":
+        """0.4.0 stored 2 for the epochs before a crash of an earlier release."""
+        return cls.CONTESTED if value == 2 else None
 
 
 class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):

@@ -65,8 +65,3 @@ def find_final_memory(host: Host, process: ProcessIdentity) -> CommitMemory | No
         return None
     memories = host.commit_memory, host.read_memory(process.memory_name)
     return next((memory for memory in memories if memory.has_owner(process.supervisor_id)), None)
-
-
-def has_ended_before_upgrade(host: Host, process: ProcessIdentity | None) -> bool:
-    """Whether `process` has ended on this kernel, and its release published no memory."""
-    return process is not None and not process.memory_name and host.has_exited(process)

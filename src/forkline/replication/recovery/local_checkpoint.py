@@ -14,12 +14,7 @@ from forkline.batch_sets import BatchSet
 from forkline.errors import ConfigurationError, StorageFullError
 from forkline.metadata.model import decode_value, encode_value
 from forkline.replication.recovery.disk_history import Checkpoint
-from forkline.replication.recovery.hosts import (
-    Host,
-    ProcessIdentity,
-    find_final_memory,
-    has_ended_before_upgrade,
-)
+from forkline.replication.recovery.hosts import Host, ProcessIdentity, find_final_memory
 from forkline.storage.disk import Disk
 from forkline.storage.name_marker import NameMarker
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
@@ -135,7 +130,7 @@ class LocalCheckpoint:
             self._slot = replace(slot, checkpoint=replace(slot.checkpoint, is_final=True))
             return
         self._detect_restored_files(host, process, slot.sequence, slots)
-        if not (slot.checkpoint.is_final or has_ended_before_upgrade(host, process)):
+        if not slot.checkpoint.is_final:
             is_copy = process.directory_inode != host.identify_process().directory_inode
             is_copy |= self.has_unmarked_restore
             self.original = process if is_copy else None

@@ -26,7 +26,7 @@ from forkline.replication.recovery.disk_history import (
     advance_history,
     derive_history,
 )
-from forkline.replication.recovery.hosts import Host, find_final_memory, has_ended_before_upgrade
+from forkline.replication.recovery.hosts import Host, find_final_memory
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import GetStatus
@@ -293,8 +293,6 @@ class _Start:
             # Otherwise the disk and the store may both have lost a later epoch.
             is_latest = self._witness.is_continuous or self._witness.is_admitted
             return Trust.INTACT if is_latest else Trust.CONTESTED, lost_entries
-        if has_ended_before_upgrade(self._host, process):
-            return Trust.UNVERIFIED, lost_entries
         if process is None or process.directory_inode == self._process.directory_inode:
             return Trust.CONTESTED, lost_entries
         return Trust.DAMAGED, []  # a copy, whose original may still be confirming batches

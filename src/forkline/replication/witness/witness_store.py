@@ -14,7 +14,7 @@ Keys of the table:
 import functools
 import logging
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
-from typing import Literal, TypeVar
+from typing import Literal, NoReturn, TypeVar
 
 import msgspec
 
@@ -36,8 +36,8 @@ Completeness = Literal["partial", "outdated", "complete"]
 WITNESS_FILE_NAME = "witness.sqlite3"
 # Version 1 has no layout and no listing index. The runs of version 2 lack the fields of 0.4.0.
 FORMAT_VERSION = 3
+FIRST_INDEXED_VERSION = 2  # `forkline.migrations` converts an earlier table to it
 MAX_RECENT_COPIES = 4096
-MIGRATION_PAGE_SIZE = 5000
 HEADER_KEY = "header"
 NODES_KEY = "nodes"
 COPIES_PREFIX = "runs/"
@@ -155,24 +155,15 @@ class WitnessStore:
                 f"{self._disk.get_absolute_path(WITNESS_FILE_NAME)} has format version {version}, "
                 f"expected at most {FORMAT_VERSION}"
             )
+        if version < FIRST_INDEXED_VERSION:
+            await self._discard_table(f"format version {version} in a directory that was upgraded")
         header = msgspec.msgpack.decode(values[HEADER_KEY], type=WitnessHeader)
         self.header = msgspec.structs.replace(header, format_version=FORMAT_VERSION)
         if NODES_KEY in values:
             self.nodes = msgspec.msgpack.decode(values[NODES_KEY], type=dict[str, Node])
         for value in (await self._run_operation(self._read_values, [COVERAGE_KEY])).values():
             self.coverage = msgspec.msgpack.decode(value, type=TokenCoverage)
-        if version == 1:
-            await self._index_copies()
         return True
-
-    async def _index_copies(self) -> None:
-        after = ""
-        while runs := await self.list_runs(after, MIGRATION_PAGE_SIZE):
-            await self._run_operation(
-                self._table.write, {k: b"" for r in runs for k in list_index_keys(r)}
-            )
-            after = runs[-1].run_id
-        await self.write(self.header)
 
     def get_cached_copy(self, run_id: str) -> RunCopy | None:
         return self._active_copies.get(run_id) or self._recent_copies.get(run_id)
@@ -280,9 +271,12 @@ class WitnessStore:
         try:
             return await self._disk.run(functools.partial(operation, *arguments))
         except CorruptDataError as error:
-            logger.error("discarding the node's copy of the metadata: %s", error)
-            await self._disk.run(self._table.discard)
-            raise WitnessDamagedError(str(error)) from error
+            await self._discard_table(str(error))
+
+    async def _discard_table(self, reason: str) -> NoReturn:
+        logger.error("discarding the node's copy of the metadata: %s", reason)
+        await self._disk.run(self._table.discard)
+        raise WitnessDamagedError(reason)
 
 
 def get_indexed_run_id(index_key: str) -> str:

@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from forkline.errors import CorruptDataError
+from forkline.migrations.witness_table import convert_witness_table
 from forkline.storage.sorted_table import SqliteTable
 
 HEADER_BYTES, FRAME_BYTES = 32, 24 + 4096
@@ -36,6 +37,7 @@ def build_files(tmp_path, is_reused):
 def scan_files(directory, database, wal):
     (directory / "killed").write_bytes(database)
     (directory / "killed-wal").write_bytes(wal)
+    convert_witness_table(directory / "killed")
     with closing(SqliteTable(directory / "killed")) as table:
         return table.scan("", "z", 1)
 
