@@ -21,7 +21,7 @@ from forkline.metadata.endpoints import (
 from forkline.metadata.etcd_messages import (
     PROBE_DELETION,
     PROBE_KEY,
-    PROBE_PUT,
+    SCRATCH_PUT,
     EtcdResponse,
     KeyValue,
     Operation,
@@ -38,8 +38,7 @@ DEFAULT_TIMEOUT_SECONDS = 5.0
 KEY_PAGE_SIZE = 5000
 KEY_NUMBER_BYTES = 256  # more than any key has
 SCAN_RETRY_SECONDS = 10.0  # an election must not end a scan that takes minutes
-# Leaves as many operations to each nested txn, and one to the txn that wraps the batch.
-MAX_BATCH_COMMITS = (etcd_messages.MAX_TXN_OPERATIONS - 1) // 2
+MAX_BATCH_COMMITS = etcd_messages.MAX_TXN_OPERATIONS // 2  # leaves as many to each nested txn
 MAX_BATCH_BYTES = 2**19  # etcd's default limit is 1.5 MiB
 # No UTF-8 sequence contains this byte, so `prefix + it` sorts after every key with `prefix`.
 PREFIX_END = b"\xff"
@@ -234,16 +233,12 @@ class EtcdStore:
         ]
         # Most etcd releases apply neither their quota nor its alarm to the puts of nested txns.
         has_put = any(operation.request_put for item in requests for operation in item.success)
-        wrapper = TxnRequest(
-            [],
-            [Operation(request_txn=TxnRequest(shared, nested))],
-            [PROBE_PUT if has_put else PROBE_DELETION],
+        response = await self._endpoints.send_hedged(
+            etcd_messages.TXN_PATH, TxnRequest(shared, nested, [SCRATCH_PUT] if has_put else [])
         )
-        response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, wrapper)
-        batch = response.responses[0].response_txn
-        if not (batch and batch.succeeded):
+        if not response.succeeded:
             return [None] * len(requests)
-        outcomes = [item.response_txn for item in batch.responses]
+        outcomes = [item.response_txn for item in response.responses]
         return [response.header.revision if item and item.succeeded else None for item in outcomes]
 
     async def _read_revision(self) -> int:

@@ -57,7 +57,7 @@ class Operation(msgspec.Struct, omit_defaults=True):
 class TxnRequest(msgspec.Struct, omit_defaults=True):
     compare: list[RevisionComparison]
     success: list[Operation]
-    failure: list[Operation] = []  # only of a txn without comparisons, so never applied
+    failure: list[Operation] = []  # changes no key that is read, so the SQLite server ignores it
 
 
 class Member(msgspec.Struct):
@@ -101,10 +101,10 @@ class EtcdResponse(msgspec.Struct, omit_defaults=True):
 
 # Never written, and within the prefix to which an etcd role may confine the nodes.
 PROBE_KEY = b"forkline/"
-# For a branch that is never taken. etcd orders a txn in its Raft log if either branch has a write,
-# and applies its quota if either has a put.
+# etcd orders a txn in its Raft log if either branch has a write. A deletion needs no quota.
 PROBE_DELETION = Operation(request_delete_range=KeyValue(PROBE_KEY))
-PROBE_PUT = Operation(request_put=KeyValue(PROBE_KEY))
+# etcd applies its quota to a txn if either branch has a put. This key is empty, and never read.
+SCRATCH_PUT = Operation(request_put=KeyValue(b"forkline/scratch"))
 
 
 def decode_message(body: bytes, message_type: type[MessageT]) -> MessageT:

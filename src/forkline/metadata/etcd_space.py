@@ -21,17 +21,14 @@ from forkline.metadata.endpoints import (
 )
 from forkline.metadata.etcd_messages import (
     PROBE_KEY,
-    PROBE_PUT,
+    SCRATCH_PUT,
     Alarm,
-    KeyValue,
-    Operation,
     RangeRequest,
     RevisionComparison,
     TxnRequest,
 )
 from forkline.metadata.quota import StoreUsage, parse_usage
 
-COMPACTION_KEY = b"forkline/compaction"  # empty, and never read
 MAINTENANCE_TIMEOUT_SECONDS = 60.0
 USAGE_WAIT_SECONDS = 0.5
 # After a reclamation, a process starts no other for a multiple of its duration, within bounds.
@@ -66,7 +63,7 @@ class EtcdSpace:
 
     async def require_writable(self) -> None:
         """etcd checks its quota and alarms before it evaluates the comparison, which fails."""
-        request = TxnRequest([RevisionComparison(PROBE_KEY, 1)], [PROBE_PUT])
+        request = TxnRequest([RevisionComparison(PROBE_KEY, 1)], [SCRATCH_PUT])
         await self._endpoints.send_hedged(etcd_messages.TXN_PATH, request)
 
     async def compact(self) -> None:
@@ -141,7 +138,7 @@ class EtcdSpace:
 
         An idle cluster makes none. A physical compaction forces the flush.
         """
-        request = TxnRequest([], [Operation(request_put=KeyValue(COMPACTION_KEY))])
+        request = TxnRequest([], [SCRATCH_PUT])
         response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, request)
         await self._compact_history(self._endpoints.preferred_url, response.header.revision)
 

@@ -18,6 +18,7 @@ Keys, under one prefix:
     notifications/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
     cursors/NAME          see `forkline.replication.metadata_poller`
     tokens/NAME/...       see `forkline.replication.witness.token_chain`
+    scratch               empty and never read; see `SCRATCH_PUT`
     damaged/KEY           a damaged value that a recovery has removed from KEY; never read
 """
 

@@ -45,7 +45,7 @@ def require_upgradable(disk: Disk, *, allows_unclean_stop: bool) -> None:
 
 def _find_unclean_stop(disk: Disk) -> str | None:
     if wal_bytes := disk.list_files(".").get(WAL_FILE_NAME):
-        return f"{WAL_FILE_NAME} has {wal_bytes} bytes"
+        return f"{WAL_FILE_NAME} has {wal_bytes} bytes, which must not be deleted"
     checkpoint = read_last_checkpoint(disk)  # 0.2.0 wrote none
     if checkpoint and not checkpoint.is_final:
         return f"epoch {checkpoint.epoch} has no final checkpoint"
