@@ -6,7 +6,7 @@
 
 **Cause.** SQLite takes the first invalid frame for the end of the WAL. The write count that shows [an old table](old-witness-table.md) begins with 0.4.0.
 
-**Fix.** `storage/sqlite_wal.py` verifies a WAL before SQLite opens it. The first invalid frame is the end only if its checksum is not the expected one,
+**Fix.** `migrations/sqlite_wal.py` verifies a WAL before SQLite opens it. The first invalid frame is the end only if its checksum is not the expected one,
 and at most one commit frame has the WAL's salt from there on. Otherwise the table is damaged: it is renamed and filled again, as after any other damage.
 
 **Cost.** One pass over the WAL at the upgrade.
@@ -21,7 +21,7 @@ So does damage that destroys the commit header before it, for both transactions.
 killed before those commits. 0.3.0 stored their number nowhere else. That is [a rollback](../indistinguishable-disks.md), and the documented
 upgrade excludes it unless the disk is full: SIGTERM merges and removes the WAL only if there is space.
 
-**Test.** `tests/storage/test_sqlite_wal.py`.
+**Test.** `tests/migrations/test_sqlite_wal.py`.
 
 ## A killed node trusted its table
 
@@ -66,3 +66,5 @@ Taking any invalid commit frame for damage after a clean stop. With 0.3.0's tabl
 | Space is then freed | The same sealed bytes on all nodes within 0.3 s; all records and no `lost_disks` | The same, within 0.5 s |
 
 **Test.** `tests/simulator/test_upgrade_admission.py`. Its first test had required two cleanly stopped nodes to serve without the third, which is this bug, and now requires the refusal.
+
+**In 0.5.0,** the upgrade [refuses such a directory](../upgrade-preconditions.md). `tests/migrations/` has the tests.

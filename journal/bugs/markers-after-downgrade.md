@@ -16,3 +16,5 @@ The bug is a false refusal, and loses no record.
 
 **Attempt with times.** A checkpoint of 0.3.0 has only ticks since its boot, so the only time to compare is its file's mtime. A prototype ignored markers that were older than that file, which ended the false refusal.
 But it also passed 3 of 5 restores of a backup from before the upgrade, each of which lost 20 commits: `cp`, `cp -r` and `tar xm`, which set the mtime. The present rule detects all 5, so it stays.
+
+**In 0.5.0,** the upgrade [refuses such a directory](../upgrade-preconditions.md). `tests/migrations/` has the tests.

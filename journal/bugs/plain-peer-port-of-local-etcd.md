@@ -13,4 +13,4 @@ TLS. An interruption at any step leaves members that reach each other.
 
 **Cost.** One more start of etcd, once. Members keep the unused HTTP URL.
 
-**Test.** `tests/node/test_etcd_peer_urls.py`.
+**Test.** `tests/migrations/test_etcd_peer_urls.py`.

@@ -13,5 +13,5 @@ That alone passed in one of two trials, because a defragmentation cleared the al
 **Cost.** One entry in etcd's log for each status. A write that is larger than the remaining space can still be the
 first to fail.
 
-**Test.** `tests/metadata/test_quota_probe.py`, and `test_status_fails_while_etcd_refuses_writes_for_its_quota` in
+**Test.** `tests/metadata/test_etcd_space.py`, and `test_status_fails_while_etcd_refuses_writes_for_its_quota` in
 `tests/simulator/test_readiness.py`.

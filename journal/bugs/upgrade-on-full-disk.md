@@ -19,3 +19,5 @@
 
 - From 0.2.0, the replica still exits at every start, because `WitnessStore.load` must store the listing index. Without it, lists would omit runs.
 - From 0.3.0, reads can get 507. Each run is stored again with a checksum, and no witness has space for the new value.
+
+**In 0.5.0,** the upgrade [refuses such a directory](../upgrade-preconditions.md). `tests/migrations/` has the tests.
