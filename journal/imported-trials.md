@@ -42,6 +42,7 @@ The log stays partial, because the content and tags of a sample that never start
 0.4.0 refused any differing column, and pooled rows that nothing told apart unless their scores looked like copies. Both are reversed.
 A column must number the rows, and then only a column of the design separates them. The search for periodic scores is deleted.
 The cost is a break: 300 tables without a worker column, which 0.4.0 pooled, now need `--repeat-column :file`.
+With it they take 3.3 s of CPU time, against 2.5 s with a worker column.
 
 A design column is known by its name, or because it divides most tests' rows alike. Two versions of that rule were wrong:
 

@@ -404,6 +404,12 @@ def test_export_declares_its_columns():
     assert scores == [{"7": 1, "7.0": 0}, {"7.0": None, "Total": 1}]
 
 
+def test_export_keeps_a_tag_whose_values_do_not_repeat():
+    header = "worker_id,lineage,execution,test_id,metric,repeat,score,repo\n"
+    (record,) = list_records(header + "w,,0,a,score,0,1,x\nw,,0,b,score,0,0,z\n")
+    assert record.tags == {"a": {"repo": "x"}, "b": {"repo": "z"}}
+
+
 def test_incomplete_export_has_a_gap():
     list_records(TESTS.assign(part=["a", "b"] * 10, forkline_incomplete=["no seal", None] * 10))
     assert FileSet(["scores.csv"], ImportOptions(where={"part": "b"})).gaps == [

@@ -8,6 +8,7 @@ from forkline.importers.tables.cells import normalize_cell, normalize_column_nam
 from forkline.importers.tables.columns import FILE_COLUMN, TEST_SET_NAME
 from forkline.importers.tables.row_scores import RowScores
 from forkline.importers.tables.table_rows import TableRows
+from forkline.records.record_limits import MAX_TAG_NAMES_PER_RECORD
 
 
 def _list_group_names(tables: Sequence[TableRows]) -> list[str]:
@@ -30,7 +31,9 @@ def _list_tag_columns(rows: TableRows, group_names: list[str]) -> dict[str, int]
     columns, names = rows.columns, rows.header.names
     automatic = {
         names[index]: index
-        for index in ([] if rows.options.tag_columns else columns.others)
+        for index in (
+            [] if rows.options.tag_columns and not rows.header.is_export else columns.others
+        )
         if index not in columns.models and names.count(names[index]) == 1
     }
     groups = zip(group_names, rows.header.find_columns(group_names), strict=True)
@@ -61,11 +64,18 @@ def read_tag_fields(tables: Sequence[RowScores]) -> TagFields:
             expected = normalize_cell(value)
             for test_id, text in sorted(pairs, reverse=True):
                 fields[test_id][name] = value if text == expected else text
-    if options.where:
+    required_names = {*options.required_tags, *group_names}
+    if all_rows[0].header.is_export:  # It has the tags of its run, and no others.
+        required_names.update(
+            sorted(pairs_by_name.keys() - required_names)[
+                : MAX_TAG_NAMES_PER_RECORD - len(required_names)
+            ]
+        )
+    elif options.where:
         # A test that errored before it got any value may belong to the slice.
         for test_id in fields.keys() - _find_scored_tests(tables):
             fields[test_id] = {**options.where, **fields[test_id]}
-    return TagFields(fields, {*options.required_tags, *group_names}, other_names=other_names)
+    return TagFields(fields, required_names, other_names=other_names)
 
 
 def _find_scored_tests(tables: Sequence[RowScores]) -> set[str]:
