@@ -5,7 +5,9 @@ A set maps each origin to ascending bounds [start, end, start, end, ...] of half
 neither overlap nor touch. No origin maps to an empty list, so equal sets compare equal.
 
 A large submission is a transaction: consecutive batches that count only together. Its origin starts
-with `TRANSACTION_PREFIX` and their number, of which the first sequence number is a multiple.
+with a prefix and their number, of which the first sequence number is a multiple.
+
+A staged batch holds records that a commit will copy into a transaction. It never counts itself.
 """
 
 from bisect import bisect_right
@@ -15,26 +17,47 @@ from typing import TypeAlias
 BatchSet: TypeAlias = dict[bytes, list[int]]
 
 ORIGIN_SIZE = 16
-TRANSACTION_PREFIX = b"\x89FLTX\x00\x01"  # The last byte is a version. Other origins are random.
+MAX_TRANSACTION_BATCHES = 2**16 - 1
+# The last byte of each prefix is a format version. Origins without a prefix are random.
+_COMMON_PREFIX = b"\x89FLTX"
+_SHORT_TRANSACTION_PREFIX = _COMMON_PREFIX + b"\x00\x01"  # before a count of one byte
+_LONG_TRANSACTION_PREFIX = _COMMON_PREFIX + b"\x02"  # before a count of two bytes
+STAGING_PREFIX = _COMMON_PREFIX + b"\x00\x00\x03"
+_COUNT_END = 8
 
 
 def build_transaction_origin(writer_origin: bytes, batch_count: int) -> bytes:
     """Return the origin of all of a writer's transactions that have `batch_count` batches."""
-    return (TRANSACTION_PREFIX + bytes([batch_count]) + writer_origin)[:ORIGIN_SIZE]
+    prefix = _SHORT_TRANSACTION_PREFIX if batch_count < 2**8 else _LONG_TRANSACTION_PREFIX
+    return (prefix + batch_count.to_bytes(_COUNT_END - len(prefix)) + writer_origin)[:ORIGIN_SIZE]
+
+
+def build_staging_origin(writer_origin: bytes) -> bytes:
+    """Return the origin of a writer's staged batches."""
+    return (STAGING_PREFIX + writer_origin)[:ORIGIN_SIZE]
 
 
 def omit_unfinished_transactions(batches: BatchSet) -> BatchSet:
-    """Return `batches` without the transactions of which it lacks a batch."""
+    """Return `batches` without staged ones, and the transactions of which it lacks a batch."""
     finished: BatchSet = {}
     for origin, bounds in batches.items():
-        if not origin.startswith(TRANSACTION_PREFIX):
+        if origin.startswith(STAGING_PREFIX):
+            continue
+        if (batch_count := _read_batch_count(origin)) == 1:
             finished[origin] = bounds
             continue
-        batch_count = origin[len(TRANSACTION_PREFIX)]
         for _, start, end in iterate_ranges({origin: bounds}):
             if (first := start + -start % batch_count) < (last := end - end % batch_count):
                 finished.setdefault(origin, []).extend((first, last))
     return finished
+
+
+def _read_batch_count(origin: bytes) -> int:
+    """Return how many consecutive batches of `origin` count only together."""
+    for prefix in _SHORT_TRANSACTION_PREFIX, _LONG_TRANSACTION_PREFIX:
+        if origin.startswith(prefix):
+            return int.from_bytes(origin[len(prefix) : _COUNT_END])
+    return 1
 
 
 def add_batch(batches: BatchSet, origin: bytes, sequence: int) -> None:

@@ -107,6 +107,12 @@ class RunSealedError(ConflictError):
         return list(self.details["late_record_ids"])
 
 
+class PartsMissingError(ConflictError):
+    """A part of the transaction is no longer stored. Send all parts again, and commit those."""
+
+    code = "parts_missing"
+
+
 class OverloadedError(ForklineError):
     """A bounded queue is full. Nothing was stored; retry after a delay."""
 

@@ -394,9 +394,20 @@ class Acknowledgement(msgspec.Struct, gc=False, omit_defaults=True):
     """The IDs of the submitted records in request order. All are durable on a quorum."""
 
     record_ids: list[str]
-    auto_seal: bool = (
-        False  # only in the reply to `[]`, which a token with the role submit may send
-    )
+    auto_seal: bool = False  # only in the reply to `[]`, which clients of 0.4.0 send to learn it
+
+
+class StagedPart(msgspec.Struct, gc=False):
+    """A part of a transaction. Its records, in request order, count only after the commit."""
+
+    part_id: str
+    record_ids: list[str]
+
+
+class CommitRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """All parts of one transaction."""
+
+    part_ids: list[str]
 
 
 class PendingRun(msgspec.Struct, frozen=True):

@@ -83,7 +83,7 @@ def test_batches_are_bounded_and_a_reused_dict_is_encoded_each_time():
 
 def test_batches_are_concurrent_and_record_ids_keep_their_order(start_node, monkeypatch):
     monkeypatch.setattr("forkline.client.batches.MAX_BATCH_BYTES", 1)
-    monkeypatch.setattr("forkline.client.batches.TARGET_LATENCY_SECONDS", 3600)
+    monkeypatch.setattr("forkline.client.batch_window.TARGET_LATENCY_SECONDS", 3600)
     records = generate_records(12)
     barrier = threading.Barrier(4, timeout=60)
 
@@ -112,7 +112,7 @@ def test_record_ids_keep_their_order_with_copies_and_mixed_forms(start_node):
 
 def test_slow_batches_are_sent_one_at_a_time(start_node, monkeypatch):
     monkeypatch.setattr("forkline.client.batches.MAX_BATCH_BYTES", 1)
-    monkeypatch.setattr("forkline.client.batches.TARGET_LATENCY_SECONDS", 0)
+    monkeypatch.setattr("forkline.client.batch_window.TARGET_LATENCY_SECONDS", 0)
     node = start_node(acknowledge)
     with Client(node.url, use_run_nodes=False, failover_seconds=60) as client:
         client.submit_many("r1", generate_records(30))

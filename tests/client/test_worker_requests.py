@@ -1,44 +1,21 @@
-"""The records of one worker share a request, which `auto_seal` cannot split."""
+"""The records of one worker in one call become visible together, so no seal splits them."""
 
 import asyncio
+import contextlib
+import gzip
 from collections import Counter
 
 import pytest
 
-from forkline import AsyncClient, Client, InvalidRecordError, Record
+from forkline import AsyncClient, Client, InvalidRecordError, Record, RunSealedError
 from forkline.cli.spool import spool_records
-from forkline.client import batches
+from forkline.client import batches, record_spool
+from forkline.client.batch_window import BatchWindow, RunRequests
+from forkline.errors import PartsMissingError, RunIncompleteError, UnavailableError
 from forkline.records.formats.partial_format import split_partial
 from forkline.records.ingest import parse_body
-
-MAPPINGS = [
-    {"worker_id": worker_id, "scores": {f"test-{index}": 1}}
-    for index, worker_id in enumerate("abbcccccd")
-]
-RECORDS = [Record.from_dict(fields) for fields in MAPPINGS]
-
-
-@pytest.mark.parametrize("is_json", [False, True])
-@pytest.mark.parametrize(
-    ("auto_seal", "expected_counts"), [(True, [1, 2, 5, 1]), (False, [1, 2, 2, 2, 2])]
-)
-def test_request_exceeds_the_batch_size_only_for_a_worker_of_a_run_with_auto_seal(
-    cluster, run_id, monkeypatch, is_json, auto_seal, expected_counts
-):
-    encoded = batches.encode_json(MAPPINGS[0]) if is_json else RECORDS[0].to_stored()
-    monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 2 * len(encoded))
-    with Client(cluster.urls) as client:
-        submit_batch, record_counts = client._client.submit_batch, []
-
-        def count_and_submit(run_id, batch):
-            record_counts.append(batch.record_count)
-            return submit_batch(run_id, batch)
-
-        monkeypatch.setattr(client._client, "submit_batch", count_and_submit)
-        client.create_run(run_id, expected_workers=4, auto_seal=auto_seal)
-        record_ids = client.submit_many(run_id, MAPPINGS if is_json else RECORDS)
-    assert record_ids == [record.record_id for record in RECORDS]
-    assert record_counts == expected_counts
+from forkline.schema import StagedPart
+from tests.cluster.helpers import count_archives, send_request, wait_until
 
 
 def build_inputs(worker_ids, record_object_count=0):
@@ -50,79 +27,185 @@ def build_inputs(worker_ids, record_object_count=0):
     return [*map(Record.from_dict, mappings[:record_object_count]), *mappings[record_object_count:]]
 
 
-def submit_and_log(records, monkeypatch, on_progress=lambda count, events: None):
-    """Return the IDs from `submit_many`, and the requests as (is_acknowledgement, worker IDs)."""
-    client, events = AsyncClient("http://127.0.0.1:1", use_run_nodes=False), []
+def list_record_ids(worker_ids):
+    return [record.record_id for record in build_inputs(worker_ids, len(worker_ids))]
 
-    async def submit_batch(run_id, batch):
-        parsed = list(map(Record.from_stored, parse_body(batch.body)))
-        events.append((False, [record.worker_id for record in parsed]))
-        for _ in range(10):  # The request stays in flight while later batches are added.
+
+class FakeRun:
+    """Answers requests out of order, and logs the visible records of each worker after each."""
+
+    def __init__(self, lost_commit_count=0):
+        self.states = [Counter()]
+        self.request_kinds = Counter()
+        self._parts = []
+        self._lost_commit_count = lost_commit_count
+
+    def submit_many(self, records, **options):
+        client = AsyncClient("http://127.0.0.1:1")
+        requests = RunRequests(self._submit_batch, self._stage_part, self._commit_parts)
+        client.start_submission = lambda run_id, count: BatchWindow(run_id, requests, count)
+        return asyncio.run(client.submit_many("r1", records, **options))
+
+    async def _receive_request(self, kind, body=b"[]"):
+        self.request_kinds[kind] += 1
+        for _ in range(self.request_kinds.total() * 7 % 20):
             await asyncio.sleep(0)
-        events.append((True, [record.worker_id for record in parsed]))
-        return [record.record_id for record in parsed]
+        return list(map(Record.from_stored, parse_body(body)))
 
-    async def fetch_document(request, document_type):
-        return document_type([], auto_seal=True)
+    async def _submit_batch(self, batch):
+        self._add_records(records := await self._receive_request("submit", batch.body))
+        return [record.record_id for record in records]
 
-    monkeypatch.setattr(client, "submit_batch", submit_batch)
-    monkeypatch.setattr(client, "_fetch_document", fetch_document)
-    call = client.submit_many("r1", iter(records), on_progress=lambda n: on_progress(n, events))
-    return asyncio.run(call), events
+    async def _stage_part(self, batch):
+        self._parts.append(records := await self._receive_request("stage", batch.body))
+        return StagedPart(str(len(self._parts) - 1), [record.record_id for record in records])
+
+    async def _commit_parts(self, part_ids, size):
+        await self._receive_request("commit")
+        if self._lost_commit_count:
+            self._lost_commit_count -= 1
+            raise PartsMissingError("scripted")
+        self._add_records(record for part_id in part_ids for record in self._parts[int(part_id)])
+
+    def _add_records(self, records):
+        self.states.append(self.states[-1] + Counter(record.worker_id for record in records))
 
 
+@pytest.mark.parametrize("container", [list, iter])
 @pytest.mark.parametrize("max_batch_bytes", [1, 100, 300])
-@pytest.mark.parametrize("max_json_bytes", [1, 10_000])
 @pytest.mark.parametrize("record_object_count", [0, 1, 5, 100])
 @pytest.mark.parametrize(
     "worker_ids",
-    ["aaaaaaaa", "abcabcabc", "abaaaaac", "abcdbdaaab", "aabbcb", ["é", "e\u0301"] * 4],
+    ["aaaaaaaa", "abbcccccd", "abcabcabc", "abcdbdaaab", "abbbbbbabc", ["é", "e\u0301"] * 4],
 )
-def test_last_worker_reports_in_one_request_after_all_others_are_acknowledged(
-    monkeypatch, worker_ids, record_object_count, max_json_bytes, max_batch_bytes
+def test_no_state_that_a_seal_can_take_has_a_part_of_a_worker(
+    monkeypatch, worker_ids, record_object_count, max_batch_bytes, container
 ):
     monkeypatch.setattr(batches, "MAX_BATCH_BYTES", max_batch_bytes)
-    monkeypatch.setattr(batches, "MAX_JOINED_JSON_BYTES", max_json_bytes)
-    inputs = build_inputs(worker_ids, record_object_count)
-    record_ids, events = submit_and_log(inputs, monkeypatch)
-    expected = build_inputs(worker_ids, len(worker_ids))
-    assert record_ids == [record.record_id for record in expected]
-    requests = [ids for is_acknowledgement, ids in events if not is_acknowledgement]
-    # A seal needs every request unless one has only workers that other requests have too.
-    counts = Counter(worker_id for ids in requests for worker_id in set(ids))
-    if not all(1 in map(counts.get, ids) for ids in requests):
-        assert events[-2:] == [(False, requests[-1]), (True, requests[-1])]
-        assert 1 in map(counts.get, requests[-1])
+    monkeypatch.setattr(record_spool, "MAX_MEMORY_BYTES", 100)
+    run = FakeRun(lost_commit_count=2)
+    record_ids = run.submit_many(container(build_inputs(worker_ids, record_object_count)))
+    assert record_ids == list_record_ids(worker_ids)
+    totals = run.states[-1]
+    assert totals.total() == len(worker_ids)
+    is_grouped = container is list or len(totals) == 1 or list(worker_ids) == sorted(worker_ids)
+    for state in run.states:
+        # An iterator does not show that a worker will recur. Another worker is then withheld.
+        if is_grouped or len(state) == len(totals):
+            assert state.items() <= totals.items()
+
+
+@pytest.mark.parametrize(
+    ("worker_ids", "expected_kinds"),
+    [
+        ("abab", {"submit": 1}),
+        ("abbbccccd", {"submit": 3}),
+        ("abbbbbc", {"submit": 2, "stage": 2, "commit": 1}),
+    ],
+)
+def test_only_a_worker_above_the_batch_size_needs_a_transaction(
+    monkeypatch, worker_ids, expected_kinds
+):
+    inputs = build_inputs(worker_ids)
+    monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 4 * len(batches.encode_json(inputs[0])))
+    (run := FakeRun()).submit_many(iter(inputs))
+    assert run.request_kinds == expected_kinds
 
 
 @pytest.mark.parametrize("max_batch_bytes", [1, 100, 300])
 @pytest.mark.parametrize("worker_ids", ["abc" * 20, "ab" * 15 + "cab" * 10, sorted("abcdef" * 9)])
 def test_progress_counts_only_an_acknowledged_prefix(monkeypatch, worker_ids, max_batch_bytes):
     monkeypatch.setattr(batches, "MAX_BATCH_BYTES", max_batch_bytes)
-    counts = []
+    run, counts = FakeRun(), []
 
-    def check_progress(count, events):
-        acknowledged = [ids for is_acknowledgement, ids in events if is_acknowledgement]
-        assert Counter(worker_ids[:count]) <= sum(map(Counter, acknowledged), Counter())
+    def check_progress(count):
+        assert Counter(worker_ids[:count]) <= run.states[-1]
         counts.append(count)
 
-    submit_and_log(build_inputs(worker_ids), monkeypatch, check_progress)
+    run.submit_many(iter(build_inputs(worker_ids)), on_progress=check_progress, concurrency=2)
     assert counts == sorted(counts)
     assert 0 < counts[-2] < counts[-1] == len(worker_ids)
 
 
-def test_worker_of_several_requests_is_acknowledged_before_the_next_one_reports(monkeypatch):
+def test_parts_that_are_lost_before_every_commit_end_the_call(monkeypatch):
     monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 1)
-    monkeypatch.setattr(batches, "MAX_RECORDS_PER_BODY", 2)
-    _, events = submit_and_log(build_inputs("aaaaaab"), monkeypatch)
-    assert max(len(worker_ids) for _, worker_ids in events) == 2
-    assert events[-2:] == [(False, ["b"]), (True, ["b"])]
+    with pytest.raises(UnavailableError, match="lost the parts"):
+        FakeRun(lost_commit_count=100).submit_many(build_inputs("aa"))
 
 
+def test_auto_seal_waits_for_all_records_of_one_call(cluster, run_id):
+    def generate_records():
+        for record in build_inputs("a" * 700):  # 42 MB
+            yield record | {"metadata": {"log": "x" * 60_000}}
+        with pytest.raises(RunIncompleteError, match="has no records"):
+            client.seal(run_id, allow_incomplete=True)
+
+    with Client(cluster.urls) as client:
+        client.create_run(run_id, expected_workers=1, auto_seal=True)
+        client.submit_many(run_id, generate_records(), concurrency=1)
+        wait_until(lambda: client.get_run(run_id).state == "sealed")
+        assert client.get_result(run_id).record_count == 700
+
+
+def test_seal_between_two_parts_makes_the_whole_worker_late(start_cluster, run_id, monkeypatch):
+    monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 1)
+    cluster, inputs = start_cluster(), build_inputs("abbbbb")
+
+    def generate_records():
+        yield from inputs[:4]
+        assert client.seal(run_id).record_count == 1
+        wait_until(lambda: all(count_archives(cluster)), "the first parts are dropped")
+        cluster.kill_node(0)
+        yield from inputs[4:]
+
+    with Client(cluster.urls) as client:
+        client.create_run(run_id)
+        with pytest.raises(RunSealedError) as raised:
+            client.submit_many(run_id, generate_records(), concurrency=1)
+        late_ids = {record.record_id for record in client.export_records(run_id, late=True)}
+    assert raised.value.details["record_ids"] == (expected_ids := list_record_ids("abbbbb"))
+    assert late_ids == set(raised.value.late_record_ids) == set(expected_ids[1:])
+
+
+def test_failed_iterator_leaves_no_part_of_its_last_worker(cluster, run_id, monkeypatch):
+    monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 1)
+
+    def generate_records():
+        yield from build_inputs("aabbb")
+        raise KeyError
+
+    with Client(cluster.urls) as client:
+        client.create_run(run_id)
+        with contextlib.suppress(KeyError):
+            client.submit_many(run_id, generate_records())
+        assert client.seal(run_id).record_count == 2
+
+
+def test_parts_and_their_commit_can_go_to_different_nodes(cluster, run_id):
+    path, part_ids = f"/v1/runs/{run_id}", []
+
+    def commit_parts(run_path, ids):
+        return send_request(cluster.nodes[0], "POST", f"{run_path}/commit", json={"part_ids": ids})
+
+    for run_path in path, f"{path}-other":
+        send_request(cluster.nodes[0], "PUT", run_path, json={})
+    for node, record in zip(cluster.nodes, build_inputs("aaa"), strict=True):
+        content, headers = gzip.compress(batches.encode_json(record)), {"Content-Encoding": "gzip"}
+        reply = send_request(node, "POST", f"{path}/parts", content=content, headers=headers)
+        part_ids.append(reply.json()["part_id"])
+    assert commit_parts(f"{path}-other", part_ids).json()["code"] == "parts_missing"
+    assert commit_parts(path, [*part_ids, "0-x"]).json()["field"] == "part_ids"
+    assert commit_parts(path, [f"0-{'0' * 16}-0-9999"] * 7).json()["code"] == "limit_exceeded"
+    assert send_request(cluster.nodes[1], "GET", path).json()["received_count"] == 0
+    assert [commit_parts(path, part_ids).status_code for _ in range(2)] == [204, 204]
+    assert send_request(cluster.nodes[1], "GET", f"{path}/result").json()["record_count"] == 3
+
+
+@pytest.mark.parametrize("container", [list, iter])
 @pytest.mark.parametrize("record_object_count", [0, 3, 6])
 @pytest.mark.parametrize("invalid_index", range(6))
 def test_call_with_an_invalid_record_names_its_index_and_leaves_the_run_open(
-    cluster, run_id, monkeypatch, invalid_index, record_object_count
+    cluster, run_id, monkeypatch, invalid_index, record_object_count, container
 ):
     monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 1)
     inputs = build_inputs("ababab", record_object_count)
@@ -133,9 +216,9 @@ def test_call_with_an_invalid_record_names_its_index_and_leaves_the_run_open(
     with Client(cluster.urls) as client:
         client.create_run(run_id, expected_workers=2, auto_seal=True, score_range=(0, 1))
         with pytest.raises(InvalidRecordError) as error:
-            client.submit_many(run_id, invalid_inputs)
+            client.submit_many(run_id, container(invalid_inputs))
         assert error.value.details["index"] == invalid_index
-        client.submit_many(run_id, inputs)
+        client.submit_many(run_id, container(inputs))
         assert client.seal(run_id).record_count == 6
 
 
@@ -143,12 +226,5 @@ def test_spool_puts_the_records_of_a_worker_after_its_first():
     records = [Record(worker_id, scores={str(i): 1}) for i, worker_id in enumerate("babcab")]
     with spool_records(record.to_stored() for record in records) as (_, [batch]):
         stored = batch.restore_order(list(split_partial(batch.body)))
-    assert stored == [records[index].to_stored() for index in (0, 2, 5, 1, 4, 3)]
-
-
-def test_spool_reports_an_invalid_record_by_its_index_in_the_input():
-    stored = [Record(worker_id, scores={"t": 1}).to_stored() for worker_id in "aba"]
-    with pytest.raises(InvalidRecordError, match=r"^record 1: too high$"), spool_records(stored):
-        raise InvalidRecordError(
-            "record 2, in the batch that starts at record 0: too high", index=2
-        )
+    assert batch.input_indexes == [0, 2, 5, 1, 4, 3]
+    assert stored == [records[index].to_stored() for index in batch.input_indexes]

@@ -33,7 +33,8 @@ READ = READ_RUN | {
     "get_openapi",
     "issue_cluster_request_id",
 }
-OPERATE_RUN = READ_RUN | {"create_run", "edit_run", "submit_records", "seal_run", "pin_run"}
+SUBMIT = {"submit_records", "stage_part", "commit_parts"}
+OPERATE_RUN = READ_RUN | SUBMIT | {"create_run", "edit_run", "seal_run", "pin_run"}
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +60,7 @@ def format_authorization(token):
 @pytest.mark.parametrize(
     ("role", "run_id", "expected_routes"),
     [
-        ("submit", "r1", {"submit_records"}),
+        ("submit", "r1", SUBMIT),
         ("submit", "r2", set()),
         ("read", None, READ),
         ("read", "r1", READ_RUN),

@@ -14,6 +14,8 @@ from tests.server.harness import TIMEOUT_SECONDS, encode_get, encode_submission,
 
 COMMUTING_NAMES = (
     "submit_records",
+    "stage_part",
+    "commit_parts",
     "create_run",
     "start_scrub",
     "initialize_cluster",

@@ -66,6 +66,7 @@ class RunChecker:
     known: ClientView = ClientView()
     expected_workers: int | None = None
     submitted: set[bytes] = field(default_factory=set)
+    transactions: list[frozenset[bytes]] = field(default_factory=list)  # never sent in part
     may_be_deleted: bool = False
     may_be_incomplete: bool = False
     may_have_loss: bool = False  # an operator has given up disks
@@ -258,6 +259,7 @@ class RunChecker:
         """Check the content of a result, an explanation or an export."""
         self.check_not_deleted(before)
         require(len(set(records)) == len(records), "a read holds a record twice")
+        self._check_transactions(records, "a read")
         require_subset(records, self.submitted, "a read holds records that no client sent")
         kept = before.records - self.forfeited
         require_subset(kept, records, "a read lacks acknowledged or earlier read records")
@@ -288,6 +290,7 @@ class RunChecker:
     def check_late_export(self, before: ClientView, records: list[bytes]) -> None:
         self.check_not_deleted(before)
         require(len(set(records)) == len(records), "a late record was exported twice")
+        self._check_transactions(records, "an export of late records")
         require_subset(records, self.submitted, "late records that no client sent")
         kept = before.late_records - self.forfeited_late
         require_subset(kept, records, "the export lacks durable late records")
@@ -330,6 +333,12 @@ class RunChecker:
                 name = "forfeited" if stream.kind == "records" else "forfeited_late"
                 setattr(self, name, frozenset(self.submitted))
 
+    def _check_transactions(self, records: Collection[bytes], subject: str) -> None:
+        present = set(records)
+        for transaction in self.transactions:
+            is_atomic = transaction <= present or transaction.isdisjoint(present)
+            require(is_atomic, f"{subject} holds a part of a transaction")
+
     def _publish_result(self, encoded: bytes) -> None:
         for result, run in (self.committed_seals or {}).items():
             if self.sealed_result is None and encoded.startswith(result.removesuffix(b"}")):
@@ -358,6 +367,7 @@ class RunChecker:
         require(is_allowed or document.lost_disks, "an incomplete run was sealed unasked")
         digest = count_records(records).record_set_digest
         [first, *others] = run.record_streams
+        self._check_transactions(records, "the seal")
         require_subset(records, self.submitted, "the seal holds records that no client sent")
         require(others or first.record_set_digest == digest, "the result has another digest")
         require(all(stream.is_final for stream in others), "the seal has left a stream open")

@@ -9,6 +9,7 @@ from forkline.errors import (
     ConflictError,
     ForklineError,
     LimitExceededError,
+    PartsMissingError,
     RequestSupersededError,
     RunSealedError,
 )
@@ -54,17 +55,43 @@ class RunClient:
 
     def submit(self, machine: Machine, records: list[bytes]) -> asyncio.Future[str]:
         async def submit(runs: RunService, before: ClientView) -> None:
-            self.checker.submitted.update(records)
-            try:
-                await runs.submit(self.run_id, list(records))
-            except RunSealedError as error:
-                self.checker.check_not_deleted(before)
-                self.checker.check_late_verdict(records, error.late_record_ids)
-                raise
-            self.checker.check_not_deleted(before)
-            self.checker.check_acknowledged(records)
+            await self._check_submission(before, records, runs.submit(self.run_id, list(records)))
 
         return self._start_request(machine, submit, [record[:4].hex() for record in records])
+
+    def stage_part(
+        self, machine: Machine, records: list[bytes], part_ids: list[str]
+    ) -> asyncio.Future[str]:
+        """If the request succeeds, it adds the ID of the part to `part_ids`."""
+
+        async def stage_part(runs: RunService, before: ClientView) -> None:
+            part_ids.append(await runs.stage_part(self.run_id, list(records)))
+            self.checker.check_not_deleted(before)
+
+        return self._start_request(machine, stage_part, [record[:4].hex() for record in records])
+
+    def commit_parts(
+        self, machine: Machine, records: list[bytes], part_ids: list[str]
+    ) -> asyncio.Future[str]:
+        """`records` are those of all parts."""
+
+        async def commit_parts(runs: RunService, before: ClientView) -> None:
+            await self._check_submission(before, records, runs.commit_parts(self.run_id, part_ids))
+
+        return self._start_request(machine, commit_parts, part_ids)
+
+    async def _check_submission(
+        self, before: ClientView, records: list[bytes], reply: Awaitable[object]
+    ) -> None:
+        self.checker.submitted.update(records)
+        try:
+            await reply
+        except RunSealedError as error:
+            self.checker.check_not_deleted(before)
+            self.checker.check_late_verdict(records, error.late_record_ids)
+            raise
+        self.checker.check_not_deleted(before)
+        self.checker.check_acknowledged(records)
 
     def get_result(self, machine: Machine, include_record_ids: bool = False) -> asyncio.Future[str]:
         async def get_result(runs: RunService, before: ClientView) -> None:
@@ -174,7 +201,7 @@ class RunClient:
             before = get_client_view(self._cluster, machine, self.run_id)
             try:
                 await operation(ingress.runs, before)
-            except RunSealedError as error:
+            except (RunSealedError, PartsMissingError) as error:
                 return error.code
             except ForklineError as error:
                 has_quota = self._cluster.options.run_quota_bytes != ClusterOptions.run_quota_bytes

@@ -729,3 +729,16 @@ def auto_seal_by_one_stream() -> Patch:
 def report_primary_losses_only() -> Patch:
     lost_disks = property(lambda selection: sorted(selection.stream.losses))
     return mock.patch.object(Selection, "lost_disks", lost_disks)
+
+
+@register_bug
+def commit_independent_batches() -> Patch:
+    def build_origin(writer_origin: bytes, batch_count: int) -> bytes:
+        return bytes([batch_count]) + writer_origin[:-1]
+
+    return mock.patch("forkline.replication.appender.build_transaction_origin", build_origin)
+
+
+@register_bug
+def select_staged_batches() -> Patch:
+    return mock.patch.object(quorum_reader, "omit_unfinished_transactions", lambda batches: batches)

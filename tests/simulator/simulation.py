@@ -12,7 +12,7 @@ from unittest import mock
 
 from forkline.metadata import registry
 from forkline.reduce import client, local_storage
-from forkline.replication import archive_manager, metadata_poller, reconciler, replica
+from forkline.replication import appender, archive_manager, metadata_poller, reconciler, replica
 from forkline.replication.recovery import checkpoints, repair, startup
 from forkline.replication.witness import confirmation, handoff, metadata_recovery, run_recall
 from forkline.rpc import liveness
@@ -24,6 +24,7 @@ from tests.simulator.checker import require
 from tests.simulator.cluster import Cluster, ClusterOptions
 from tests.simulator.faults import FaultInjector
 from tests.simulator.missing_nodes import MissingNodesOperator
+from tests.simulator.reducers import split_records
 from tests.simulator.rolling_replacement import replace_disks, wait_until_ready
 from tests.simulator.schedule import FaultSchedule
 from tests.simulator.store_faults import EMPTY_IMAGE, recover_store
@@ -47,6 +48,7 @@ REDUCED_CONSTANTS = {
 # Simulated records and documents have formats of their own.
 CODEC_STUBS = {
     (run_service, "pack_batch"): b"".join,
+    (run_service, "unpack_records"): split_records,
     (run_service, "complete_explanation"): lambda body, *_: body,
 }
 # The protocol's timeouts and intervals. A share of the seeds keeps production's values.
@@ -108,6 +110,7 @@ def run_seed(
         (registry, "NOTIFICATION_PAGE_SIZE"): page_size,
         (metadata_poller, "NOTIFICATION_PAGE_SIZE"): page_size,
         (log, "PAGE_SIZE"): 64,
+        (appender, "PART_BYTES"): rng.choice((80, 80, 2**21)),
         (batch_store, "MIN_LIVE_FRACTION"): rng.choice((0.1, 0.25)),
         (batch_store, "READ_BYTES"): rng.choice((100, 2**22)),
         (reconciler, "POLL_INTERVAL_SECONDS"): rng.choice((0.25, 0.5)),

@@ -29,12 +29,15 @@ SEARCHED_BUGS = {
     "hide_given_up_disks": ("replace_store_without_majority", 3, "no lost_disks"),
     "ignore_restored_checkpoints": ("replace_store_and_damage_majority", 3, "lacks"),
     "start_in_old_generation": ("replace_store_during_start", 3, "does not end"),
+    "commit_independent_batches": ("kill_process", 3, "a part of a transaction"),
+    "select_staged_batches": ("kill_process", 3, "that no client sent"),
     "repeat_changes": ("kill_process", 3, "took effect twice"),
     "remove_any_node": ("remove_majority", 4, "the status passes"),
 }
 # Each block of seeds must reach these, or the simulator has stopped testing them.
 EXPECTED_EVENTS = (
     *("submit -> ok", "submit -> run_sealed", "submit -> unavailable", "submit -> run_deleted"),
+    *("commit_parts -> ok", "commit_parts -> run_sealed", "commit_parts -> parts_missing"),
     *("seal -> ok", "seal -> run_incomplete", "get_result -> ok", "export_records -> ok"),
     *("cloned", "superseded", "damaged_majority", "volume_returned", "accepted_loss"),
     *("wiped", "rolled_back", "replaced", "clean_exit", "failed_exit"),

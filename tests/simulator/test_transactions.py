@@ -4,7 +4,11 @@ import asyncio
 
 import pytest
 
-from forkline.batch_sets import build_transaction_origin, omit_unfinished_transactions
+from forkline.batch_sets import (
+    MAX_TRANSACTION_BATCHES,
+    build_transaction_origin,
+    omit_unfinished_transactions,
+)
 from forkline.replication import appender
 from forkline.replication.replica_messages import ListOpenStreams, PeekStream
 from forkline.service.background.maintenance import LATE_STREAM_SECONDS
@@ -111,6 +115,12 @@ def test_only_whole_transactions_are_selected():
     pairs, triples = (build_transaction_origin(writer_origin, count) for count in (2, 3))
     batches = {writer_origin: [1, 2], pairs: [1, 3], triples: [0, 4, 5, 11, 12, 14]}
     assert omit_unfinished_transactions(batches) == {writer_origin: [1, 2], triples: [0, 3, 6, 9]}
+
+
+@pytest.mark.parametrize("count", [255, 256, 257, MAX_TRANSACTION_BATCHES])
+def test_origin_states_the_length_of_a_long_transaction(count):
+    origin = build_transaction_origin(bytes(16), count)
+    assert omit_unfinished_transactions({origin: [0, 2 * count - 1]}) == {origin: [0, count]}
 
 
 def test_reducers_are_not_given_an_unfinished_transaction_to_index(start_transaction):

@@ -12,6 +12,7 @@ from tests.simulator.reducers import create_record
 
 MAX_RUN_COUNT = 6
 MAX_STREAM_COUNT = 5
+FIRST_SPLIT_WORKER_NUMBER = 10**9
 
 
 class Workload:
@@ -25,6 +26,8 @@ class Workload:
         # A read repairs what it sees, so frequent reads would hide some races and rare ones others.
         self._read_weight = rng.choice((1, 4, 10))
         self._move_weight = rng.choice((0, 0.5, 2, 4)) * cluster.has_several_groups()
+        self._transaction_weight = rng.choice((0, 1, 4))
+        self._is_sending = False
         self._sent_records: dict[str, list[bytes]] = {}
 
     async def run(self) -> None:
@@ -38,6 +41,7 @@ class Workload:
     async def send_requests(self, duration_seconds: float) -> None:
         rng, controller = self._rng, self._cluster.controller
         ends_at = controller.time() + duration_seconds
+        self._is_sending = True
         while controller.time() < ends_at:
             is_idle = all(client.checker.known.is_sealed for client in self.clients)
             if is_idle and len(self.clients) < 3 and rng.random() < 0.2:
@@ -45,6 +49,7 @@ class Workload:
             for _ in range(rng.choice((1, 1, 1, 2, 5))):
                 self.send_request(rng.choice(self.clients), self.choose_machine())
             await asyncio.sleep(rng.expovariate(1 / self._interval_seconds))
+        self._is_sending = False
 
     def choose_machine(self) -> Machine:
         """A replaced machine's ingress keeps receiving requests while it runs."""
@@ -81,6 +86,7 @@ class Workload:
                 self._read_weight
             ),
             functools.partial(client.export_records, late=True): 2 * client.checker.known.is_sealed,
+            functools.partial(self.start_transaction, client): self._transaction_weight,
             client.export_records: 0.3,
             client.get_explanation: 0.3,
             functools.partial(self.move_run, client): self._move_weight,
@@ -146,6 +152,39 @@ class Workload:
                 records.append(create_record(client.run_id, worker_number, count))
                 sent_records.append(records[-1])
         return client.submit(machine, records)
+
+    def start_transaction(self, client: RunClient, machine: Machine) -> None:
+        """Send a new worker's records in parts. Any request can be hedged, or go to any node."""
+        number = FIRST_SPLIT_WORKER_NUMBER + len(client.checker.transactions)
+        records = [create_record(client.run_id, number, i) for i in range(self._rng.randint(2, 6))]
+        client.checker.transactions.append(frozenset(records))
+        self._cluster.start_task(self._send_transaction(client, machine, records))
+
+    async def _send_transaction(
+        self, client: RunClient, machine: Machine, records: list[bytes]
+    ) -> None:
+        rng = self._rng
+
+        def choose_machines() -> list[Machine]:
+            first = machine if rng.random() < 0.5 else self.choose_machine()
+            return [first, self.choose_machine()] if rng.random() < 0.2 else [first]
+
+        async def stage_part(part: list[bytes], part_ids: list[str]) -> bool:
+            requests = [client.stage_part(target, part, part_ids) for target in choose_machines()]
+            return "ok" in await asyncio.gather(*requests)
+
+        for _ in range(3):
+            part_ids, size = list[str](), rng.randint(1, 3)
+            parts = [records[start : start + size] for start in range(0, len(records), size)]
+            is_staged = all(await asyncio.gather(*(stage_part(x, part_ids) for x in parts)))
+            await asyncio.sleep(rng.random() ** 4)
+            if rng.random() < 0.1 or not self._is_sending:  # The client dies.
+                return
+            if is_staged:
+                commits = [client.commit_parts(x, records, part_ids) for x in choose_machines()]
+                is_answered = {"ok", "run_sealed"} & set(await asyncio.gather(*commits))
+                if (is_answered and rng.random() < 0.8) or not self._is_sending:
+                    return
 
     def add_client(self) -> RunClient:
         """Return the client of a run that no request has named yet, or any if there are many."""

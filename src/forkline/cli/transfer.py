@@ -98,8 +98,7 @@ def submit_files(
             _adapt_to_run(source, run, given, arguments, options)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         records = source.iterate_records(allow_empty=is_existing_run and allow_incomplete)
-        may_auto_seal = run.auto_seal if run else is_existing_run
-        record_count, batches = stack.enter_context(spool_records(records, may_auto_seal))
+        record_count, batches = stack.enter_context(spool_records(records))
         source.files.allows_late_gaps = True  # The stored records keep that mark.
         source.files.allows_absent_logs = not seal
         source.check_complete(allow_incomplete)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import time
 from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
 from datetime import date
@@ -11,10 +12,13 @@ from urllib.parse import quote
 
 import msgspec
 
-from forkline.client.batches import (
+from forkline.client.batch_window import (
     DEFAULT_CONCURRENCY,
     TARGET_LATENCY_SECONDS,
     BatchWindow,
+    RunRequests,
+)
+from forkline.client.batches import (
     RecordLike,
     RequestBatch,
     encode_batches,
@@ -38,6 +42,7 @@ from forkline.schema import (
     AcceptedLosses,
     Acknowledgement,
     ClusterStatus,
+    CommitRequest,
     LossAcceptance,
     MissingWorkers,
     OptionArguments,
@@ -52,11 +57,13 @@ from forkline.schema import (
     RunRequest,
     RunRestoration,
     RunState,
+    StagedPart,
 )
 
 T = TypeVar("T")
 
 RUNS_PER_PAGE = 500
+NOMINAL_COMMIT_BYTES_PER_SECOND = 2**26  # at which a node copies the parts of a transaction
 
 
 class MethodArguments(OptionArguments, total=False):
@@ -265,10 +272,7 @@ class AsyncClient:
         path = build_run_path(run_id, "/records")
         request = ApiRequest("POST", path, batch.body, batch.content_type, run_id)
         record_ids = (await self._fetch_document(request, Acknowledgement)).record_ids
-        if batch.record_count not in (None, len(record_ids)):
-            raise ForklineError(
-                f"{len(record_ids)} records were acknowledged, expected {batch.record_count}"
-            )
+        _check_record_count(batch, record_ids)
         return record_ids
 
     async def submit_many(
@@ -281,8 +285,9 @@ class AsyncClient:
     ) -> list[str]:
         """Send `records` in concurrent batches. Return their record IDs in order.
 
-        Batches are acknowledged separately. After an error the earlier ones are stored, except for
-        the newest worker of a run with `auto_seal`, and sending all of `records` again is safe.
+        A worker's records become visible together, so no seal takes a part of them. An iterator
+        must yield them consecutively for that; a list may have any order. After an error, the
+        workers of earlier batches are stored, and sending all of `records` again is safe.
         `on_progress` receives the length of the prefix of `records` that is acknowledged.
 
         Raises:
@@ -320,7 +325,7 @@ class AsyncClient:
                 if blocked_seconds > TARGET_LATENCY_SECONDS:  # as long as `batch` would stay unsent
                     acknowledged_count = await submission.drain()
                 run_caller_code(functools.partial(on_progress, acknowledged_count))
-            on_progress(await submission.finish())
+            on_progress(await submission.drain())
         except Exception:
             await submission.drain()  # the batches before a failure of the caller's code
             raise
@@ -330,19 +335,35 @@ class AsyncClient:
 
     def start_submission(self, run_id: str, concurrency: int) -> BatchWindow:
         """Return an empty window of batches for the run, for callers that drive it themselves."""
-        build_run_path(run_id)
+        run_path, request_indexes = build_run_path(run_id), itertools.count()
 
-        async def send(batch: RequestBatch, first_index: int) -> list[str]:
+        def look_up_nodes() -> None:
             # A single batch would not repay the extra request.
-            if first_index and self._options.use_run_nodes:
+            if next(request_indexes) and self._options.use_run_nodes:
                 self._get_session().nodes.look_up_run(run_id)
+
+        async def submit_batch(batch: RequestBatch) -> list[str]:
+            look_up_nodes()
             return await self.submit_batch(run_id, batch)
 
-        async def read_auto_seal() -> bool:
-            request = ApiRequest("POST", build_run_path(run_id, "/records"), b"[]", run_id=run_id)
-            return (await self._fetch_document(request, Acknowledgement)).auto_seal
+        async def stage_part(batch: RequestBatch) -> StagedPart:
+            look_up_nodes()
+            request = ApiRequest(
+                "POST", f"{run_path}/parts", batch.body, batch.content_type, run_id
+            )
+            part = await self._fetch_document(request, StagedPart)
+            _check_record_count(batch, part.record_ids)
+            return part
 
-        return BatchWindow(run_id, send, read_auto_seal, concurrency)
+        async def commit_parts(part_ids: list[str], size: int) -> None:
+            body = msgspec.json.encode(CommitRequest(part_ids))
+            seconds = size / NOMINAL_COMMIT_BYTES_PER_SECOND
+            request = ApiRequest(
+                "POST", f"{run_path}/commit", body, run_id=run_id, processing_seconds=seconds
+            )
+            await self._get_session().send(request)
+
+        return BatchWindow(run_id, RunRequests(submit_batch, stage_part, commit_parts), concurrency)
 
     async def get_result(
         self, run_id: str, *, include_record_ids: bool = False, **options: Unpack[PoolingArguments]
@@ -523,6 +544,13 @@ class AsyncClient:
 def decode_records(ndjson: bytes) -> list[Record]:
     """Return the records of whole NDJSON lines."""
     return [Record.from_dict(fields) for fields in msgspec.json.Decoder().decode_lines(ndjson)]
+
+
+def _check_record_count(batch: RequestBatch, record_ids: list[str]) -> None:
+    if batch.record_count not in (None, len(record_ids)):
+        raise ForklineError(
+            f"{len(record_ids)} records were acknowledged, expected {batch.record_count}"
+        )
 
 
 def _build_node_path(name: str) -> str:

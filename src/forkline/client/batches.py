@@ -1,29 +1,25 @@
-"""Records as request bodies of bounded size, and the window of those in flight to one run."""
+"""The records of one call as request bodies of bounded size, which keep each worker together."""
 
-import asyncio
 import itertools
 import re
+import struct
 import sys
-import time
 import unicodedata
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, ValuesView
+from contextlib import closing, suppress
 from dataclasses import dataclass, replace
-from typing import Annotated, Any, NamedTuple, TypeAlias, TypeVar
+from typing import Annotated, Any, TypeAlias, TypeVar
 
 import msgspec
 
-from forkline.errors import InvalidRecordError, InvalidRequestError, RunSealedError
+from forkline.client.record_spool import EncodedRecord, RecordSpool
+from forkline.errors import InvalidRecordError
 from forkline.records import Record
 from forkline.records.canonical import read_path
 from forkline.records.encoding import deduplicate_records
-from forkline.records.formats.partial_format import (
-    PARTIAL_MEDIA_TYPE,
-    encode_partial,
-    split_partial,
-)
+from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
 from forkline.records.record_layout import RECORD_ID_SIZE
-from forkline.records.record_limits import MAX_BODY_SIZE, MAX_RECORDS_PER_BODY
 from forkline.records.validation import prefix_error
 from forkline.records.verification import verify_record
 from forkline.schema import NDJSON_TYPE
@@ -32,14 +28,8 @@ T = TypeVar("T")
 RecordLike: TypeAlias = Record | Mapping[str, Any] | bytes  # the bytes of a stored record
 
 MAX_BATCH_BYTES = 10**6  # below 1 MiB, which is the default body limit of nginx
-# Of the request that has all records of one worker. Stored records can be several times their JSON,
-# so more JSON than this is converted to a Partial, whose size is known.
-MAX_JOINED_PARTIAL_BYTES = MAX_BODY_SIZE // 2
-MAX_JOINED_JSON_BYTES = MAX_BODY_SIZE // 8
-DEFAULT_CONCURRENCY = 12
-# A batch that takes longer halves the window, so a slow uplink or a busy cluster does not push
-# batches past their deadline.
-TARGET_LATENCY_SECONDS = 1.0
+# These can be iterated twice. Other collections, such as a progress bar, may wrap an iterator.
+_CONTAINER_TYPES = (list, tuple, set, frozenset, deque, ValuesView)
 
 _Finite = Annotated[float, msgspec.Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
 _Score: TypeAlias = bool | int | _Finite
@@ -87,9 +77,12 @@ class RequestBatch:
     content_type: str = NDJSON_TYPE
     # For each of the caller's records, its index in `body`. None: `body` is in the caller's order.
     body_indexes: list[int] | None = None
-    # It has a worker of an earlier batch, or the next batch may start with one that is not new.
-    is_continued: bool = False
-    newest_worker_id: str | None = None  # the last new worker in this batch or an earlier one
+    # The index of each of those records in the call. None: they follow those of earlier batches.
+    input_indexes: list[int] | None = None
+    # Set if one worker's records span several batches, which are then the parts of a transaction.
+    split_worker_id: str | None = None
+    is_last_part: bool = False
+    is_barrier: bool = False  # It is sent only once all earlier requests have succeeded.
 
     def restore_order(self, items: list[T]) -> list[T]:
         """Return an item for each of the caller's records, given one for each of the body's."""
@@ -97,29 +90,8 @@ class RequestBatch:
         return items if indexes is None else [items[index] for index in indexes]
 
 
-class _EncodedRecord(NamedTuple):
-    input_index: int
-    content: bytes
-    is_json: bool  # False: `content` is a stored record
-
-
-class _SeenWorkers:
-    """The workers in the batches of one call so far."""
-
-    def __init__(self) -> None:
-        self._worker_ids: dict[str, None] = {}  # in the order of their first records
-
-    def annotate_batch(
-        self, batch: RequestBatch, worker_ids: Sequence[str], next_worker_id: str | None
-    ) -> RequestBatch:
-        """Add the `worker_ids` of `batch`. Return it with `is_continued` and `newest_worker_id`."""
-        has_earlier_worker = not self._worker_ids.keys().isdisjoint(worker_ids)
-        self._worker_ids.update(dict.fromkeys(worker_ids))
-        return replace(
-            batch,
-            is_continued=has_earlier_worker or next_worker_id in self._worker_ids,
-            newest_worker_id=next(reversed(self._worker_ids)),
-        )
+# Stands for a batch's worth of records that were read and not sent. Its consumer can do other work.
+EMPTY_BATCH = RequestBatch(b"", 0)
 
 
 class _WorkerFields(msgspec.Struct, gc=False):
@@ -158,31 +130,59 @@ def encode_batches(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
         raise InvalidRecordError(
             f"records must be an iterable of records, got one {type(records).__name__}"
         )
-    return _encode_groups(records)
+    is_interleaved = isinstance(records, _CONTAINER_TYPES) and _has_interleaved_workers(records)
+    return _pack_call(_encode_records(records), is_interleaved)
 
 
-def _encode_groups(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
-    """Send `Record` objects in the encoding that they hold, until the first mapping appears."""
-    items = enumerate(records)
-    first_mapping: list[tuple[int, RecordLike]] = []
-
-    def iterate_stored() -> Iterator[bytes]:
-        for index, record in items:
-            if not isinstance(record, Record):
-                first_mapping.append((index, record))
-                return
-            yield record.to_stored()
-
-    workers = _SeenWorkers()
-    for batch in _group_workers(iterate_stored(), MAX_BATCH_BYTES, workers, is_json=False):
-        yield replace(batch, is_continued=True) if first_mapping else batch
-    lines = _encode_lines(itertools.chain(first_mapping, items))
-    yield from _group_workers(lines, MAX_BATCH_BYTES, workers, is_json=True)
+def join_lines(lines: Iterable[bytes]) -> Iterator[RequestBatch]:
+    """Like `encode_batches`, for records that are lines of JSON."""
+    return _pack_call(itertools.starmap(_describe_line, enumerate(lines)), is_interleaved=False)
 
 
-def join_stored_records(stored_records: Iterable[bytes], max_size: int) -> Iterator[RequestBatch]:
-    """Group stored records into batches of about `max_size` bytes."""
-    return _group_workers(stored_records, max_size, _SeenWorkers(), is_json=False)
+def join_spooled_records(spool: RecordSpool) -> Iterator[RequestBatch]:
+    """Return the batches of all records of `spool`."""
+    return _BatchPacker(is_reordered=True).pack_all(spool.iterate_records(spool.rows_by_worker))
+
+
+def describe_stored_record(input_index: int, stored: bytes) -> EncodedRecord:
+    return EncodedRecord(input_index, read_path(stored)[-1], stored, False)
+
+
+def _describe_line(input_index: int, line: bytes) -> EncodedRecord:
+    worker_id = unicodedata.normalize("NFC", _WORKER_DECODER.decode(line).worker_id)
+    return EncodedRecord(input_index, worker_id, line, True)
+
+
+def _encode_records(records: Iterable[RecordLike]) -> Iterator[EncodedRecord]:
+    """Keep `Record` objects in the encoding that they hold, until the first mapping appears."""
+    is_json = False
+    for index, record in enumerate(records):
+        if isinstance(record, Record) and not is_json:
+            yield describe_stored_record(index, record.to_stored())
+            continue
+        is_json = True
+        try:
+            line = encode_json(record)
+        except InvalidRecordError as error:
+            raise _add_index(error, index) from None
+        yield _describe_line(index, line)
+
+
+def _has_interleaved_workers(records: Iterable[RecordLike]) -> bool:
+    """Return whether another worker's record lies between two records of a worker."""
+    worker_ids = [key for key, _ in itertools.groupby(filter(None, map(_find_worker_id, records)))]
+    return len(set(worker_ids)) < len(worker_ids)
+
+
+def _find_worker_id(record: object) -> str | None:
+    """Return None for an invalid record, which its encoding reports."""
+    if isinstance(record, Mapping):
+        worker_id = record.get("worker_id")
+        return unicodedata.normalize("NFC", worker_id) if isinstance(worker_id, str) else None
+    if isinstance(record, Record | bytes):
+        with suppress(ValueError, struct.error):
+            return read_path(record.to_stored() if isinstance(record, Record) else record)[-1]
+    return None
 
 
 def build_partial_batch(stored_records: list[bytes]) -> RequestBatch:
@@ -193,77 +193,115 @@ def build_partial_batch(stored_records: list[bytes]) -> RequestBatch:
     return RequestBatch(encode_partial(distinct), len(distinct), PARTIAL_MEDIA_TYPE, indexes)
 
 
-def _encode_lines(items: Iterable[tuple[int, RecordLike]]) -> Iterator[bytes]:
-    for index, record in items:
-        try:
-            yield encode_json(record)
-        except InvalidRecordError as error:
-            raise _add_index(error, index) from None
+def _pack_call(records: Iterator[EncodedRecord], is_interleaved: bool) -> Iterator[RequestBatch]:
+    """Yield batches that give each worker one request or one transaction.
+
+    Unless `is_interleaved`, a worker is taken to end where the next begins, so that batches leave
+    before `records` ends. Once a worker recurs, all remaining records are grouped first.
+    """
+    packer, previous_id, seen_ids = _BatchPacker(is_interleaved), None, set[str]()
+    for record in () if is_interleaved else records:
+        if record.worker_id != previous_id:
+            if record.worker_id in seen_ids:
+                unsent = packer.withdraw_records()
+                seen_ids -= {item.worker_id for item in unsent}
+                records = itertools.chain(unsent, [record], records)
+                break
+            seen_ids.add(previous_id := record.worker_id)
+        yield from packer.add_record(record)
+    if packer.is_reordered:
+        yield from _pack_grouped(records, packer, seen_ids)
+    else:
+        yield from packer.pack_all(())
 
 
-def join_lines(lines: Iterable[bytes]) -> Iterator[RequestBatch]:
-    """Group JSON records into batches of about `MAX_BATCH_BYTES`."""
-    return _group_workers(lines, MAX_BATCH_BYTES, _SeenWorkers(), is_json=True)
-
-
-def _read_worker_id(record: bytes, is_json: bool) -> str:
-    if is_json:
-        return unicodedata.normalize("NFC", _WORKER_DECODER.decode(record).worker_id)
-    return read_path(record)[-1]
-
-
-def _build_batch(records: list[bytes], is_json: bool) -> RequestBatch:
-    if is_json:
-        return RequestBatch(b"\n".join(records), len(records))
-    return build_partial_batch(records)
-
-
-def _group_workers(
-    records: Iterable[bytes], max_size: int, workers: _SeenWorkers, *, is_json: bool
+def _pack_grouped(
+    records: Iterable[EncodedRecord], packer: "_BatchPacker", sent_ids: set[str]
 ) -> Iterator[RequestBatch]:
-    """Yield batches of `records`. If possible, consecutive records of a worker share one."""
-    group: list[bytes] = []
-    worker_ids: list[str] = []
-    size = 0
-    for record in records:
-        worker_id = _read_worker_id(record, is_json)
-        while group and size + len(record) > max_size:
-            end = len(group)
-            while end and worker_ids[end - 1] == worker_id:
-                end -= 1
-            end = end or len(group)
-            batch = _build_batch(group[:end], is_json)
-            yield workers.annotate_batch(batch, worker_ids[:end], worker_id)
-            group, worker_ids = group[end:], worker_ids[end:]
-            size = sum(map(len, group))
-        group.append(record)
-        worker_ids.append(worker_id)
-        size += len(record)
-    if group:
-        yield workers.annotate_batch(_build_batch(group, is_json), worker_ids, None)
+    """Consume `records`, then yield their batches. Earlier batches have the workers `sent_ids`."""
+    with closing(RecordSpool()) as spool:
+        size = 0
+        for record in records:
+            spool.add_record(record)
+            if (size := size + len(record.content)) > MAX_BATCH_BYTES:
+                size = 0
+                yield EMPTY_BATCH
+        # At least one worker has not reported. While it is withheld, `auto_seal` cannot take the
+        # first records of the other workers without their remaining ones.
+        reported_ids = [worker_id for worker_id in spool.rows_by_worker if worker_id in sent_ids]
+        other_ids = [worker_id for worker_id in spool.rows_by_worker if worker_id not in sent_ids]
+        yield from _BatchPacker(is_reordered=True).pack_all(_read_workers(spool, reported_ids))
+        batches = packer.pack_all(_read_workers(spool, other_ids))
+        yield replace(next(batches), is_barrier=bool(reported_ids))
+        yield from batches
 
 
-def _split_batch(batch: RequestBatch, first_index: int) -> list[_EncodedRecord]:
-    """Return the records of a batch from `_group_workers`, in the caller's order."""
-    is_json = batch.content_type == NDJSON_TYPE
-    contents = filter(None, batch.body.split(b"\n")) if is_json else split_partial(batch.body)
-    items = enumerate(batch.restore_order(list(contents)), first_index)
-    return [_EncodedRecord(index, content, is_json) for index, content in items]
+def _read_workers(spool: RecordSpool, worker_ids: list[str]) -> Iterator[EncodedRecord]:
+    """Yield their records in one encoding. A worker with both would need a transaction."""
+    has_json = spool.has_json_records()
+    for record in spool.iterate_records(worker_ids):
+        if has_json and not record.is_json:
+            yield record._replace(content=encode_json(record.content), is_json=True)
+        else:
+            yield record
 
 
-async def _convert_to_stored(record: _EncodedRecord) -> _EncodedRecord:
-    if not record.is_json:
-        return record
-    await asyncio.sleep(0)  # Other requests share the event loop.
-    try:
-        stored = Record.from_dict(msgspec.json.decode(record.content)).to_stored()
-    except InvalidRecordError as error:
-        raise _add_index(error, record.input_index) from None
-    return _EncodedRecord(record.input_index, stored, is_json=False)
+class _BatchPacker:
+    """Packs records that arrive grouped by worker. A batch has whole workers, or a part of one."""
 
+    def __init__(self, is_reordered: bool) -> None:
+        self.is_reordered = is_reordered  # The records do not arrive in the caller's order.
+        self._records: list[EncodedRecord] = []  # of the next batch
+        self._size = 0
+        self._worker_start = 0  # the index in `_records` at which the last worker starts
+        self._is_worker_split = False  # `_records` continue the worker of the previous batch
 
-def _sum_sizes(records: list[_EncodedRecord]) -> int:
-    return sum(len(record.content) for record in records)
+    def add_record(self, record: EncodedRecord) -> Sequence[RequestBatch]:
+        """Return the batches that end before `record`."""
+        batches = []
+        if self._records and record.worker_id != self._records[-1].worker_id:
+            if self._is_worker_split:
+                batches.append(self._take_batch(len(self._records), has_next_part=False))
+            self._worker_start = len(self._records)
+        while self._records and (
+            self._size + len(record.content) > MAX_BATCH_BYTES
+            or record.is_json != self._records[0].is_json
+        ):
+            count = self._worker_start or len(self._records)
+            batches.append(self._take_batch(count, has_next_part=not self._worker_start))
+        self._records.append(record)
+        self._size += len(record.content)
+        return batches
+
+    def pack_all(self, records: Iterable[EncodedRecord]) -> Iterator[RequestBatch]:
+        """Add the last `records`, and yield all remaining batches."""
+        for record in records:
+            yield from self.add_record(record)
+        if self._records:
+            yield self._take_batch(len(self._records), has_next_part=False)
+
+    def withdraw_records(self) -> list[EncodedRecord]:
+        """Remove the records of the next batch, so that the caller can add them in a new order."""
+        records, self._records, self._size, self._worker_start = self._records, [], 0, 0
+        self.is_reordered = True
+        return records
+
+    def _take_batch(self, count: int, *, has_next_part: bool) -> RequestBatch:
+        records, self._records = self._records[:count], self._records[count:]
+        contents = [record.content for record in records]
+        is_part = self._is_worker_split or has_next_part
+        self._size -= sum(map(len, contents))
+        self._worker_start, self._is_worker_split = 0, has_next_part
+        if records[0].is_json:
+            batch = RequestBatch(b"\n".join(contents), count)
+        else:
+            batch = build_partial_batch(contents)
+        return replace(
+            batch,
+            input_indexes=[item.input_index for item in records] if self.is_reordered else None,
+            split_worker_id=records[0].worker_id if is_part else None,
+            is_last_part=is_part and not has_next_part,
+        )
 
 
 def group_by_size(items: Iterable[bytes], max_size: int) -> Iterator[list[bytes]]:
@@ -280,7 +318,7 @@ def group_by_size(items: Iterable[bytes], max_size: int) -> Iterator[list[bytes]
         yield group
 
 
-def _locate_invalid_record(
+def locate_invalid_record(
     error: InvalidRecordError, batch: RequestBatch, input_indexes: Sequence[int]
 ) -> InvalidRecordError:
     """Restate a node's rejection of `batch` with the record's index in the caller's sequence."""
@@ -300,172 +338,3 @@ def _locate_invalid_record(
 
 def _add_index(error: InvalidRecordError, index: int) -> InvalidRecordError:
     return prefix_error(error, f"record {index}", index=index)
-
-
-class BatchWindow:
-    """Sends up to `concurrency` batches at once and collects their replies in order.
-
-    `auto_seal` seals at the first request of the last expected worker. For such a run, from the
-    first continued batch on, the newest worker's records are withheld until a newer worker appears
-    or the call finishes. They then share one request.
-    """
-
-    def __init__(
-        self,
-        run_id: str,
-        send: Callable[[RequestBatch, int], Awaitable[list[str]]],
-        read_auto_seal: Callable[[], Awaitable[bool]],
-        concurrency: int,
-    ) -> None:
-        """`send` receives a batch and the index of its first record."""
-        if concurrency < 1:
-            raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency!r}")
-        self._run_id = run_id
-        self._send = send
-        self._read_auto_seal = read_auto_seal
-        self._has_auto_seal: bool | None = None  # until a batch is continued
-        self._newest_worker_id: str | None = None
-        self._withheld_records: list[_EncodedRecord] = []  # of that worker, in one encoding
-        self._is_withholding = False  # False once that worker exceeds one request
-        self._concurrency = concurrency
-        self._window_limit = 1
-        self._window: deque[tuple[RequestBatch, asyncio.Task[list[str]]]] = deque()
-        self._added_count = 0
-        self._sent_count = 0
-        self._record_ids: list[str] = []  # in the order of sending
-        self._input_indexes: list[int] = []  # of the sent records, if `_has_auto_seal`
-        self._late_record_ids: list[str] = []
-
-    async def add(self, batch: RequestBatch) -> int:
-        """Start sending `batch` once the window has room. Return the acknowledged prefix length."""
-        if batch.is_continued and self._has_auto_seal is None:
-            self._has_auto_seal = await self._read_auto_seal()
-            self._input_indexes = list(range(self._added_count)) if self._has_auto_seal else []
-        if self._has_auto_seal:
-            await self._route_records(batch)
-        else:
-            await self._start_request(batch)
-        self._added_count += len(batch.body_indexes or ()) or batch.record_count or 0
-        await asyncio.sleep(0)
-        return self._count_acknowledged_prefix()
-
-    def _count_acknowledged_prefix(self) -> int:
-        """Return how many records precede the first unacknowledged one in the caller's order."""
-        if not self._has_auto_seal:
-            return len(self._record_ids)
-        indexes = self._input_indexes[len(self._record_ids) :]
-        indexes += [record.input_index for record in self._withheld_records[:1]]
-        return min(indexes, default=self._added_count)
-
-    async def finish(self) -> int:
-        """Like `drain`, and then send the withheld records, whose request may seal the run."""
-        await self.drain()
-        await self._send_withheld_records()
-        return await self.drain()
-
-    async def _route_records(self, batch: RequestBatch) -> None:
-        """Withhold the newest worker's records of `batch`, and send the others."""
-        previous: list[_EncodedRecord] = []
-        newest: list[_EncodedRecord] = []
-        others: list[_EncodedRecord] = []
-        groups = {batch.newest_worker_id: newest, self._newest_worker_id: previous}
-        for record in _split_batch(batch, self._added_count):
-            groups.get(_read_worker_id(record.content, record.is_json), others).append(record)
-        await self._withhold_records(previous)
-        if batch.newest_worker_id != self._newest_worker_id:
-            await self._send_withheld_records()
-            self._newest_worker_id, self._is_withholding = batch.newest_worker_id, True
-        await self._send_records(others)
-        await self._withhold_records(newest)
-
-    async def _withhold_records(self, records: list[_EncodedRecord]) -> None:
-        if records and self._is_withholding:
-            joined = self._withheld_records + records
-            is_mixed = joined[0].is_json != joined[-1].is_json
-            if is_mixed or (joined[0].is_json and _sum_sizes(joined) > MAX_JOINED_JSON_BYTES):
-                joined = [await _convert_to_stored(record) for record in joined]
-            if (
-                _sum_sizes(joined) <= MAX_JOINED_PARTIAL_BYTES
-                and len(joined) <= MAX_RECORDS_PER_BODY
-            ):
-                self._withheld_records = joined
-                return
-            self._is_withholding = False
-            await self._send_withheld_records()
-        await self._send_records(records)
-
-    async def _send_withheld_records(self) -> None:
-        records, self._withheld_records = self._withheld_records, []
-        await self._send_records(records)
-
-    async def _send_records(self, records: list[_EncodedRecord]) -> None:
-        if records:
-            self._input_indexes += [record.input_index for record in records]
-            contents = [record.content for record in records]
-            await self._start_request(_build_batch(contents, records[0].is_json))
-
-    async def _start_request(self, batch: RequestBatch) -> None:
-        while self._window and (
-            len(self._window) >= self._window_limit or self._window[0][1].done()
-        ):
-            await self._collect_oldest()
-        self._window.append((batch, asyncio.create_task(self._send_timed(batch, self._sent_count))))
-        self._sent_count += batch.record_count or 0
-
-    async def drain(self) -> int:
-        """Wait for every batch in flight. Return the acknowledged prefix length."""
-        while self._window:
-            await self._collect_oldest()
-        return self._count_acknowledged_prefix()
-
-    async def cancel(self) -> None:
-        """Abandon the batches in flight."""
-        replies = self.list_tasks()
-        self._window.clear()
-        for reply in replies:
-            reply.cancel()
-        await asyncio.gather(*replies, return_exceptions=True)
-
-    def list_tasks(self) -> list[asyncio.Task[list[str]]]:
-        """Return the task of each batch in flight."""
-        return [task for _, task in self._window]
-
-    def get_record_ids(self) -> list[str]:
-        """Return all record IDs in order, or raise `RunSealedError` with all the late ones."""
-        record_ids = self._record_ids
-        if self._has_auto_seal:
-            pairs = sorted(zip(self._input_indexes, record_ids, strict=True))
-            record_ids = [record_id for _, record_id in pairs]
-        if late_record_ids := list(dict.fromkeys(self._late_record_ids)):
-            raise RunSealedError(
-                f"run {self._run_id!r} is sealed: {len(late_record_ids)} of "
-                f"{len(self._record_ids)} records are stored as late records, outside its result",
-                record_ids=record_ids,
-                late_record_ids=late_record_ids,
-            )
-        return record_ids
-
-    async def _send_timed(self, batch: RequestBatch, first_index: int) -> list[str]:
-        started_at = time.monotonic()
-        try:
-            return await self._send(batch, first_index)
-        finally:
-            is_within_target = time.monotonic() - started_at < TARGET_LATENCY_SECONDS
-            limit = self._window_limit + 1 if is_within_target else self._window_limit // 2
-            self._window_limit = min(max(1, limit), self._concurrency)
-
-    async def _collect_oldest(self) -> None:
-        batch, reply = self._window.popleft()
-        try:
-            self._record_ids += batch.restore_order(await reply)
-        except RunSealedError as error:
-            # The remaining records are still sent, so that every late record is stored.
-            self._record_ids += batch.restore_order(error.details["record_ids"])
-            self._late_record_ids += error.late_record_ids
-        except Exception as error:
-            await self.cancel()  # A later `drain` must not replace this error by a later batch's.
-            if isinstance(error, InvalidRecordError):
-                indexes = self._input_indexes or range(sys.maxsize)
-                unacknowledged = indexes[len(self._record_ids) :]
-                raise _locate_invalid_record(error, batch, unacknowledged) from None
-            raise

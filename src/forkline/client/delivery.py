@@ -44,6 +44,7 @@ SILENT_NODE_HEDGE_FRACTION = 0.5  # of the usual delay, if only other nodes have
 HANDSHAKE_FAILOVER_MULTIPLE = 3
 QUORUM_PROBE_INTERVALS = 2  # the node's round trip to its peers follows the client's own
 NOMINAL_UPLOAD_BYTES_PER_SECOND = 2**20
+PROCESSING_DEADLINE_MULTIPLE = 30  # of `ApiRequest.processing_seconds`; leaves time for two hedges
 LARGE_BODY_BYTES = 2**16
 MIN_REMAINING_SECONDS = 0.05  # of a call that leaves a queue
 
@@ -158,6 +159,7 @@ class ClientSession:
     def _compute_deadline(self, request: ApiRequest) -> float:
         options = self.options
         seconds = options.reduce_timeout_seconds if request.is_long else options.timeout_seconds
+        seconds += PROCESSING_DEADLINE_MULTIPLE * request.processing_seconds
         return time.monotonic() + seconds
 
     async def _read_stream(self, url: str, stream: NodeConnection) -> bytes:
@@ -363,7 +365,8 @@ class _Delivery:
     def _scale_delay(self, delay_seconds: float) -> float:
         """Return `delay_seconds`, or more for a large body or a distant cluster."""
         failover_seconds = self._options.failover_seconds + self._upload_seconds
-        return max(delay_seconds + 10 * self._upload_seconds, 3 * failover_seconds)
+        work_seconds = self._upload_seconds + self._request.processing_seconds
+        return max(delay_seconds + 10 * work_seconds, 3 * failover_seconds)
 
     async def _wait_for_reply(self, timeout_seconds: float) -> ApiReply | None:
         """Sleep for `timeout_seconds` unless an attempt in flight succeeds or is lost first."""

@@ -56,6 +56,7 @@ class ApiRequest:
     is_long: bool = False
     is_streamed: bool = False
     request_id: str | None = None
+    processing_seconds: float = 0.0  # the node's nominal work beyond that for `body`
 
     @property
     def is_hedged_early(self) -> bool:
@@ -64,7 +65,7 @@ class ApiRequest:
         A list or the cluster's status takes longer than a submission, and would always be hedged.
         """
         is_lookup = self.method == "GET" and self.run_id is not None and not self.is_long
-        return is_lookup or self.path.endswith("/records")
+        return is_lookup or self.path.endswith(("/records", "/parts"))
 
 
 def build_run_path(run_id: str, suffix: str = "") -> str:

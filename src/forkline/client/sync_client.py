@@ -12,8 +12,8 @@ from concurrent.futures import Future, wait
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
 
 from forkline.client.async_client import AsyncClient, decode_records
+from forkline.client.batch_window import DEFAULT_CONCURRENCY
 from forkline.client.batches import (
-    DEFAULT_CONCURRENCY,
     RecordLike,
     RequestBatch,
     encode_batches,
@@ -221,7 +221,7 @@ class Client:
         try:
             for batch in batches:
                 on_progress(_run_blocking(submission.add(batch)))
-            on_progress(_run_blocking(submission.finish()))
+            on_progress(_run_blocking(submission.drain()))
         except Exception:
             _run_blocking(submission.drain())  # the batches before a failure of the caller's code
             raise

@@ -3,6 +3,8 @@
 MAX_BODY_SIZE = 64 * 2**20
 MAX_RECORD_SIZE = 16 * 2**20  # of one record, as submitted, as stored and as exported
 MAX_RECORDS_PER_BODY = 100_000
+MAX_TRANSACTION_RECORDS = 1_000_000  # in all parts of one commit
+MAX_TRANSACTION_SIZE = 16 * 2**30  # of those records, as stored
 MAX_EMPTY_ARRAYS = 10_000  # `[]` in place of records, in one body or file
 MAX_WHITESPACE_SIZE = 2**20  # bytes between two records
 MAX_IDS_PER_RECORD = 100_000  # an ID counts once for each of its kinds

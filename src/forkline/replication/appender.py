@@ -5,11 +5,11 @@ import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import msgspec
 
-from forkline.batch_sets import ORIGIN_SIZE, build_transaction_origin
+from forkline.batch_sets import ORIGIN_SIZE, build_staging_origin, build_transaction_origin
 from forkline.concurrency import BackgroundTasks
 from forkline.context import NodeContext
 from forkline.errors import ForklineError, UnavailableError
@@ -37,11 +37,29 @@ MIN_DELAY_SECONDS = 0.0015
 
 
 class _Part(NamedTuple):
-    """One batch of a transaction. See `forkline.batch_sets`."""
+    """A staged batch, or one batch of a transaction. See `forkline.batch_sets`."""
 
     buffers: list[bytes]
     origin: bytes
     sequence: int
+
+
+class StagedRange(NamedTuple):
+    """The staged batches that hold the records of one request."""
+
+    stream_id: str
+    origin: bytes
+    sequences: range
+
+
+class RecordLoader(Protocol):
+    """Reads records that are not in memory, by references that start with their record IDs."""
+
+    def get_size(self, reference: bytes) -> int:
+        """Return the size of the stored record."""
+
+    async def load_records(self, references: list[bytes]) -> list[bytes]:
+        """Return the stored records."""
 
 
 class Submission(msgspec.Struct):
@@ -59,7 +77,11 @@ class Submission(msgspec.Struct):
     # The outcome to report once the records are durable. Set for late records.
     durable_error: ForklineError | None = None
     may_be_stored: bool = False  # It or a part of it was sent, so a quota can no longer refuse it.
-    parts: tuple[_Part, ...] = ()  # of a transaction: those that no majority has stored yet
+    parts: tuple[_Part, ...] = ()  # those that no majority has stored yet
+    is_staged: bool = False  # No read selects the records.
+    staged_range: StagedRange | None = None  # of the last append, if `is_staged`
+    loader: RecordLoader | None = None  # If set, `buffers` are its references.
+    loaded_records: list[bytes] | None = None  # from `loader`, for the next batch
 
 
 @dataclass(eq=False, slots=True)
@@ -73,7 +95,7 @@ class StreamWriter:
     is_full: bool = False  # a replica holds more than `quota_bytes` of the stream
     failing_since: float = math.inf  # event loop time of the first error after the last reply
     next_sequence: int = 0
-    next_transaction_sequences: dict[bytes, int] = field(default_factory=dict)  # by origin
+    next_part_sequences: dict[bytes, int] = field(default_factory=dict)  # by origin
     submissions: deque[Submission] = field(default_factory=deque)  # not yet sent
     queued_bytes: int = 0
     in_flight_bytes: int = 0
@@ -160,9 +182,31 @@ class Appender:
         self, writer: StreamWriter, submission: Submission, arrival_times: Sequence[float] = ()
     ) -> None:
         """`arrival_times` are the first and the last of records that the caller collected."""
-        if submission.size >= PART_BYTES:
-            submission.parts = _plan_transaction(writer, submission)
-        self._enqueue_submission(writer, submission, arrival_times)
+        if submission.size >= PART_BYTES or submission.is_staged:
+            _plan_parts(writer, submission)
+        self._prepare_next_batch(writer, submission, arrival_times)
+
+    def _prepare_next_batch(
+        self, writer: StreamWriter, submission: Submission, arrival_times: Sequence[float]
+    ) -> None:
+        if submission.loader is None:
+            self._enqueue_submission(writer, submission, arrival_times)
+        else:
+            self._tasks.start(self._load_next_batch(writer, submission, submission.loader))
+
+    async def _load_next_batch(
+        self, writer: StreamWriter, submission: Submission, loader: RecordLoader
+    ) -> None:
+        references = submission.parts[0].buffers if submission.parts else submission.buffers
+        try:
+            submission.loaded_records = await loader.load_records(references)
+            if submission.future.done():
+                raise UnavailableError("the request ended before its records were loaded")
+        except Exception as error:
+            self._on_done([submission], error)
+        else:
+            self._on_progress(submission)
+            self._enqueue_submission(writer, submission, ())
 
     def _enqueue_submission(
         self, writer: StreamWriter, submission: Submission, arrival_times: Sequence[float]
@@ -249,15 +293,19 @@ class Appender:
             self._on_closed(writer, unsent)
 
     def _build_batch(self, writer: StreamWriter, submissions: list[Submission]) -> _SentBatch:
-        buffers, record_count = [], 0
-        for submission in submissions:
-            buffers += submission.buffers
-            record_count += submission.record_count
-            submission.may_be_stored = True
-        origin, sequence = writer.origin, writer.next_sequence
-        if parts := submissions[0].parts:
+        first = submissions[0]
+        if parts := first.parts:
             buffers, origin, sequence = parts[0]
-            record_count = len(buffers)
+            buffers = first.loaded_records or buffers
+            record_count = 0 if first.is_staged else len(buffers)
+            # No body limit bounds a commit, so the quota can refuse it until its last batch.
+            first.may_be_stored |= first.loader is None or len(parts) == 1
+        else:
+            buffers, origin, sequence, record_count = [], writer.origin, writer.next_sequence, 0
+            for submission in submissions:
+                buffers += submission.loaded_records or submission.buffers
+                record_count += submission.record_count
+                submission.may_be_stored = True
         data, stream = self._pack_batch(buffers), writer.stream
         writer.next_sequence += not parts
         writer.in_flight_bytes += len(data)
@@ -345,17 +393,19 @@ class Appender:
         else:
             submission.parts = submission.parts[1:]
             self._on_progress(submission)
-            self._enqueue_submission(writer, submission, ())
+            self._prepare_next_batch(writer, submission, ())
         for reply in replies:
             writer.is_full |= stream.stream_id in reply.full_stream_ids
             if reply.placement_versions.get(stream.stream_id, 0) > stream.placement_version:
                 self._on_outdated(stream)
 
 
-def _plan_transaction(writer: StreamWriter, submission: Submission) -> tuple[_Part, ...]:
-    """Return the parts of `submission`, or none if it is one batch."""
+def _plan_parts(writer: StreamWriter, submission: Submission) -> None:
+    """Set the parts of `submission`. It has none if it is one batch, and is not staged."""
+    submission.parts = ()
     if len(submission.buffers) != submission.record_count:
-        return ()  # small requests that were collected in one buffer
+        return  # small requests that were collected in one buffer
+    get_size = submission.loader.get_size if submission.loader else len
     groups: list[list[bytes]] = []
     size = PART_BYTES
     for record in submission.buffers:
@@ -363,11 +413,16 @@ def _plan_transaction(writer: StreamWriter, submission: Submission) -> tuple[_Pa
             groups.append([])
             size = 0
         groups[-1].append(record)
-        size += len(record)
-    if len(groups) <= 1:
-        return ()
-    # Transactions share origins, because the metadata store keeps every range of a sealed run.
-    origin = build_transaction_origin(writer.origin, len(groups))
-    start = writer.next_transaction_sequences.get(origin, 0)
-    writer.next_transaction_sequences[origin] = start + len(groups)
-    return tuple(_Part(group, origin, sequence) for sequence, group in enumerate(groups, start))
+        size += get_size(record)
+    if submission.is_staged:
+        origin = build_staging_origin(writer.origin)
+    elif len(groups) > 1:
+        # Transactions share origins, because the metadata store keeps every range of a sealed run.
+        origin = build_transaction_origin(writer.origin, len(groups))
+    else:
+        return
+    start = writer.next_part_sequences.get(origin, 0)
+    end = writer.next_part_sequences[origin] = start + len(groups)
+    submission.parts = tuple(_Part(group, origin, n) for n, group in enumerate(groups, start))
+    if submission.is_staged:
+        submission.staged_range = StagedRange(writer.stream.stream_id, origin, range(start, end))

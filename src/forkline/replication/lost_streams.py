@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from forkline.batch_sets import subtract_batches, unite_batches
+from forkline.batch_sets import omit_unfinished_transactions, subtract_batches, unite_batches
 from forkline.context import NodeContext
 from forkline.metadata.model import Run, Stream
 from forkline.records.formats.roster_format import count_roster_records
@@ -21,7 +21,7 @@ async def is_stream_lost(context: NodeContext, stream: Stream) -> bool:
         return False
     batches = unite_batches(copy.batches for copy in copies.values())
     if stream.manifest is None or not copies:
-        return not batches
+        return not omit_unfinished_transactions(batches)
     return bool(subtract_batches(stream.manifest, batches))
 
 

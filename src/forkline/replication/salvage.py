@@ -8,6 +8,7 @@ from pathlib import PurePosixPath
 import msgspec
 from msgspec.structs import replace
 
+from forkline.batch_sets import omit_unfinished_transactions
 from forkline.errors import ForklineError, RunNotFoundError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id, precedes_forced_recovery
 from forkline.records.formats.archive_description import ArchiveDescription
@@ -25,7 +26,8 @@ async def salvage_batches(
     replica: Replica, reducers: Reducers, run: Run, stream: Stream, description: bytes
 ) -> None:
     """Write the batches of a final `stream` to an archive, unless its run has exactly those."""
-    disk, batches = replica.archives.disk, replica.store.list_batches(stream.stream_id)
+    disk = replica.archives.disk
+    batches = omit_unfinished_transactions(replica.store.list_batches(stream.stream_id))
     # The selection of a final stream would be read from its archive, and from its replicas.
     local_stream = replace(stream, state="fenced", replicas=(replica.name,))
     selection = Selection(run.run_id, run.config, local_stream, batches, ())

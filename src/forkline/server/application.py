@@ -32,7 +32,7 @@ from forkline.server.http.parsing import RequestHead, parse_head
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
 from forkline.server.openapi import build_openapi_document
-from forkline.server.routes import ROUTES, SUBMIT_ROUTE
+from forkline.server.routes import ROUTES, STAGE_ROUTE, SUBMIT_ROUTE
 from forkline.server.routing import UNMATCHED_ROUTE_NAME, Route, match_route, parse_query
 from forkline.server.submission import Submitter, build_acknowledgement
 from forkline.service.cluster_identity import format_cluster_id
@@ -199,7 +199,7 @@ class Application:
                 f"the body exceeds the limit of {route.max_body_size} bytes, got {head.body_size}"
             )
         encoding = head.get_header(b"content-encoding").lower()
-        compressions = CONTENT_ENCODINGS if route is SUBMIT_ROUTE else ()
+        compressions = CONTENT_ENCODINGS if route is SUBMIT_ROUTE or route is STAGE_ROUTE else ()
         if encoding not in ("", "identity", *compressions):
             raise UnsupportedEncodingError(
                 f"only records can be sent as gzip or zstd, got Content-Encoding {encoding!r}"

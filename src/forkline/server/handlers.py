@@ -17,6 +17,7 @@ from forkline.replication.reducers import Selection
 from forkline.schema import (
     NDJSON_TYPE,
     REQUEST_ID_HEADER,
+    CommitRequest,
     LossAcceptance,
     RequestId,
     RestoreCompletion,
@@ -190,6 +191,18 @@ async def restore_run(backend: Backend, request: HttpRequest, body: bytes) -> Re
 async def submit_records(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Submit one JSON record, a JSON array, NDJSON or an encoded Partial. A retry is safe."""
     return await backend.submitter.submit_body(request, body)
+
+
+async def stage_part(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Store records as a part of a transaction. They count only after its commit."""
+    return await backend.submitter.stage_body(request, body)
+
+
+async def commit_parts(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Add the records of all parts of a transaction to the run, or none. A retry is safe."""
+    commit = await backend.documents.decode_body(body, CommitRequest)
+    await backend.submitter.commit_parts(request.resource_id, commit.part_ids)
+    return NO_CONTENT
 
 
 async def get_result(backend: Backend, request: HttpRequest, body: bytes) -> Response:

@@ -9,6 +9,7 @@ from forkline.schema import (
     AcceptedLosses,
     Acknowledgement,
     ClusterStatus,
+    CommitRequest,
     LossAcceptance,
     MissingWorkers,
     RequestId,
@@ -21,6 +22,7 @@ from forkline.schema import (
     RunPage,
     RunRequest,
     RunRestoration,
+    StagedPart,
 )
 from forkline.server import handlers
 from forkline.server.metrics import METRICS_TYPE
@@ -39,6 +41,7 @@ from forkline.server.routing import Route
 _RUN = "/v1/runs/{run_id}"
 _NODE = "/v1/cluster/nodes/{node_name}"
 _MAX_RESTORATION_BYTES = 2**19  # etcd stores an active run twice in one request
+_MAX_COMMIT_BYTES = 2**21
 _MISSING_RUN = (errors.RunNotFoundError, errors.RunDeletedError)
 
 SUBMIT_ROUTE: Route[handlers.Backend] = Route(
@@ -49,9 +52,20 @@ SUBMIT_ROUTE: Route[handlers.Backend] = Route(
             errors.StorageFullError),
 )  # fmt: skip
 
+STAGE_ROUTE: Route[handlers.Backend] = Route(
+    "POST", f"{_RUN}/parts", handlers.stage_part, "submit",
+    body_type=RecordsBody, max_body_size=MAX_BODY_SIZE, response_type=StagedPart,
+    errors=(*_MISSING_RUN, errors.InvalidRecordError, errors.StorageFullError),
+)  # fmt: skip
+
 # fmt: off
 ROUTES: tuple[Route[handlers.Backend], ...] = (
     SUBMIT_ROUTE,
+    STAGE_ROUTE,
+    Route("POST", f"{_RUN}/commit", handlers.commit_parts, "submit",
+          body_type=CommitRequest, max_body_size=_MAX_COMMIT_BYTES, statuses=(204,),
+          errors=(*_MISSING_RUN, errors.PartsMissingError, errors.RunSealedError,
+                  errors.StorageFullError)),
     Route("PUT", _RUN, handlers.create_run, "operate",
           body_type=RunRequest, max_body_size=MAX_BODY_SIZE, statuses=(201, 200),
           response_type=RunInfo, errors=(errors.RunExistsError, errors.RunDeletedError)),

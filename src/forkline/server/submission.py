@@ -1,7 +1,8 @@
 """`POST /v1/runs/{run_id}/records`, the hot path."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import asynccontextmanager
 from functools import partial
 from itertools import chain, islice
 
@@ -13,7 +14,7 @@ from forkline.records.ingest import parse_body
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.replication.appender import PART_BYTES
-from forkline.schema import Acknowledgement
+from forkline.schema import Acknowledgement, StagedPart
 from forkline.server.body_parser import BodyParser
 from forkline.server.http.decompression import iterate_decompressed
 from forkline.server.http.http_context import ConvertedRequests, HttpRequest
@@ -108,8 +109,42 @@ class Submitter:
 
     async def submit_body(self, request: HttpRequest, body: bytes) -> Response:
         """Submit a body that is large or compressed."""
+        async with self._decompress_body(request, body) as content:
+            if len(content) <= SMALL_BODY_BYTES and request.content_encoding:
+                response: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
+                self.submit_small_body(request, content, response.set_result)
+                return await asyncio.shield(response)
+            records, record_ids = await self._parse_large_body(request.resource_id, content)
+            try:
+                await self._runs.submit(request.resource_id, records)
+            except RunSealedError as error:
+                return self._build_response(request.resource_id, record_ids, error.late_record_ids)
+            return self._build_response(request.resource_id, record_ids, [])
+
+    async def stage_body(self, request: HttpRequest, body: bytes) -> Response:
+        """Store `body` as a part of a transaction."""
+        async with self._decompress_body(request, body) as content:
+            records, record_ids = await self._parse_large_body(request.resource_id, content)
+            part_id = await self._runs.stage_part(request.resource_id, records)
+        response = Response(msgspec.json.encode(StagedPart(part_id, record_ids)))
+        response.headers += self.get_run_headers(request.resource_id)
+        return response
+
+    async def commit_parts(self, run_id: str, part_ids: list[str]) -> None:
+        """Add the records of all parts to the run, or raise as a submission of them would."""
+        try:
+            record_count = await self._runs.commit_parts(run_id, part_ids)
+        except RunSealedError as error:
+            self._metrics.count_late_records(len(error.late_record_ids))
+            raise
+        self._metrics.count_acknowledged_records(record_count)
+
+    @asynccontextmanager
+    async def _decompress_body(self, request: HttpRequest, body: bytes) -> AsyncIterator[bytes]:
+        """Yield the content of `body`. Until the exit, it counts toward the budget."""
         if not request.content_encoding:
-            return await self._submit_large_body(request, body)
+            yield body
+            return
         pieces, size, max_bytes = [], 0, self._max_decompressed_bytes
         try:
             for piece in iterate_decompressed(body, request.content_encoding, MAX_BODY_SIZE):
@@ -123,25 +158,17 @@ class Submitter:
                 await asyncio.sleep(0)
             body = b"".join(pieces)
             pieces.clear()
-            if size > SMALL_BODY_BYTES:
-                return await self._submit_large_body(request, body)
-            response: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
-            self.submit_small_body(request, body, response.set_result)
-            return await asyncio.shield(response)
+            yield body
         finally:
             self._decompressed_size -= size
 
-    async def _submit_large_body(self, request: HttpRequest, body: bytes) -> Response:
-        """Validate all of `body`, then store it, in steps between which other requests run."""
+    async def _parse_large_body(self, run_id: str, body: bytes) -> tuple[list[bytes], list[str]]:
+        """Return the stored records and their IDs. Other requests run between the steps."""
         self._metrics.count_submission(len(body))
-        parts, record_ids = await self._parse_in_slices(request.resource_id, body)
+        parts, record_ids = await self._parse_in_slices(run_id, body)
         if len(parts) > 1:
-            await self._check_parts(request.resource_id, parts)
-        try:
-            await self._runs.submit(request.resource_id, list(chain.from_iterable(parts)))
-        except RunSealedError as error:
-            return self._build_response(request.resource_id, record_ids, error.late_record_ids)
-        return self._build_response(request.resource_id, record_ids, [])
+            await self._check_parts(run_id, parts)
+        return list(chain.from_iterable(parts)), record_ids
 
     async def _parse_in_slices(
         self, run_id: str, body: bytes

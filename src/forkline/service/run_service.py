@@ -22,7 +22,8 @@ from forkline.errors import (
 from forkline.gates.gate_schema import GateOptions
 from forkline.metadata.model import ChangeKind, Run
 from forkline.pooling.reference_intervals import compute_reference_intervals
-from forkline.records.formats.batch import pack_batch
+from forkline.records.encoding import split_records
+from forkline.records.formats.batch import pack_batch, unpack_batches
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.quorum import DamagedMajorityError
@@ -63,6 +64,7 @@ from forkline.service.restoration import finish_restore, read_content, restore_r
 from forkline.service.roster import RosterWriter, omit_restored_roster, require_stored_roster
 from forkline.service.run_listing import find_runs
 from forkline.service.submissions import Submissions, build_score_policy
+from forkline.service.transactions import Transactions
 
 T = TypeVar("T")
 # Fields of `PoolingOptions` that replace a run's own in one read. None replaces nothing.
@@ -89,6 +91,8 @@ class RunService:
         self._roster_writer = RosterWriter(self._lifecycle)
         self._result_reads = Coalescer(self._read_result, MAX_CONCURRENT_RESULT_READS)
         self.submit = self._submissions.submit
+        transactions = Transactions(context, self._submissions, unpack_records)
+        self.stage_part, self.commit_parts = transactions.stage_part, transactions.commit_parts
         self.has_auto_seal = self._submissions.has_auto_seal
         self.send_appends = self._submissions.send_appends
         self.get_append_delay = self._submissions.get_append_delay
@@ -402,6 +406,11 @@ def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> byte
     return msgspec.json.encode(
         msgspec.structs.replace(explanation, sealed_result=sealed, reference_intervals=references)
     )
+
+
+def unpack_records(batch: bytes) -> list[bytes]:
+    """Return the stored records of a batch from `pack_batch`."""
+    return list(split_records(unpack_batches(batch)))
 
 
 def _get_state(run: Run) -> ResultState:

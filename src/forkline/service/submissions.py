@@ -27,7 +27,14 @@ from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.records.encoding import split_records
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
-from forkline.replication.appender import PART_BYTES, Appender, StreamWriter, Submission
+from forkline.replication.appender import (
+    PART_BYTES,
+    Appender,
+    RecordLoader,
+    StagedRange,
+    StreamWriter,
+    Submission,
+)
 from forkline.replication.quorum import DamagedMajorityError
 from forkline.replication.quorum_reader import (
     select_before_fence,
@@ -125,12 +132,46 @@ class Submissions:
         with `RunSealedError` once those that missed the seal are stored as late records.
         `arrival_times` are those of `Appender.append`. A read has all of the records or none.
         """
-        future: asyncio.Future[None] = self._loop.create_future()
+        submission = self._create_submission(run_id, buffers, len)
+        if record_count is not None:
+            submission.record_count = record_count
+        return self._start_submission(submission, arrival_times)
+
+    async def stage_records(self, run_id: str, records: list[bytes]) -> StagedRange | None:
+        """Store `records` on a majority, where no read selects them, and return their location.
+
+        Those in the run's sealed set are left out. If no record remains, the location is None.
+        """
+        submission = self._create_submission(run_id, records, len)
+        submission.is_staged = True
+        await self._start_submission(submission, ())
+        return submission.staged_range if submission.buffers else None
+
+    def submit_references(
+        self, run_id: str, references: list[bytes], loader: RecordLoader
+    ) -> asyncio.Future[None]:
+        """Like `submit`, for staged records, which `loader` reads one batch at a time."""
+        submission = self._create_submission(run_id, references, loader.get_size)
+        submission.loader = loader
+        return self._start_submission(submission, ())
+
+    def _create_submission(
+        self, run_id: str, buffers: list[bytes], get_size: Callable[[bytes], int]
+    ) -> Submission:
+        size = sum(map(get_size, buffers))
+        if size > PART_BYTES:  # The budget for request bodies bounds the parts that wait.
+            size = max(PART_BYTES, *map(get_size, buffers))
         deadline = self._loop.time() + self._timeout_seconds
+        return Submission(run_id, buffers, len(buffers), size, deadline, self._loop.create_future())
+
+    def _start_submission(
+        self, submission: Submission, arrival_times: Sequence[float]
+    ) -> asyncio.Future[None]:
+        run_id, future = submission.run_id, submission.future
         writer, run_bytes = self._writers.get(run_id), self._pending_run_bytes.get(run_id, 0)
         # A run may hold only as much as is still free, so some of the budget is left for others.
         if run_bytes > self._max_pending_bytes - self._pending_bytes or (
-            writer is not None and _has_backlog(writer, deadline)
+            writer is not None and _has_backlog(writer, submission.deadline)
         ):
             message = (
                 f"{self._pending_bytes} bytes of records are waiting for the replicas, "
@@ -138,18 +179,13 @@ class Submissions:
             )
             future.set_exception(OverloadedError(message))
             return future
-        size = sum(map(len, buffers))
-        if size > PART_BYTES:  # The budget for request bodies bounds the parts that wait.
-            size = max(PART_BYTES, *map(len, buffers))
-        self._pending_bytes += size
-        if size:
-            self._pending_run_bytes[run_id] = run_bytes + size
-        record_count = len(buffers) if record_count is None else record_count
-        submission = Submission(run_id, buffers, record_count, size, deadline, future)
-        self._deadlines[future] = deadline
+        self._pending_bytes += submission.size
+        if submission.size:
+            self._pending_run_bytes[run_id] = run_bytes + submission.size
+        self._deadlines[future] = submission.deadline
         if not self._is_expiry_scheduled:
             self._expire_submissions()
-        if writer is None or not buffers:
+        if writer is None or not submission.buffers:
             self._route_later(run_id, [submission])
         elif self._admit_submission(self._policies[run_id], submission):
             self._appender.append(writer, submission, arrival_times)
@@ -221,7 +257,8 @@ class Submissions:
     def _admit_submission(self, policy: ScorePolicy, submission: Submission) -> bool:
         """Return whether `submission` satisfies `policy`, and otherwise fail it."""
         try:
-            policy.check_records(submission.buffers)
+            if submission.loader is None:  # Otherwise its records were checked when staged.
+                policy.check_records(submission.buffers)
         except InvalidRecordError as error:
             self._finish_submissions([submission], error)
             return False
@@ -383,8 +420,10 @@ class Submissions:
             sealed = select_sealed(run)
             missing_ids = await self._lifecycle.reducers.find_missing(sealed, missing_ids)
         late_ids = set(missing_ids)
-        index = 0
-        while missing_ids:
+        # A commit must report each late record, so those of earlier late streams are staged too.
+        staged_ids = (_get_id(r) for s in submissions if s.is_staged for r in s.buffers)
+        index, has_staged_records = 0, not late_ids.isdisjoint(staged_ids)
+        while missing_ids or has_staged_records:
             if index == len(run.late_streams):
                 run = await self._lifecycle.open_late_stream(run)
             if (stream := run.late_streams[index]).state == "open":
@@ -396,8 +435,10 @@ class Submissions:
             index += 1
         unstored_ids = set(missing_ids)
         for submission in submissions:
-            _report_late_records(run, submission, late_ids)
-            submission.buffers = [r for r in submission.buffers if _get_id(r) in unstored_ids]
+            if not submission.is_staged:
+                _report_late_records(run, submission, late_ids)
+            kept_ids = late_ids if submission.is_staged else unstored_ids
+            submission.buffers = [r for r in submission.buffers if _get_id(r) in kept_ids]
             submission.record_count = len(submission.buffers)
             if submission.buffers:
                 self._append_within_quota(self._get_late_writer(run), submission, "late records")

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from forkline.client import AsyncClient
-from forkline.client.batches import join_lines
+from forkline.client.batches import MAX_BATCH_BYTES, group_by_size, join_lines
 from forkline.concurrency import run_concurrently
 from forkline.errors import RunExistsError, RunSealedError
 from forkline.records.set_digest import compute_record_set_digest
@@ -168,8 +168,8 @@ def pool_workload(
     from forkline.records.ingest import parse_body
 
     generator = RecordGenerator(workload, reports_means=reports_means)
-    batches = join_lines(generator.generate_lines(generator.plan_executions()))
-    buffers = (b"".join(parse_body(batch.body)) for batch in batches)
+    groups = group_by_size(generator.generate_lines(generator.plan_executions()), MAX_BATCH_BYTES)
+    buffers = (b"".join(parse_body(b"\n".join(lines))) for lines in groups)
     return pool_stored(buffers, PoolingOptions(confidence=confidence))
 
 

@@ -1,0 +1,227 @@
+"""Transactions that span several requests: staged parts, and the commit that copies them.
+
+A part is stored on a majority like any submission, but no read selects it. Its ID says where it is,
+so neither a node nor the metadata store keeps any state for a transaction. The commit reads the
+parts back, and submits their records as one submission. Fences, moves, quotas and late records
+therefore treat it as they treat a single request.
+"""
+
+import asyncio
+import re
+import struct
+from collections import Counter
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from forkline.batch_sets import STAGING_PREFIX
+from forkline.concurrency import retry_while_unavailable
+from forkline.context import NodeContext
+from forkline.errors import (
+    InvalidRequestError,
+    LimitExceededError,
+    OverloadedError,
+    PartsMissingError,
+    UnavailableError,
+)
+from forkline.metadata.model import Run, Stream
+from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.records.record_limits import MAX_TRANSACTION_RECORDS, MAX_TRANSACTION_SIZE
+from forkline.replication.appender import StagedRange
+from forkline.replication.quorum import MAX_SILENCE_SECONDS
+from forkline.replication.replica_messages import FetchBatches
+from forkline.rpc.transport import Endpoint
+from forkline.service.submissions import Submissions
+from forkline.storage.segment import Batch, compute_checksum
+
+MAX_STAGED_BATCHES = 2**16  # of one commit
+READ_AHEAD_BATCHES = 4  # A commit holds this many in memory, so it reads a short transaction once.
+# Of all commits in one process. A run may take only as many of the slots as are still free.
+MAX_CONCURRENT_COMMITS = 32
+MAX_REFERENCE_COUNT = 2 * MAX_TRANSACTION_RECORDS
+
+# The stream ID after its run ID, the origin after its prefix, the first sequence number, the count.
+_PART_ID_PATTERN = re.compile(r"([0-9.]{1,20})-([0-9a-f]{16})-([0-9]{1,10})-([0-9]{1,4})")
+_REFERENCE = struct.Struct(f"<{RECORD_ID_SIZE}sIII")  # record ID, batch index, record index, size
+
+
+class _StagedBatch(NamedTuple):
+    stream_id: str
+    origin: bytes
+    sequence: int
+
+
+def format_part_id(staged: StagedRange | None) -> str:
+    """Return the ID of a part. That of a part without staged records is empty."""
+    if staged is None:
+        return ""
+    stream_id, origin, sequences = staged
+    origin_text = origin.removeprefix(STAGING_PREFIX).hex()
+    return f"{stream_id.partition('#')[2]}-{origin_text}-{sequences.start}-{len(sequences)}"
+
+
+def _parse_part_ids(run_id: str, part_ids: Sequence[str]) -> list[_StagedBatch]:
+    """Return the distinct batches of the parts. An ID can name only staged batches of `run_id`."""
+    batches: list[_StagedBatch] = []
+    for part_id in filter(None, part_ids):
+        if not (match := _PART_ID_PATTERN.fullmatch(part_id)):
+            raise InvalidRequestError(
+                f"part_ids must come from the replies to parts, got {part_id[:100]!r}",
+                field="part_ids",
+            )
+        stream_id, origin = f"{run_id}#{match[1]}", STAGING_PREFIX + bytes.fromhex(match[2])
+        sequences = range(int(match[3]), int(match[3]) + int(match[4]))
+        batches += [_StagedBatch(stream_id, origin, sequence) for sequence in sequences]
+        if len(batches) > MAX_STAGED_BATCHES:
+            raise LimitExceededError(
+                f"part_ids name more than the limit of {MAX_STAGED_BATCHES} batches",
+                field="part_ids",
+            )
+    return list(dict.fromkeys(batches))
+
+
+class Transactions:
+    """Stages and commits parts. Every request can go to any node, and can be repeated."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        submissions: Submissions,
+        unpack_records: Callable[[bytes], list[bytes]],
+    ) -> None:
+        self._context = context
+        self._submissions = submissions
+        self._unpack_records = unpack_records
+        self._commit_counts = Counter[str]()  # by run ID
+        self._reference_count = 0
+
+    async def stage_part(self, run_id: str, records: list[bytes]) -> str:
+        """Store `records` invisibly, and return the ID by which a commit names them."""
+        return format_part_id(await self._submissions.stage_records(run_id, records))
+
+    async def commit_parts(self, run_id: str, part_ids: Sequence[str]) -> int:
+        """Add all records of the parts to the run, or none. Return their number.
+
+        Raises:
+            PartsMissingError: The log no longer has a part.
+            RunSealedError: The records that missed the seal are stored as late records.
+        """
+        batches = _parse_part_ids(run_id, part_ids)
+        find_run = partial(self._submissions.find_run, run_id)
+        reader = _PartReader(self._context, batches, find_run, self._unpack_records)
+        run_count, total_count = self._commit_counts[run_id], self._commit_counts.total()
+        if run_count >= MAX_CONCURRENT_COMMITS - total_count:
+            raise OverloadedError(
+                f"{total_count} commits are in progress, {run_count} of them in run {run_id!r}"
+            )
+        self._commit_counts[run_id] += 1
+        references: list[bytes] = []
+        try:
+            # Every part is read before the first append. An interrupted transaction splits a range
+            # of the batch set that a seal stores in etcd, so no part ID may be able to cause one.
+            await self._collect_references(reader, references)
+            await self._submissions.submit_references(run_id, references, reader)
+            return len(references)
+        finally:
+            self._commit_counts -= Counter([run_id])
+            self._reference_count -= len(references)
+
+    async def _collect_references(self, reader: "_PartReader", references: list[bytes]) -> None:
+        size = 0
+        for batch_index in range(reader.batch_count):
+            records = await reader.read_records(batch_index)
+            references += [
+                _REFERENCE.pack(record[:RECORD_ID_SIZE], batch_index, index, len(record))
+                for index, record in enumerate(records)
+            ]
+            self._reference_count += len(records)
+            size += sum(map(len, records))
+            if len(references) > MAX_TRANSACTION_RECORDS or size > MAX_TRANSACTION_SIZE:
+                raise LimitExceededError(
+                    f"the parts exceed the limit of {MAX_TRANSACTION_RECORDS} records or "
+                    f"{MAX_TRANSACTION_SIZE} stored bytes in one transaction",
+                    field="part_ids",
+                )
+            if self._reference_count > MAX_REFERENCE_COUNT:
+                raise OverloadedError(f"commits of over {MAX_REFERENCE_COUNT} records are running")
+
+
+class _PartReader:
+    """The `RecordLoader` of one commit."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        batches: list[_StagedBatch],
+        find_run: Callable[..., Awaitable[Run]],
+        unpack_records: Callable[[bytes], list[bytes]],
+    ) -> None:
+        self.batch_count = len(batches)
+        self._context = context
+        self._batches = batches
+        self._find_run = find_run
+        self._unpack_records = unpack_records
+        self._streams: dict[str, Stream] = {}  # of the run, by stream ID
+        self._cached_records: dict[int, list[bytes]] = {}  # by batch index
+
+    def get_size(self, reference: bytes) -> int:
+        size: int = _REFERENCE.unpack(reference)[-1]
+        return size
+
+    async def load_records(self, references: list[bytes]) -> list[bytes]:
+        return [
+            (self._cached_records.get(batch_index) or await self.read_records(batch_index))[index]
+            for _, batch_index, index, _ in map(_REFERENCE.unpack, references)
+        ]
+
+    async def read_records(self, batch_index: int) -> list[bytes]:
+        """Return the stored records of one staged batch."""
+        if batch_index not in self._cached_records:
+            batches = self._batches[batch_index : batch_index + READ_AHEAD_BATCHES]
+            for needs_current in False, True:
+                if any(batch.stream_id not in self._streams for batch in batches):
+                    await self._read_streams(needs_current)
+            contents = await asyncio.gather(*map(self._fetch_batch, batches))
+            self._cached_records = dict(enumerate(contents, batch_index))
+        return self._cached_records[batch_index]
+
+    async def _read_streams(self, needs_current: bool) -> None:
+        seconds = self._context.settings.request_timeout_seconds
+        attempt = partial(self._find_run, needs_current=needs_current)
+        run = await retry_while_unavailable(attempt, seconds, timeout_seconds=seconds)
+        self._streams = {stream.stream_id: stream for stream in run.streams}
+
+    async def _fetch_batch(self, batch: _StagedBatch) -> list[bytes]:
+        if (stream := self._streams.get(batch.stream_id)) is None:
+            raise _build_missing_error(batch)
+        bounds = [batch.sequence, batch.sequence + 1]
+        request, absent_count = FetchBatches(batch.stream_id, {batch.origin: bounds}), 0
+        timeout_seconds = self._context.settings.request_timeout_seconds / len(stream.replicas)
+        for endpoint in sorted(map(Endpoint, stream.replicas), key=self._rank_source):
+            with suppress(UnavailableError):
+                call = self._context.transport.call(endpoint, request, list[Batch], timeout_seconds)
+                self._context.liveness.probe_endpoint(endpoint)  # ranks it for later batches
+                for fetched in await call:
+                    if compute_checksum(fetched.data) == fetched.checksum:
+                        return self._unpack_records(fetched.data)
+                absent_count += 1
+            if absent_count == stream.majority:
+                raise _build_missing_error(batch)
+        # Sending the part again helps only if the run has left these replicas.
+        await self._read_streams(needs_current=True)
+        stream = self._streams.get(batch.stream_id)
+        if stream and stream.state == "open" and stream.is_routed:
+            raise UnavailableError(f"no majority of the replicas of {batch.stream_id!r} replied")
+        raise _build_missing_error(batch)
+
+    def _rank_source(self, endpoint: Endpoint) -> tuple[bool, bool]:
+        is_silent = self._context.liveness.get_silence_seconds(endpoint) > MAX_SILENCE_SECONDS
+        return is_silent, endpoint.node != self._context.settings.name
+
+
+def _build_missing_error(batch: _StagedBatch) -> PartsMissingError:
+    return PartsMissingError(
+        f"the log of {batch.stream_id!r} lacks a part, as it does after the run was sealed or "
+        "moved; send all parts again, and commit their new IDs"
+    )
