@@ -121,8 +121,10 @@ async def measure_stored_runs(cluster: LocalCluster, options: argparse.Namespace
     figures: Figures = {"sealed_run_count": options.runs, "deleted_run_count": options.runs}
     async with contextlib.aclosing(Caller(cluster.urls)) as caller:
         started_at = time.monotonic()
-        for index in range(options.nodes):
-            cluster.restart_node(index)
+        for node in cluster.nodes:
+            node.start()
+        while not all(node.is_ready() for node in cluster.nodes):
+            await asyncio.sleep(1)
         await wait_for_sweeps(caller)
         figures["first_copy_seconds"] = round(time.monotonic() - started_at)
         for name, query in QUERIES.items():

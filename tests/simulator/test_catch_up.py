@@ -301,7 +301,8 @@ def test_status_does_not_take_some_batches_for_the_archive():
     simulate(steps)
 
 
-def test_stopped_cluster_starts_one_node_at_a_time_with_the_stale_node_first():
+@pytest.mark.parametrize("has_clients", [False, True])
+def test_stopped_cluster_starts_one_node_at_a_time_with_the_stale_node_first(has_clients):
     async def steps(cluster):
         await create_run(cluster.machines[0], "open")
         stale, *others = await create_archive_on_majority(cluster)
@@ -309,6 +310,8 @@ def test_stopped_cluster_starts_one_node_at_a_time_with_the_stale_node_first():
         await stop_cleanly(others)
         for machine in cluster.machines:
             machine.start()
+            if has_clients:
+                cluster.start_task(get_outcome(submit_records(machine, [1], "open")))
             await wait_until_ready(cluster, [machine])
         await progress.wait_for_status(cluster)
         assert list_paths(stale, ".archive")

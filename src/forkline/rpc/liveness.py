@@ -114,6 +114,12 @@ class LivenessMonitor:
                 pending, timeout=PING_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
             )
 
+    def forget_early_refusals(self) -> None:
+        """Count the silence of nodes that may not have started yet from now on."""
+        for endpoint, probe in self._probes.items():
+            if self._may_start_later(endpoint):
+                probe.checked_at, probe.silence_seconds = probe.task.get_loop().time(), 0.0
+
     def _may_start_later(self, endpoint: Endpoint) -> bool:
         """An operator can start a stopped cluster by waiting for each node in turn."""
         return self._probes[endpoint].is_refused and endpoint not in self._replied_at

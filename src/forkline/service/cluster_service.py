@@ -206,6 +206,8 @@ class ClusterService:
                 damaged_run_count=status.damaged_run_count,
             )
         if not status.is_caught_up:
+            # An operator may start the other nodes only once this one is ready.
+            self._context.liveness.forget_early_refusals()
             raise UnavailableError(
                 f"the node {_describe_catch_up(status)}",
                 needs_operator=status.is_storage_full and status.catch_up_stream_count > 0,
