@@ -35,6 +35,15 @@ class Design:
     fork_count: int = 0  # 0: no lineage
     fork_stddev: float = 0.0
     rate: float = 0.7
+    fork_skew: float = 1.0  # above 1, each fork has fewer workers than the previous one
+    is_sized_by_score: bool = False  # the larger a fork, the higher its effect
+
+    def list_forks(self) -> NDArray[np.int64]:
+        """Return the fork of each worker. Without a lineage, each worker is its own."""
+        workers = np.arange(self.worker_count)
+        if self.fork_skew == 1:
+            return workers % (self.fork_count or self.worker_count)
+        return ((workers / self.worker_count) ** self.fork_skew * self.fork_count).astype(np.int64)
 
     def list_tests(self) -> NDArray[np.int64]:
         """Return the test indexes of each worker."""
@@ -53,6 +62,10 @@ DESIGNS = {
     "shared_core": Design(40, private_count=5, shared_count=45),
     "4_forks": Design(40, private_count=20, fork_count=4, fork_stddev=0.2),
     "8_forks": Design(48, private_count=20, fork_count=8, fork_stddev=0.4),
+    "uneven_forks": Design(60, private_count=15, fork_count=12, fork_stddev=0.5, fork_skew=3),
+    "sized_forks": Design(
+        60, private_count=15, fork_count=12, fork_stddev=0.5, fork_skew=3, is_sized_by_score=True
+    ),
     "30_forks": Design(60, shared_count=60, fork_count=30, fork_stddev=0.6),
 }
 
@@ -61,8 +74,9 @@ def draw_scores(
     design: Design, rng: np.random.Generator, test_effects: NDArray[np.float64], rate: float
 ) -> NDArray[np.float64]:
     """Return pass/fail scores whose expectation is `rate`, in the shape of `list_tests`."""
-    tests, fork_count = design.list_tests(), design.fork_count or 1
-    forks = rng.normal(0, design.fork_stddev, fork_count)[np.arange(len(tests)) % fork_count]
+    tests = design.list_tests()
+    effects = rng.normal(0, design.fork_stddev, design.fork_count or len(tests))
+    forks = (-np.sort(-effects) if design.is_sized_by_score else effects)[design.list_forks()]
     ability = ndtri(rate) * np.sqrt(1 + TEST_STDDEV**2 + design.fork_stddev**2)
     latent = ability + test_effects[tests] + forks[:, None] + rng.normal(size=tests.shape)
     return np.asarray(latent > 0, np.float64)
@@ -85,7 +99,7 @@ def remove_scores(
     def compute_means(groups: NDArray[np.int64], values: NDArray[np.float64]) -> Any:
         return np.bincount(groups.ravel(), values.ravel()) / np.bincount(groups.ravel())
 
-    forks = workers % (design.fork_count or design.worker_count)
+    forks = design.list_forks()[workers]
     ranks = compute_means(units, scores + 0.5 * compute_means(forks, scores)[forks])
     order = np.lexsort((rng.random(len(ranks)), ranks * is_adversarial))
     count = 0 if cause == "nothing" else max(1, round(share * len(order)))
@@ -94,10 +108,10 @@ def remove_scores(
 
 def build_records(design: Design, scores: NDArray[np.float64], as_means: bool) -> list[Any]:
     """Return a record for each worker that has a score."""
-    records = []
+    records, forks = [], design.list_forks()
     for worker, rows in enumerate(zip(design.list_tests().tolist(), scores.tolist(), strict=True)):
         present = {f"t{test}": score for test, score in zip(*rows, strict=True) if score >= 0}
-        lineage = ["root", f"f{worker % design.fork_count}"] if design.fork_count else []
+        lineage = ["root", f"f{forks[worker]}"] if design.fork_count else []
         record: dict[str, Any] = {"worker_id": f"w{worker}", "lineage": lineage}
         count, total = len(present), sum(present.values())
         if count and as_means:

@@ -124,6 +124,9 @@ class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     test_count: int  # of means: the distinct IDs
     pair_count: int  # of a worker and a test
     max_worker_count: int | None  # on one test; None for means
+    private_test_count: int | None = None  # tests that have one worker; None for means
+    # With `where`: the scored tests without one of its tags, if all are at one end of the range.
+    untagged_test_count: int = 0
     # The effective number of the forks, clusters or shared IDs of which the run has fewest. None if
     # its tests are independent.
     group_count: float | None

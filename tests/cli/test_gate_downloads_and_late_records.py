@@ -5,9 +5,9 @@ from pathlib import Path
 import pytest
 
 import forkline
-from tests.cli.test_filled_runs import create_run_with_late_records
 from tests.cli.test_gate_readings import client, create_run
 from tests.cli.test_gate_rule import BASELINE, BETTER, build_records
+from tests.cli.test_gates_on_missing_records import create_run_with_late_records
 
 __all__ = ["client"]
 

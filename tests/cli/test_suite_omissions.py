@@ -6,7 +6,7 @@ import random
 import pytest
 
 import forkline
-from tests.cli.test_filled_runs import build_replicates
+from tests.cli.test_gates_on_missing_records import build_replicates
 from tests.gates.builders import gate_difference
 
 
@@ -86,7 +86,7 @@ def test_slice_of_a_table_and_a_run_omits_as_much_as_that_of_two_tables(
     assert list_missing_counts() == expected
 
 
-@pytest.mark.parametrize(("kept_count", "candidate"), [(4, "run"), (6, "run")])
+@pytest.mark.parametrize(("kept_count", "candidate"), [(4, "run"), (6, "table")])
 def test_table_export_keeps_the_tests_outside_a_slice(
     run_on_cluster, run_id, kept_count, candidate
 ):

@@ -3,7 +3,7 @@
 import pytest
 
 import forkline
-from tests.cli.test_filled_runs import build_replicates, build_seeds
+from tests.cli.test_gates_on_missing_records import build_replicates, build_seeds
 from tests.gates.builders import gate_difference, gate_records
 
 
@@ -59,3 +59,13 @@ def test_missing_worker_may_hold_only_tests_of_a_slice():
     ]
     [part] = gate_records(records, 1, where={"half": "0"}).parts
     assert part.share == pytest.approx(10 / 100)
+
+
+def test_resumed_seeds_with_unequal_attempts_need_a_declaration():
+    test_ranges = range(400), range(240), range(235, 399), range(390), range(390, 400)
+    records = [
+        {"worker_id": f"w{index}", "scores": {f"t{n}": n % 10 > 0 for n in tests}}
+        for index, tests in enumerate(test_ranges)
+    ]
+    assert gate_difference(records, build_replicates(1)).parts
+    assert not gate_difference(records, build_replicates(1), repeats="planned").parts

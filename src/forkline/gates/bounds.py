@@ -15,7 +15,12 @@ import msgspec
 from forkline.errors import InvalidRequestError, RunIncompleteError
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions, MissingShare
-from forkline.gates.missing_parts import MissingPart, get_design, list_missing_parts
+from forkline.gates.missing_parts import (
+    MissingPart,
+    get_design,
+    list_missing_parts,
+    merge_common_tests,
+)
 from forkline.gates.repeated_looks import compute_sequential_interval
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import Comparison, DesignSummary, FilledEstimate, Interval, Result
@@ -140,17 +145,24 @@ def _cover_missing_scores(
         for side, result in enumerate(results)
     ]
     random_sides, notes = _find_random_sides(evidence, missing_shares)
-    parts = [part for part in parts if part.side not in random_sides]
+    parts = merge_common_tests([part for part in parts if part.side not in random_sides])
     shares = [
         _describe_null_scores(evidence, side)
         for side, result in enumerate(results)
-        if result.missing_scores and not (options.allow_incomplete or side in random_sides)
+        if result.missing_scores and side not in random_sides
+        # The nulls of an open run include the pending cells of its roster, which nothing waives.
+        if not options.allow_incomplete or (evidence.is_pending(side) and result.missing_cell_count)
     ]
+    pending_sides = list(filter(evidence.is_pending, range(len(results))))
+    is_sequential = options.assume_random_order and bool(pending_sides)
+    if pending_sides and not (
+        is_sequential or evidence.options.get_score_range(get_metric(evidence))
+    ):
+        # Scores that arrive late, such as those of timeouts, can be outside the early ones' range.
+        description = f"{evidence.inputs[pending_sides[0]].name} expects further records"
+        raise _build_range_error(description, "--assume-random-order")
     for part in parts:
         _check_bounded(part, evidence)
-    is_sequential = options.assume_random_order and any(
-        map(evidence.is_pending, range(len(results)))
-    )
 
     def select_interval(center: float, item: Result | Comparison | FilledEstimate) -> Interval:
         interval = _get_interval(item, name)
@@ -212,9 +224,7 @@ def _describe_null_scores(evidence: GateEvidence, side: int) -> MissingShare:
 
 def _check_bounded(part: MissingPart, evidence: GateEvidence) -> None:
     options = evidence.options
-    # Scores that arrive late, such as those of timeouts, can be outside the early ones' range.
-    is_declared = options.get_score_range(get_metric(evidence)) is not None
-    if not (is_declared if part.option == "--assume-random-order" else evidence.value_range):
+    if not evidence.value_range:
         raise _build_range_error(part.description, part.option)
     if options.weight_by or options.stratify_by:
         raise RunIncompleteError(

@@ -31,6 +31,7 @@ class MissingPart:
     nominal_share: float  # of the planned scores, if each has the same weight
     score_count: float  # of the run that includes them
     added_weight: float = 0.0  # on new tests, relative to the weight of the present scores
+    common_weight: float = 0.0  # of `added_weight`: on tests that the other run lacks too
     replaced_share: float = 0.0  # on reported tests, as a share of the completed estimate
     replaced_mean: float | None = None  # of the scores whose weight they take; None if unknown
     is_spread_evenly: bool = False  # they take the same share of every reported test
@@ -51,6 +52,7 @@ def list_missing_parts(evidence: GateEvidence, options: GateOptions) -> list[Mis
             run.bound_attempts(other),
             run.bound_workers(other),
             run.bound_one_sided_tests(),
+            run.bound_untagged_tests(),
         ]
     expected_count, named_count = options.expected_tests or 0, runs[0].named_test_count
     if (count := expected_count - named_count) > 0:
@@ -58,6 +60,16 @@ def list_missing_parts(evidence: GateEvidence, options: GateOptions) -> list[Mis
         part = runs[0].build_test_part(description, "--allow-incomplete", count)
         parts.append(replace(part, side=None))
     return [part for part in parts if part]
+
+
+def merge_common_tests(parts: list[MissingPart]) -> list[MissingPart]:
+    """Return `parts`, in which the tests that both runs lack count once."""
+    merged, counted_weight = [], 0.0
+    for part in parts:
+        repeated_weight = min(counted_weight, part.common_weight)
+        merged.append(replace(part, added_weight=part.added_weight - repeated_weight))
+        counted_weight += part.common_weight
+    return merged
 
 
 def get_design(result: Result) -> DesignSummary:
@@ -131,7 +143,8 @@ class _RunCounts:
 
         By the Good-Turing estimate, workers add tests at the rate of those that only one holds.
         """
-        private_count = self._test_count * max(0.0, 2 - self._overlap)
+        if (private_count := self._design.private_test_count) is None:
+            private_count = round(self._test_count * max(0.0, 2 - self._overlap))  # a lower bound
         count = round(private_count * self._missing_count / self._result.worker_count)
         return min(count, self._omitted_count)
 
@@ -143,13 +156,13 @@ class _RunCounts:
         assert expected_count
         overlapping = self._weigh_workers(has_same_overlap=True)
         added = self._weigh_workers(self._options.assume_same_overlap)
-        new_weight = added  # of the tests that may be new to this run
+        common, new_weight = 0.0, added  # of the tests that may be new to this run
         if self._is_scored and self._is_paired:
             # A test enters the difference only if the other run holds it too, or would hold it.
             known = self._count_tests_of_missing_workers() / self._gated_test_count
             new_weight = known + other._weigh_workers(has_same_overlap=True)
-            # The tests that neither run has reported count once, for run A.
-            added = min(overlapping, known if self._side else new_weight)
+            added = min(overlapping, new_weight)
+            common = max(0.0, added - known)
         elif self._test_count <= (expected_tests := self._options.expected_tests or 0):
             # Another part counts the expected tests that no record names.
             added, new_weight = 0.0, expected_tests / self._test_count - 1
@@ -167,6 +180,7 @@ class _RunCounts:
             count / expected_count,
             self._design.pair_count * expected_count / self._result.worker_count,
             added_weight=added,
+            common_weight=common,
             replaced_share=replaced,
             replaced_mean=self._result.estimate if is_even else None,
             is_spread_evenly=is_even,
@@ -188,6 +202,15 @@ class _RunCounts:
         # In means, a test has the weight of all of its holders.
         share = max(part.nominal_share, self._omitted_share)
         return replace(part, added_weight=0.0, replaced_share=share)
+
+    def bound_untagged_tests(self) -> MissingPart | None:
+        """Count the tests that may have lost the slice's tag, unless the other side shows them."""
+        if (count := self._design.untagged_test_count - self._omitted_count) <= 0:
+            return None
+        description = (
+            f"{self._input.name} has {count:,} equally scored tests without a tag of --where"
+        )
+        return self.build_test_part(description, "--allow-incomplete", count)
 
     def build_test_part(self, description: str, option: str, count: int) -> MissingPart:
         """Return `count` further tests."""

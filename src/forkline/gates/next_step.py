@@ -18,6 +18,8 @@ _DECLARATIONS = {
     "allow_different_tests": "the sides differ in their tests or attempts by design",
 }
 _MAX_REPORTED_FACTOR = 100.0
+# The margin toward the nearer end of the range shrinks more slowly than the square root.
+_SIZE_HEADROOM_FACTOR = 1.1
 
 
 def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInterval) -> NextStep:
@@ -54,7 +56,7 @@ def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInte
         "cause is unrelated to the scores, pass --missing-score random"
     )
     if (share := max(gated.missing_shares)) > evidence.options.get_max_missing_share():
-        message += f" --max-missing-share {math.ceil(100 * share) / 100:g}"
+        message += f" --max-missing-share {math.ceil(100 * share - 1e-10) / 100:g}"
     return NextStep(
         action="rerun_missing", message=f"{message} instead.", expected_decision=decision
     )
@@ -71,7 +73,7 @@ def _plan_larger_run(evidence: GateEvidence, options: GateOptions, gated: GateIn
     for bound in (options.minimum, options.maximum) if decision == "pass" else (nearest,):
         margin = interval.upper - estimate if bound > estimate else estimate - interval.lower
         ratio = max(ratio, margin / abs(bound - estimate) if bound != estimate else math.inf)
-    results, factor = evidence.results, ratio * ratio
+    results, factor = evidence.results, _SIZE_HEADROOM_FACTOR * ratio * ratio
     needs_branches = any(
         result.limiting_factor in ("few_branches", "fork_effects", "worker_disagreement")
         for result in results

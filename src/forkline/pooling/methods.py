@@ -227,8 +227,7 @@ def _report_no_estimate(
 
 def _pool_by_test(run: ScoredRun) -> Rounds[PooledRun]:
     columns, pooled = run.columns, (yield from pool_scores(run))
-    fit = [*pooled.imputed_fits, pooled.headline.covered][0].fit
-    result = yield from add_design(pooled.result, fit, columns, run.options)
+    result = yield from add_design(pooled)
     warnings = result.warnings
     if _is_ambiguous(columns, run.options, run.metric):
         warnings += ("ambiguous_metric",)

@@ -1,23 +1,27 @@
 """Adds the `design` and the `worker_layout` to the result of a run that is pooled by test."""
 
+import dataclasses
+
 from msgspec.structs import replace
 
 from forkline.pooling.design_summary import build_design, build_layout, sum_worker_sizes
-from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.queries import Rounds
 from forkline.pooling.scores.fit_statistics import (
     describe_private_tests,
     list_group_counts,
     sum_record_weights,
 )
-from forkline.pooling.scores.score_fit import ScoreFit
+from forkline.pooling.scores.moment_queries import TotalsQuery
+from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, SliceSumsQuery
+from forkline.pooling.scores.scored_run import PooledMetric, PooledRun
+from forkline.pooling.scores.tag_clusters import compute_sum_scale
 from forkline.results import Result
-from forkline.schema import MethodOptions
 
 
-def add_design(
-    result: Result, fit: ScoreFit, columns: RecordColumns, options: MethodOptions
-) -> Rounds[Result]:
-    """Null scores are attempts too, so pass a `fit` that imputes them if there is one."""
+def add_design(pooled: PooledRun) -> Rounds[Result]:
+    """Return the result of `pooled` with these two fields."""
+    result, columns, options = pooled.result, pooled.run.columns, pooled.run.options
+    fit = [*pooled.imputed_fits, pooled.headline.covered][0].fit  # A null score is an attempt too.
     totals = fit.totals
     design = build_design(
         options,
@@ -25,6 +29,11 @@ def add_design(
         test_count=totals.test_count,
         pair_count=totals.worker_test_count,
         max_worker_count=totals.max_worker_count,
+    )
+    design = replace(
+        design,
+        private_test_count=totals.test_count - totals.shared_count,
+        untagged_test_count=(yield from _count_untagged_tests(pooled.headline)),
     )
     if not columns.needs_worker_layout:
         return replace(result, design=design)
@@ -43,3 +52,25 @@ def add_design(
         private_error=private_error,
     )
     return replace(result, design=design, worker_layout=layout)
+
+
+def _count_untagged_tests(pooled: PooledMetric) -> Rounds[int]:
+    """Return `DesignSummary.untagged_test_count`.
+
+    A harness may report a crashed test as a failure without its tags. Tests of a suite that lacks
+    the tag by design have various scores instead.
+    """
+    design, max_count = pooled.design, 0
+    if not (design.options.where and (bounds := design.scale.bounds)):
+        return 0
+    sample, scale = dataclasses.replace(design.sample, where={}), compute_sum_scale(design.column)
+    totals, sums_by_tag = yield [TotalsQuery(sample), SliceSumsQuery(sample, scale)]
+    for tag in design.options.where:
+        rows = sums_by_tag.get(tag, {}).values()
+        count = totals.test_count - sum(test_count for test_count, _ in rows)
+        if count and 0 < len(rows) <= MAX_SLICES_PER_TAG:
+            total = totals.compute_mean() * totals.test_count - sum(row[1] for row in rows) / scale
+            distance = min(abs(total / count - bound) for bound in bounds)
+            if distance <= 1e-9 * (bounds[1] - bounds[0]):
+                max_count = max(max_count, count)
+    return max_count

@@ -1,4 +1,4 @@
-"""A gate pools the run with the workers, tests and attempts that no record names filled in."""
+"""A gate bounds the workers, tests and attempts that no record names, and pools late records."""
 
 import random
 from functools import partial
