@@ -126,7 +126,7 @@ def test_restored_runs_keep_their_rosters_and_declarations(run_command, open_cli
 @pytest.mark.parametrize("name", ["export.jsonl", "export.csv", "export.parquet"])
 def test_export_of_declared_records_has_their_ids(run_on_cluster, run_id, write_records, name):
     declarations = [{}, {"trial": "007"}, {"retry": 2**53}, {"trial": "=a", "retry": 1}]
-    tags = {test: {"trial": "x", "retry": "y"} for test in "ab"}
+    tags = {test: {"trial": "x", "retry": test} for test in "ab"}
     record = {"worker_id": "w", "scores": {"a": [1, 0], "b": [0, None]}, "tags": tags}
     path = write_records([record | declaration for declaration in declarations])
     sealed = run_on_cluster("runs", "submit", run_id, path, "--create", "--seal", "--json")

@@ -176,7 +176,7 @@ def list_missing_workers(
             f"the run lacks {format_count(workers.missing_cell_count, 'score')} that the roster "
             f"lists{trials and f', such as of the trials {trials}'}"
         )
-    if workers.unexpected_worker_count:
+    if workers.unexpected_worker_count and workers.expected_workers:
         examples = ", ".join(map(repr, workers.unexpected_worker_ids[:MAX_NAMED_WORKERS]))
         workers_text = format_count(workers.unexpected_worker_count, "worker")
         print_diagnostic(f"{workers_text} not on the roster reported{examples and f': {examples}'}")
