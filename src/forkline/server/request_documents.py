@@ -1,9 +1,9 @@
 """Decoding of the JSON bodies other than records. None keeps the event loop busy for long."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 from functools import partial
-from typing import TypeVar, cast
+from typing import TypeVar
 
 import msgspec
 
@@ -34,7 +34,7 @@ class DocumentDecoder:
 
     async def decode_run_request(
         self, body: bytes, request_type: type[RunRequest] = RunRequest
-    ) -> tuple[RunConfig, Sequence[bytes]]:
+    ) -> tuple[RunConfig, Iterable[bytes]]:
         """Return the configuration to store, and the records of the roster."""
         is_slow = len(body) <= MAX_INLINE_BYTES and _can_expand(decode_document(body, request_type))
         return await self._call_decoder(partial(_decode_run_request, request_type), body, is_slow)
@@ -59,7 +59,7 @@ def _can_expand(request: RunRequest) -> bool:
 
 def _decode_run_request(
     request_type: type[RunRequest], body: bytes
-) -> tuple[RunConfig, Sequence[bytes]]:
+) -> tuple[RunConfig, Iterable[bytes]]:
     fields = msgspec.structs.asdict(decode_document(body, request_type))
     if (entries := fields.pop("roster")) is None:
         return RunConfig(**fields), []
@@ -76,4 +76,4 @@ def _decode_run_request(
         "planned_entry_count": roster.placeholder_count,
         "planned_cell_count": roster.cell_count,
     }
-    return RunConfig(**fields), cast(Sequence[bytes], roster.records)
+    return RunConfig(**fields), roster.records

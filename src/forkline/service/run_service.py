@@ -2,7 +2,15 @@
 
 import contextlib
 import json
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Iterable,
+    Mapping,
+    Sequence,
+)
 from contextlib import asynccontextmanager
 from functools import partial
 from types import MappingProxyType
@@ -99,7 +107,7 @@ class RunService:
         self.moved_urls: Mapping[str, str] = self._submissions.moved_urls
 
     async def create_run(
-        self, run_id: str, config: RunConfig, roster_records: Sequence[bytes] = ()
+        self, run_id: str, config: RunConfig, roster_records: Iterable[bytes] = ()
     ) -> tuple[RunInfo, bool]:
         """Return the run, and whether this call created it."""
         now = self._context.get_unix_time()
@@ -266,7 +274,7 @@ class RunService:
         await self._change_run(run_id, "pin", request, attempt)
 
     async def begin_restore(
-        self, run_id: str, config: RunConfig, roster_records: Sequence[bytes], created_at: float
+        self, run_id: str, config: RunConfig, roster_records: Iterable[bytes], created_at: float
     ) -> RunInfo:
         async def create_run() -> Run:
             await set_restored_copy(self._lifecycle.context, True)
