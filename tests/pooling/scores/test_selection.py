@@ -60,8 +60,9 @@ def draw_declared_run(rng):
         return rng.choices([0, 1, 1, None], k=rng.randint(1, max_length))
 
     def draw_tests():
-        return [f"t{index}" for index in rng.sample(range(8), rng.randint(1, 6))]
+        return [f"t{index}" for index in rng.choice(test_sets)]
 
+    test_sets = [rng.sample(range(8), rng.randint(1, 6)) for _ in range(rng.choice([1, 2, 12]))]
     max_length, records = rng.randint(1, 3), [build_record("first", {"t0": {"score": 1}})]
     for index in range(rng.randint(1, 12)):
         scores = {test: {"score": draw_list(), "cost": rng.random()} for test in draw_tests()}
@@ -111,7 +112,7 @@ def average_tests(tests, null_score):
 @pytest.mark.parametrize("missing_score", ["unknown", "random", 0])
 def test_estimates_follow_the_definition_of_slots(missing_score):
     rng = random.Random(0)
-    for _ in range(60):
+    for _ in range(100):
         records, roster = draw_declared_run(rng)
         options = {"missing_score": missing_score, "repeats": "planned", "branch_depth": 0}
 
@@ -136,6 +137,7 @@ def test_no_bit_depends_on_the_order_the_duplicates_or_the_partitions(seed):
     records, roster = draw_declared_run(rng)
     for record in records * (seed % 2):
         record["lineage"] = ["root", str(int(record["worker_id"] > "w1"))]
+    records += [x | {"lineage": ["root", "copies"]} for x in records if seed % 4 == 1]
     options = PoolingOptions(missing_score=["unknown", "random", 0.0][seed % 3])
     stored = list(encode_records(records))
     for partition_count in 1, 2, 11:
@@ -177,6 +179,15 @@ def test_declared_copy_changes_nothing(copy_count, is_graded):
 
     expected = pytest.approx(list_all_figures(pool(records)), rel=1e-12)
     assert list_all_figures(pool(records + copies)) == expected
+
+
+def test_replaced_retry_changes_nothing_in_forks_of_clones():
+    records = [
+        build_record(n, name_scores(row, 10 * n), "s", fork)
+        for n, row in enumerate(draw_rows(6, 10))
+        for fork in "ab"
+    ]
+    assert pool([*records, records[0] | {"retry": 1}]).interval == pool(records).interval
 
 
 def test_declared_run_executes_no_undeclared_bound(monkeypatch):

@@ -432,3 +432,16 @@ def test_private_failures_beside_declared_trials_do_not_double_the_width(count, 
         return get_width(pool(declare_trials(records)).interval)
 
     assert compute_width(count) < 2 * compute_width(0)
+
+
+@pytest.mark.parametrize("lost_count", [2, 6, 30])
+def test_few_lost_attempts_add_little_width(lost_count):
+    rng = np.random.default_rng(0)
+    for _ in range(30):
+        rows = enumerate((rng.random((20, 60)) < 0.55).tolist())
+        records = [build_record(n, name_scores(row, n % 4 * 60)) for n, row in rows]
+        complete_width = get_width(pool(records, branch_depth=0).interval)
+        for worker in rng.choice(20, lost_count):
+            records[worker]["scores"].pop(rng.choice([*records[worker]["scores"]]))
+
+        assert get_width(pool(records, branch_depth=0).interval) < 1.25 * complete_width

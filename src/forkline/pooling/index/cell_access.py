@@ -35,7 +35,7 @@ TOTAL, SCORE_WEIGHT, NULL_WEIGHT, ATTEMPT_COUNT = range(ENTRY_SIZE)
 # TIES_START is -1 if no other record can have its slots. A list that is shorter than
 # EXPECTED_COUNT omits repeats. In a record without any score, one null stands for MIN_COUNT.
 SEGMENT, KIND, TIES_START, EXPECTED_COUNT, MIN_COUNT = range(5)
-HAS_METRIC, LACKS_METRIC, PLACEHOLDER, UNPLACED_PLACEHOLDER = range(4)  # values of KIND
+HAS_METRIC, LACKS_METRIC, PLACEHOLDER, UNPLACED_PLACEHOLDER, MET_PLACEHOLDER = range(5)  # of KIND
 # Columns of `Entries.key_factors`: the share of a test's omitted repeats that is missing, and the
 # slots of unplaced placeholders for each of its other slots.
 OMITTED_SHARE, UNPLACED_RATIO = range(2)
@@ -197,6 +197,8 @@ def _copy_values(source: Any, target: Any) -> None:
 @compile_inline_helper
 def _write_keys(entries: Any, record: Any) -> Any:
     log, segment, keys = entries[0], entries[1][record, SEGMENT], entries[5][0]
+    if entries[1][record, KIND] == MET_PLACEHOLDER:
+        return 0
     _copy_values(get_known_keys(log, segment), keys)
     _copy_values(get_new_keys(log, segment), keys[log[0][segment, KNOWN_COUNT] :])
     return log[0][segment, KEY_COUNT]

@@ -18,6 +18,7 @@ from forkline.compiled.intrinsics import (
     compile_kernel,
     compile_subroutine,
     copy_text,
+    multiply_fold,
 )
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.pooling.index.arrays import Array, GrowingArray
@@ -34,6 +35,7 @@ from forkline.pooling.index.record_chunk import (
     TAGS_SIZE,
     RecordChunk,
 )
+from forkline.pooling.kinds import SHARED_SEED
 from forkline.records.kernels.message_pack import locate_string
 from forkline.records.kernels.score_access import expand_column, load_layout, read_column
 from forkline.records.record_layout import (
@@ -59,7 +61,8 @@ ATTEMPTED_TEST_COUNT, MIN_REPEAT_COUNT, MAX_REPEAT_COUNT, IS_PASS_FAIL, SCORE_CO
 LOWEST, HIGHEST, FINGERPRINT, MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(5, 11)
 # The same as the last three, of each test's first score.
 FIRST_SUM, FIRST_SQUARED_DEVIATIONS, FIRST_SPREAD = range(11, 14)
-SCORED_TEST_COUNT = 14
+# LIST_FINGERPRINT hashes every attempt, and is 0 without nulls and repeats.
+LIST_FINGERPRINT, SCORED_TEST_COUNT = range(14, 16)
 # Indexes of the arrays whose lengths the kernels advance, and of the other sizes of a chunk.
 _SEGMENTS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _NAMES = range(6)
 _LISTED_KEY_COUNT, _METRIC_NAMES_SIZE, _MAX_KEY_COUNT, _MAX_VALUE_COUNT = range(6, 10)
@@ -320,6 +323,10 @@ def _append_records(
             summary[IS_PASS_FAIL] = (
                 _is_pass_fail(values[:value_count]) if has_null else is_pass_fail
             )
+            is_listed = has_null or summary[MAX_REPEAT_COUNT] > 1
+            summary[LIST_FINGERPRINT] = (
+                _hash_lists(counts, values[:value_count]) if is_listed else 0
+            )
             _append_scores(log, segment, counts, values, summary)
             if has_null:
                 _drop_nulls(counts, values)
@@ -359,6 +366,17 @@ def _is_pass_fail(values: Any) -> bool:
     for value in values:
         is_pass_fail &= (value == 0) | (value == 1) | np.isnan(value)
     return is_pass_fail
+
+
+@compile_inline_helper
+def _hash_lists(counts: Any, values: Any) -> float:
+    """Return a hash of an expanded column in 32 bits. No term waits for the previous one."""
+    total, bits = np.uint64(0), values.view(np.uint64)
+    for i in range(len(counts)):
+        total += multiply_fold(np.uint64(i << 16 | counts[i]) ^ SHARED_SEED[0], SHARED_SEED[1])
+    for i in range(len(bits)):
+        total += multiply_fold(bits[i] ^ SHARED_SEED[2], np.uint64(i + 1) * SHARED_SEED[1])
+    return np.float64(total >> np.uint64(32))
 
 
 @compile_inline_helper

@@ -49,6 +49,7 @@ def select_slots(log: ScoreLog, segments: Array, has_metric: Array, selection: S
     trials, workers = executions.trials, executions.planned_workers
     is_placeholder = executions.ranks == PLACEHOLDER_RANK
     kinds = np.where(is_placeholder, access.PLACEHOLDER + executions.is_unplaced, ~has_metric)
+    kinds[is_placeholder & executions.is_settled] = access.MET_PLACEHOLDER
     key_counts = log.segments[segments, KEY_COUNT]
     sizes = np.where(kinds == access.LACKS_METRIC, key_counts, log.segments[segments, STORED_COUNT])
     is_contested = (np.bincount(trials)[trials] > 1) | (workers >= 0)
@@ -79,8 +80,9 @@ def select_slots(log: ScoreLog, segments: Array, has_metric: Array, selection: S
         np.empty(slot_count),
         np.zeros(slot_count, np.bool_),
     )
-    counts = np.array([sizes[~is_contested & ~is_placeholder].sum(), 0, 0])
-    rule = np.array(executions.ranks), sizes, selection.replaces_nulls
+    is_planned = is_placeholder | executions.is_settled
+    counts = np.array([sizes[~is_contested & ~is_planned].sum(), 0, 0])
+    rule = np.array(executions.ranks), sizes, is_planned, selection.replaces_nulls
     _count_ties(arguments, order, rule, slots, scratch, counts)
 
     order = np.flatnonzero(workers >= 0)
@@ -128,7 +130,7 @@ def _get_priority(kind: Any, rank: Any, is_replaced_null: Any) -> Any:
 @compile_kernel
 def _count_ties(entries: Any, order: Any, rule: Any, slots: Any, scratch: Any, counts: Any) -> None:
     """Find each slot's lowest priority, count its attempts, and write `Entries.tie_counts`."""
-    ranks, sizes, replaces_nulls = rule
+    ranks, sizes, is_record_planned, replaces_nulls = rule
     priorities, slot_ties, slot_scores, is_planned = scratch
     for step in range(3):
         for record in order:
@@ -139,7 +141,7 @@ def _count_ties(entries: Any, order: Any, rule: Any, slots: Any, scratch: Any, c
                 score = np.inf if np.isnan(score) else score  # so that nulls are equal
                 if step == 0:
                     priorities[slot] = min(priorities[slot], priority)
-                    is_planned[slot] |= kind >= access.PLACEHOLDER
+                    is_planned[slot] |= is_record_planned[record]
                 elif priority == priorities[slot] and step == 1:
                     slot_ties[slot], slot_scores[slot] = slot_ties[slot] + 1, score
                 elif priority == priorities[slot]:

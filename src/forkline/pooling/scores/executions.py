@@ -24,15 +24,41 @@ def resolve_declarations(
     trials = np.where(has_trial, node_count + columns.trial_indexes, columns.node_indexes)
     ranks = 2 * np.unique(columns.retries, return_inverse=True)[1]
     if has_trial.any():
-        ranks += has_trial & _find_copies(columns)
         is_replicate = has_trial | (is_placeholder & has_trial[~is_placeholder].all())
         columns = _merge_workers(columns, is_replicate, branch_depth)
+        ranks += has_trial & _find_copies(columns)
     ranks[is_placeholder] = PLACEHOLDER_RANK
-    workers = columns.worker_indexes
+    workers, is_settled = columns.worker_indexes, np.zeros_like(is_placeholder)
     is_planned = np.bincount(workers, is_placeholder & ~has_trial)[workers] > 0
+    if is_placeholder.any() and not columns.metrics.has_repeats:
+        is_settled = _find_settled_entries(columns, trials, is_planned)
+        is_met, is_planned = is_settled & is_placeholder, is_planned & ~is_settled
+        trials[is_met] = trials.max() + 1 + np.arange(np.count_nonzero(is_met))
     arrays = np.array([trials, ranks, np.where(is_planned, workers, -1)], np.int32)
     digest = hashlib.sha256(columns.record_ids.tobytes()).digest()
-    return columns, Executions(arrays[0], arrays[1], arrays[2], is_unplaced, digest)
+    return columns, Executions(arrays[0], arrays[1], arrays[2], is_unplaced, is_settled, digest)
+
+
+def _find_settled_entries(columns: RecordColumns, trials: Integers, is_by_worker: Array) -> Array:
+    """Return the placeholders that their records meet exactly, and those records.
+
+    This is the usual case, and needs no comparison of their slots. No list may have repeats.
+    """
+    is_placeholder = columns.is_placeholder
+    owners = np.where(is_by_worker, trials.max() + 1 + columns.worker_indexes, trials)
+    rows = np.zeros(owners.max() + 1, np.int64)
+    rows[owners[~is_placeholder]] = np.flatnonzero(~is_placeholder)
+    rows, test_sets = (
+        rows[owners],
+        columns.test_set_indexes,
+    )  # a record of each owner, if it has one
+    is_open = is_placeholder[rows] | (owners[rows] != owners) | (test_sets[rows] != test_sets)
+    is_open |= ~is_placeholder & (trials[rows] != trials)
+    # A record of a planned worker may also meet the placeholder of its trial.
+    is_planned_trial = np.bincount(trials, is_placeholder & (columns.trial_indexes >= 0)) > 0
+    is_open |= (is_planned_trial & (np.bincount(trials, is_by_worker) > 0))[trials]
+    is_settled: Array = np.bincount(owners, is_open)[owners] == 0
+    return is_settled
 
 
 def _place_placeholders(columns: RecordColumns) -> tuple[RecordColumns, Array]:
@@ -93,10 +119,12 @@ def _find_copies(columns: RecordColumns) -> Array:
 
     Averaging them would change no slot, but they would add to the size of their fork.
     """
-    lineages, metrics = columns.node_parents[columns.node_indexes], columns.metrics
-    keys = hash_keys(columns.trial_indexes, columns.retries, lineages, columns.evidence_set_indexes)
+    nodes, metrics = columns.node_indexes, columns.metrics
+    keys = hash_keys(columns.trial_indexes, columns.retries, nodes, columns.evidence_set_indexes)
     _, firsts, executions = np.unique(keys, return_index=True, return_inverse=True)
-    contents = hash_keys(metrics.fingerprints.view(np.int64), metrics.score_counts)
+    contents = hash_keys(
+        metrics.fingerprints.view(np.int64), metrics.list_fingerprints.view(np.int64)
+    )
     is_copy: Array = np.bincount(executions, contents != contents[firsts][executions]) == 0
     is_copy = is_copy[executions]
     is_copy[firsts] = False

@@ -17,7 +17,7 @@ from forkline.pooling.index.score_index import (
     ScoreLog,
     compare_texts,
 )
-from forkline.records.record_limits import MAX_METRICS_PER_RECORD
+from forkline.records.record_limits import MAX_METRICS_PER_RECORD, MAX_REPEATS
 from forkline.records.score_summary import compute_precision
 
 
@@ -25,7 +25,7 @@ from forkline.records.score_summary import compute_precision
 class MetricColumn:
     """One metric. Each array has a row for each record that has a score in it."""
 
-    positions: Array  # in record ID order
+    positions: Array  # of the records in record ID order; the rows are in arrival order
     test_counts: Array
     summaries: Array  # see score_index.py
 
@@ -65,7 +65,7 @@ class MetricColumn:
     def count_common_repeats(self) -> int:
         """Return the fewest repeats that any record with a score has in its longest list."""
         has_score = self.summaries[:, score_index.SCORE_COUNT] > 0
-        return int(self.max_repeat_counts[has_score].min())
+        return int(self.max_repeat_counts[has_score].min(initial=MAX_REPEATS))
 
     def compute_estimates(self, first_only: bool = False) -> Array:
         """Return each record's mean over its tests' means, or over their first scores."""
@@ -133,7 +133,9 @@ class MetricColumns:
     attempted_test_counts: dict[str, int]  # (record, test) pairs, null or not
     test_counts: Array  # of each record; 0 if it has only a mean
     fingerprints: Array  # of each record: equal for equal scores on the same tests
-    score_counts: Array  # of each record, in all metrics
+    list_fingerprints: (
+        Array  # of each record: with `fingerprints`, equal for equal lists of repeats
+    )
     max_context_size: int  # the most IDs that a record has of one kind other than tests
     has_repeats: bool  # some list has several attempts, in any metric
 
@@ -172,14 +174,13 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
     weights = np.sqrt(1 + np.pi * metric_indexes)
     fingerprints = log.summaries[:, score_index.FINGERPRINT][segments] * weights
     fingerprints = np.bincount(positions[segments], fingerprints, record_count)
-    score_counts = log.summaries[:, score_index.SCORE_COUNT][segments]
-    score_counts = np.bincount(positions[segments], score_counts, record_count)
+    list_fingerprints = log.summaries[:, score_index.LIST_FINGERPRINT][segments] * weights
     return MetricColumns(
         by_name,
         counts,
         test_counts,
         fingerprints,
-        score_counts,
+        np.bincount(positions[segments], list_fingerprints, record_count),
         int(context_sizes.max(initial=0)),
         bool((log.summaries[:, score_index.MAX_REPEAT_COUNT][segments] > 1).any()),
     )

@@ -77,6 +77,7 @@ class Executions:
     # int32: the worker ID if it has a placeholder without a trial, and otherwise -1.
     planned_workers: Array = field(compare=False)
     is_unplaced: Array = field(compare=False)  # a placeholder whose fork is unknown
+    is_settled: Array = field(compare=False)  # a placeholder and its records have the same slots
     digest: bytes
 
 

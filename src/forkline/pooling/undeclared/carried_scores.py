@@ -28,7 +28,8 @@ def find_carried_records(
     A declared record, or one with a single test, continues only records of its own trial.
     """
     columns, column = records.columns, records.select_column(metric)
-    positions, means = column.positions, column.compute_estimates()
+    order = np.argsort(column.positions)
+    positions, means = column.positions[order], column.compute_estimates()[order]
     has_own_trial = is_declared | (columns.metrics.test_counts[positions] == 1)
     has_own_trial |= (columns.is_placeholder | (columns.trial_indexes >= 0))[positions]
     trials = (records.selection.executions.trials[positions] + 1) * has_own_trial
@@ -37,9 +38,13 @@ def find_carried_records(
     if sizes.max(initial=0) < 2:
         return None
     # A clone continues its original, and needs no comparison.
-    fingerprints = column.summaries[:, score_index.FINGERPRINT].view(np.int64)
-    rows = np.unique(hash_keys(groups, fingerprints, means.view(np.int64)), return_index=True)[1]
-    is_varied = np.bincount(groups[rows])[groups] > 1
+    hashed = [score_index.FINGERPRINT, score_index.LIST_FINGERPRINT]
+    fingerprints, lists = column.summaries.T[hashed].view(np.int64)[:, order]
+    contents = hash_keys(
+        groups, fingerprints, lists, means.view(np.int64), column.test_counts[order]
+    )
+    _, originals, clones = np.unique(contents, return_index=True, return_inverse=True)
+    is_varied = np.bincount(groups[originals])[groups] > 1
     if not is_varied.any():
         return None
 
@@ -50,9 +55,11 @@ def find_carried_records(
         ranks = np.arange(len(rows))
         return rows, Grouping.from_groups(positions[rows], numbers, ranks, records.selection)
 
-    rows, grouping = group_rows(rows[is_varied[rows]])
+    rows, grouping = group_rows(originals[is_varied[originals]])
     best_scores = np.zeros((2, len(columns.estimates)))
-    best_scores[:, positions] = column.summaries[:, [score_index.HIGHEST, score_index.LOWEST]].T
+    best_scores[:, column.positions] = column.summaries[
+        :, [score_index.HIGHEST, score_index.LOWEST]
+    ].T
     count = max(_MIN_REFERENCE_COUNT, _MAX_PAIR_COUNT // len(rows))
     count = min(count, int(np.bincount(grouping.groups).max()) - 1)
     [flags] = yield [queries.RecordPairsQuery(metric, grouping, best_scores, count)]
@@ -62,26 +69,22 @@ def find_carried_records(
         is_first[side, order] = ~_may_continue(
             groups[order], sign * means[order], flags[side, ::sign]
         )
-    is_affected = is_varied & (np.bincount(groups, ~is_first.all(axis=0))[groups] > 0)
+    min_weights = is_first[:, originals[clones]] / np.bincount(clones)[clones]
+    is_affected = is_varied & (np.bincount(groups, min_weights.min(axis=0) < 1)[groups] > 0)
     if not is_affected.any():
         return None
     rows, grouping = group_rows(np.flatnonzero(is_affected))
-    is_kept = [
-        _keep_lowest_mean(groups[order], sign * means[order], is_first[side, order])[::sign]
-        for side, (sign, order) in enumerate([(1, rows), (-1, rows[::-1])])
+    weights = [
+        _minimize_means(grouping.groups, sign * means[rows], min_weights[side, rows])
+        for side, sign in enumerate((1, -1))
     ]
-    return CarriedRecords(grouping, np.array(is_kept))
-
-
-def _find_groups(groups: Integers) -> tuple[Integers, Integers]:
-    """Return the start of each run of equal `groups`, and the run of each element."""
-    is_start = np.diff(groups, prepend=-1) != 0
-    return np.flatnonzero(is_start), np.cumsum(is_start) - 1
+    return CarriedRecords(grouping, np.array(weights))
 
 
 def _may_continue(groups: Integers, means: Floats, flags: Array) -> Array:
     """Return whether each record may continue one with a lower mean. `means` ascend in a group."""
-    (starts, groups), reference_count = _find_groups(groups), flags.shape[1]
+    is_start, reference_count = np.diff(groups, prepend=-1) != 0, flags.shape[1]
+    starts, groups = np.flatnonzero(is_start), np.cumsum(is_start) - 1
     references = np.minimum(
         starts[groups, None] + np.arange(reference_count), np.arange(len(means))[:, None]
     )
@@ -95,11 +98,11 @@ def _may_continue(groups: Integers, means: Floats, flags: Array) -> Array:
     return may_continue
 
 
-def _keep_lowest_mean(groups: Integers, means: Floats, is_first: Array) -> Array:
-    """Return the records that give each group its lowest mean, among them all that `is_first`."""
-    groups, is_kept = _find_groups(groups)[1], np.ones_like(is_first)
-    while True:  # Dropping the optional records above the mean lowers it, until none is left.
-        kept_means = np.bincount(groups, means * is_kept) / np.bincount(groups, is_kept)
-        if not (is_dropped := is_kept & ~is_first & (means >= kept_means[groups])).any():
-            return is_kept
-        is_kept &= ~is_dropped
+def _minimize_means(groups: Array, means: Floats, min_weights: Floats) -> Floats:
+    """Return the weights, from `min_weights` to 1, that give each group its lowest mean."""
+    weights = np.ones_like(min_weights)
+    while True:  # Lowering the weights above a group's mean lowers it, until none is left.
+        group_means = np.bincount(groups, means * weights) / np.bincount(groups, weights)
+        if not (is_lowered := (weights > min_weights) & (means >= group_means[groups])).any():
+            return weights
+        weights[is_lowered] = min_weights[is_lowered]

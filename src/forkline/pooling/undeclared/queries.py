@@ -69,7 +69,7 @@ class CarriedRecords:
     """Groups of records on the same tests, some of which may continue others."""
 
     records: Grouping
-    is_kept: Array  # by side and row of `records`: the records of the lowest and the highest mean
+    weights: Array  # by side and row of `records`: those that give the lowest and the highest mean
 
 
 @register_query_type

@@ -64,11 +64,11 @@ def _get_carried_totals(scores: SelectedScores, metric: str, carried: CarriedRec
     def build_totals() -> Array:
         entries = scores.get_entries(metric, records.selection)
         totals, scratch = (allocate_zeros((scores.key_count, size), float) for size in (2, 6))
-        order = np.array(records.positions), np.array(records.groups), np.array(carried.is_kept)
+        order = np.array(records.positions), np.array(records.groups), np.array(carried.weights)
         _sum_carried_totals(entries.get_arguments(), order, scratch, totals)
         return totals
 
-    key = "carried", metric, records.cache_key, carried.is_kept.tobytes()
+    key = "carried", metric, records.cache_key, carried.weights.tobytes()
     return scores.cache.get_or_build(key, build_totals)
 
 
@@ -121,13 +121,14 @@ def _compare_scores(scores: Any, references: Any, best_score: float, first_colum
 @compile_kernel
 def _sum_carried_totals(entries: Any, order: Any, scratch: Any, totals: Any) -> None:
     """A row of `scratch` has the total and the weight of each side's kept records, and of all."""
-    positions, groups, is_kept = order
+    positions, groups, weights = order
     for index in range(len(positions)):
         keys, rows = access.load_entries(entries, positions[index])
         for side in range(3):
-            for i in range(len(keys) if side == 2 or is_kept[side, index] else 0):
-                scratch[keys[i], 2 * side] += rows[i, TOTAL]
-                scratch[keys[i], 2 * side + 1] += rows[i, SCORE_WEIGHT]
+            weight = 1.0 if side == 2 else weights[side, index]
+            for i in range(len(keys) if weight else 0):
+                scratch[keys[i], 2 * side] += weight * rows[i, TOTAL]
+                scratch[keys[i], 2 * side + 1] += weight * rows[i, SCORE_WEIGHT]
         if index + 1 == len(positions) or groups[index + 1] != groups[index]:
             for key in keys:
                 sums = scratch[key]

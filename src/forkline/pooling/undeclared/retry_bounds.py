@@ -12,6 +12,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
+from scipy import special
 
 from forkline.pooling.numerics.arithmetic import round_quantile, sum_ordered
 from forkline.pooling.queries import Floats, Rounds
@@ -24,6 +25,7 @@ from forkline.pooling.undeclared.queries import CarriedRecords, RetrySumsQuery
 
 # A test with more slots than this times the fewest is in a shared suite, and was not retried.
 _MAX_ATTEMPT_RATIO = 8
+_RATE_TAIL_PROBABILITY = 0.001
 
 
 class Shifts(NamedTuple):
@@ -148,6 +150,7 @@ def _compute_retry_shifts(weights: Floats, sums: Floats, scale: float) -> list[f
     Retries may also be stronger than first attempts. If a share p of the least repeated tests has
     no bad score, then by Jensen's inequality at least p**n of those with n times as many random
     attempts have none. The relative shortfall moves the bound toward the tests' extreme scores.
+    A few lost attempts leave few least repeated tests, so p is a lower confidence bound.
     """
     counts, is_repeated = sums[queries.TEST_COUNT], weights > weights.min()
     test_count, exponents = counts.sum(), (weights / weights.min())[is_repeated].tolist()
@@ -157,11 +160,21 @@ def _compute_retry_shifts(weights: Floats, sums: Floats, scale: float) -> list[f
     shifts = []
     for side, sign in enumerate((1, -1)):
         good_counts = sums[queries.GOOD_COUNT + side]
-        rate = good_counts[~is_repeated].sum() / (counts[~is_repeated].sum() + 2)
+        rate = _bound_rate(good_counts[~is_repeated].sum(), counts[~is_repeated].sum())
         powers = np.array([round_quantile(math.pow(rate, exponent)) for exponent in exponents])
         expected_count = sum_ordered(counts[is_repeated] * powers)
-        good_count = good_counts[is_repeated].sum()
-        shortfall = 1 - good_count / expected_count if good_count < expected_count else 0.0
+        shortfall = max(0.0, expected_count - good_counts[is_repeated].sum()) / max(
+            1, expected_count
+        )
         distance = sum_ordered(sums[queries.EXTREME_SUM + side, is_repeated]) / test_count
         shifts.append(max(0.0, sign * excess, shortfall * distance) / scale)
     return shifts
+
+
+def _bound_rate(hit_count: float, count: float) -> float:
+    """Return the lower Clopper-Pearson bound."""
+    if not hit_count:
+        return 0.0
+    return round_quantile(
+        float(special.betaincinv(hit_count, count - hit_count + 1, _RATE_TAIL_PROBABILITY))
+    )
