@@ -15,7 +15,7 @@ from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.cell_access import ATTEMPT_COUNT, NULL_WEIGHT, SCORE_WEIGHT, TOTAL
 from forkline.pooling.index.score_index import KEY_COUNT, ScoreLog
-from forkline.pooling.scores.score_queries import RECORD_SUM_SCALE, Selection
+from forkline.pooling.scores.score_queries import RECORD_SUM_SCALE, ScoreSelection
 from forkline.records.record_limits import MAX_REPEATS
 
 # Columns of `Entries.sum_by_test`, after the sums of the first four columns of an entry.
@@ -29,7 +29,7 @@ class Entries:
     """The scores of `log` that count under `selection`."""
 
     log: ScoreLog
-    selection: Selection
+    selection: ScoreSelection
     records: Array  # by position; `cell_access.py` names the columns of this and of `key_factors`
     # Of each attempt of a record with a TIES_START: the attempts that count in its slot, or 0 if it
     # is not one of them.

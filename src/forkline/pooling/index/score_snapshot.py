@@ -21,8 +21,8 @@ from forkline.pooling.queries import MergedQuery
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.moment_queries import SampleQuery
 from forkline.pooling.scores.score_queries import Grouping, KeyedSums, Sample
+from forkline.pooling.undeclared import bound_queries as undeclared
 from forkline.pooling.undeclared import copy_answers, retry_answers
-from forkline.pooling.undeclared import queries as undeclared
 from forkline.records.record_limits import MAX_REPEATS
 
 

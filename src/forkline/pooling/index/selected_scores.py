@@ -15,7 +15,7 @@ from forkline.pooling.index.score_index import HIGHEST, LOWEST, ROW, SCORE_COUNT
 from forkline.pooling.index.slots import Slots, select_slots
 from forkline.pooling.index.table_cache import TableCache
 from forkline.pooling.index.tag_table import TagTable
-from forkline.pooling.scores.score_queries import Grouping, Selection
+from forkline.pooling.scores.score_queries import Grouping, ScoreSelection
 
 _MIN_CACHE_BYTES = 2**22
 _CACHE_BYTES_PER_LOG_BYTE = 1
@@ -68,9 +68,9 @@ class SelectedScores:
         """Return the other run's value for each key of this run."""
         return np.append(other_column, other_column.dtype.type(missing)).take(self.other_keys)
 
-    def get_slots(self, metric: str, selection: Selection) -> Slots:
+    def get_slots(self, metric: str, selection: ScoreSelection) -> Slots:
         """Return the attempts that count in each slot."""
-        selection = Selection(selection.executions, replaces_nulls=selection.replaces_nulls)
+        selection = ScoreSelection(selection.executions, replaces_nulls=selection.replaces_nulls)
 
         def build_slots() -> Slots:
             segments = self._get_metric_segments(metric)
@@ -79,13 +79,13 @@ class SelectedScores:
 
         return self.cache.get_or_build(("slots", metric, selection), build_slots)
 
-    def get_repeat_counts(self, metric: str, selection: Selection) -> Array:
+    def get_repeat_counts(self, metric: str, selection: ScoreSelection) -> Array:
         """Return `Entries.count_repeats`."""
         entries = self.get_slots(metric, selection).entries
         key = "repeats", metric, entries.selection
         return self.cache.get_or_build(key, lambda: entries.count_repeats().round(_COUNT_DECIMALS))
 
-    def get_entries(self, metric: str, selection: Selection) -> Entries:
+    def get_entries(self, metric: str, selection: ScoreSelection) -> Entries:
         """Return the entries of `metric` under `selection`."""
         summed = _get_summed_selection(selection)
         key = "entries", metric, summed
@@ -142,7 +142,7 @@ class SelectedScores:
             lambda: self._find_segments(subjects == self.log.find_subject(metric)),
         )
 
-    def _build_entries(self, metric: str, selection: Selection) -> Entries:
+    def _build_entries(self, metric: str, selection: ScoreSelection) -> Entries:
         entries = replace(self.get_slots(metric, selection).entries, selection=selection)
         is_unplaced = selection.executions.is_unplaced
         if not (selection.max_attempt_count or is_unplaced.any()):
@@ -159,7 +159,7 @@ class SelectedScores:
             entries.key_factors[:, access.UNPLACED_RATIO] = _divide(unplaced, placed)
         return entries
 
-    def _compute_missing_shares(self, metric: str, selection: Selection) -> Array:
+    def _compute_missing_shares(self, metric: str, selection: ScoreSelection) -> Array:
         """Return the share of each key's omitted repeats that is missing."""
         counts = self.get_repeat_counts(metric, selection)
         missing_counts = _limit_omitted_counts(counts, OMITTED_COUNT, selection)
@@ -173,7 +173,7 @@ class SelectedScores:
         return _divide(missing_counts.round(_COUNT_DECIMALS).clip(0), counts[:, OMITTED_COUNT])
 
 
-def _get_summed_selection(selection: Selection) -> Selection:
+def _get_summed_selection(selection: ScoreSelection) -> ScoreSelection:
     """Return the same value for all selections that have the same entries.
 
     Imputing changes entries only if lists of repeats are unequal, and then alike for any score.
@@ -182,7 +182,7 @@ def _get_summed_selection(selection: Selection) -> Selection:
     return replace(selection, imputed_score=0.0 if has_own_entries else None, is_indicator=False)
 
 
-def _limit_omitted_counts(counts: Array, column: int, selection: Selection) -> Array:
+def _limit_omitted_counts(counts: Array, column: int, selection: ScoreSelection) -> Array:
     limits = (selection.max_attempt_count - counts[:, SLOT_COUNT]).clip(0)
     omitted_counts: Array = np.minimum(counts[:, column], limits)
     return omitted_counts

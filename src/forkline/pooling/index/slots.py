@@ -22,7 +22,7 @@ from forkline.pooling.index.score_index import (
     STORED_COUNT,
     ScoreLog,
 )
-from forkline.pooling.scores.score_queries import PLACEHOLDER_RANK, Selection
+from forkline.pooling.scores.score_queries import PLACEHOLDER_RANK, ScoreSelection
 
 # The lowest priority counts. Among equal retries, a record with the metric comes first, so that a
 # trial may report its metrics in separate records.
@@ -43,7 +43,9 @@ class Slots:
         return self.entries.nbytes + 2 * self.attempt_slots.nbytes
 
 
-def select_slots(log: ScoreLog, segments: Array, has_metric: Array, selection: Selection) -> Slots:
+def select_slots(
+    log: ScoreLog, segments: Array, has_metric: Array, selection: ScoreSelection
+) -> Slots:
     """Apply `selection` to the records whose tests are in `segments`, by position."""
     executions = selection.executions
     trials, workers = executions.trials, executions.planned_workers

@@ -25,7 +25,7 @@ from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.score_overlaps import ComparedScoreOverlaps, ScoreOverlaps
-from forkline.pooling.scores.score_queries import Grouping, Sample, Selection
+from forkline.pooling.scores.score_queries import Grouping, Sample, ScoreSelection
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
 # for each distinct lineage or worker, and adds no term; see `fork_sizes.py`.
@@ -43,7 +43,7 @@ class RecordSet:
     columns: RecordColumns
     positions: Integers
     branch_depth: int | None
-    selection: Selection
+    selection: ScoreSelection
     # Of each record in `columns`: the most holders with which its scores may still be copies.
     max_copy_counts: Integers | None = None
     # The cache of `rank_records`, which all readings of a run share.

@@ -83,7 +83,7 @@ class Executions:
 
 @register_query_type
 @dataclass(frozen=True)
-class Selection:
+class ScoreSelection:
     """Which attempts count, and what an attempt without a score is worth.
 
     A *slot* is a test, a trial and an index in the list of repeats. In each slot, the attempts of
@@ -96,7 +96,9 @@ class Selection:
     replaces_nulls: bool = False  # a score of any rank precedes a null
     repeat_limit: int = MAX_REPEATS  # only so many repeats of each list count
     max_attempt_count: int = 0  # a test's omitted repeats are missing up to this many slots
-    other: "Selection | None" = None  # of the compared run, whose omitted repeats are not missing
+    other: "ScoreSelection | None" = (
+        None  # of the compared run, whose omitted repeats are not missing
+    )
     imputed_score: float | None = None  # of every missing score; None leaves them out
     is_indicator: bool = False  # every score that is not imputed is 0
 
@@ -110,13 +112,13 @@ class Grouping:
     groups: Array  # int32, from 0 to group_count - 1
     workers: Array  # int32: `Executions.trials`
     group_count: int
-    selection: Selection
+    selection: ScoreSelection
     digest: bytes  # of the arrays
     repeat_limit: int = 0  # if positive, it overrides that of `selection`
 
     @classmethod
     def from_groups(
-        cls, positions: Array, groups: Array, workers: Array, selection: Selection
+        cls, positions: Array, groups: Array, workers: Array, selection: ScoreSelection
     ) -> "Grouping":
         """Sort the records at `positions` by their `groups` and `workers`."""
         count = int(groups.max()) + 1
@@ -127,13 +129,13 @@ class Grouping:
         return cls(arrays[0], arrays[1], arrays[2], count, selection, digest)
 
     @property
-    def limited_selection(self) -> Selection:
+    def limited_selection(self) -> ScoreSelection:
         """`selection` with the repeat limit that applies."""
         limit = self.repeat_limit
         return replace(self.selection, repeat_limit=limit) if limit else self.selection
 
     @property
-    def cache_key(self) -> tuple[bytes, Selection]:
+    def cache_key(self) -> tuple[bytes, ScoreSelection]:
         return self.digest, self.limited_selection
 
 
@@ -173,7 +175,7 @@ class NeighborHashesQuery(MergedQuery):
     """
 
     metric: str
-    selection: Selection
+    selection: ScoreSelection
     colors: Integers  # of each record; one with 0 is left out
     lowest: float
     unit: float  # scores are rounded to multiples of it, above `lowest`
@@ -227,7 +229,7 @@ class SlotCountsQuery(ArraySumQuery):
     """The numbers of reported slots that no placeholder plans, that tie, and whose ties differ."""
 
     metric: str
-    selection: Selection
+    selection: ScoreSelection
 
 
 @register_query_type
@@ -239,7 +241,7 @@ class RecordSumsQuery(ArraySumQuery):
     """
 
     metric: str
-    selection: Selection
+    selection: ScoreSelection
     lowest: float
     unit: float
 

@@ -10,7 +10,7 @@ from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.sample_fit import compute_unit
-from forkline.pooling.scores.score_queries import Executions, KeyedSums, Sample, Selection
+from forkline.pooling.scores.score_queries import Executions, KeyedSums, Sample, ScoreSelection
 from forkline.records.record_limits import MAX_REPEATS
 from forkline.schema import PoolingOptions
 
@@ -38,7 +38,7 @@ def select_records(
     """Apply the declarations of `options` to `metric`. Return None if no score counts."""
     missing_score, is_placeholder = options.get_missing_score(metric), columns.is_placeholder
     null_score = None if isinstance(missing_score, str) else float(missing_score)
-    selection = Selection(executions, null_score, replaces_nulls=missing_score == "random")
+    selection = ScoreSelection(executions, null_score, replaces_nulls=missing_score == "random")
     has_trial, is_planned = columns.trial_indexes[~is_placeholder] >= 0, False
     tie_count = differing_count = int(np.bincount(executions.trials).max()) - 1  # an upper bound
     if null_score is not None or executions.ranks.any() or (tie_count and has_trial.any()):
@@ -75,7 +75,7 @@ def select_records(
 
 
 def choose_repeats(sample: Sample) -> Rounds[tuple[int, int]]:
-    """Return the `repeat_limit` and the `max_attempt_count` of a `Selection` for `sample`.
+    """Return the `repeat_limit` and the `max_attempt_count` of a `ScoreSelection` for `sample`.
 
     If all tests have equally many slots, no score has determined a test's number, so all count and
     none is missing. Otherwise only the first repeats are unbiased under every rule for retries.

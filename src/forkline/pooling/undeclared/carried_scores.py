@@ -13,8 +13,8 @@ from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.queries import Floats, Integers, Rounds
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.score_queries import Grouping
-from forkline.pooling.undeclared import queries
-from forkline.pooling.undeclared.queries import CarriedRecords
+from forkline.pooling.undeclared import bound_queries as queries
+from forkline.pooling.undeclared.bound_queries import CarriedRecords
 
 _MAX_PAIR_COUNT = 2**20  # every pair of up to 1,024 records is compared
 _MIN_REFERENCE_COUNT = 4

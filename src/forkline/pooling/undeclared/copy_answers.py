@@ -8,7 +8,11 @@ from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, allocate_zeros
 from forkline.pooling.index.selected_scores import SelectedScores
-from forkline.pooling.undeclared.queries import NO_HOLDER_COUNT, MinHoldersQuery, NewScoresQuery
+from forkline.pooling.undeclared.bound_queries import (
+    NO_HOLDER_COUNT,
+    MinHoldersQuery,
+    NewScoresQuery,
+)
 
 # Scores that differ only in this many last bits differ by rounding, and hash alike.
 _ROUNDED_BITS = 16

@@ -15,7 +15,11 @@ from forkline.pooling.queries import Floats, Integers, Rounds
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT
 from forkline.pooling.scores.score_queries import Sample
-from forkline.pooling.undeclared.queries import NO_HOLDER_COUNT, MinHoldersQuery, NewScoresQuery
+from forkline.pooling.undeclared.bound_queries import (
+    NO_HOLDER_COUNT,
+    MinHoldersQuery,
+    NewScoresQuery,
+)
 
 # Pass/fail scores with a smaller sum of variances, that of 8 fair coins, tie by chance.
 _MIN_CLONE_VARIANCE = 2

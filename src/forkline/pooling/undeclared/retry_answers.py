@@ -12,8 +12,12 @@ from forkline.pooling.index.cell_access import ATTEMPT_COUNT, NULL_WEIGHT, SCORE
 from forkline.pooling.index.entries import LOWEST_SCORE
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.scores.score_queries import KeyedSums
-from forkline.pooling.undeclared import queries
-from forkline.pooling.undeclared.queries import CarriedRecords, RecordPairsQuery, RetrySumsQuery
+from forkline.pooling.undeclared import bound_queries as queries
+from forkline.pooling.undeclared.bound_queries import (
+    CarriedRecords,
+    RecordPairsQuery,
+    RetrySumsQuery,
+)
 
 
 def compare_records(scores: SelectedScores, query: RecordPairsQuery) -> Array:

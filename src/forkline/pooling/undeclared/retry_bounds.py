@@ -19,9 +19,9 @@ from forkline.pooling.queries import Floats, Rounds
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.sample_fit import compute_unit
 from forkline.pooling.scores.score_queries import KeyedSums, Sample, get_fixed_point_scale
-from forkline.pooling.undeclared import queries
+from forkline.pooling.undeclared import bound_queries as queries
+from forkline.pooling.undeclared.bound_queries import CarriedRecords, RetrySumsQuery
 from forkline.pooling.undeclared.carried_scores import find_carried_records
-from forkline.pooling.undeclared.queries import CarriedRecords, RetrySumsQuery
 
 # A test with more slots than this times the fewest is in a shared suite, and was not retried.
 _MAX_ATTEMPT_RATIO = 8
