@@ -77,7 +77,7 @@ def fit_forked_branches(
 ) -> SiblingFit | None:
     """Apply `fit_siblings` to the branches that are forks, as if they had one parent.
 
-    ScoreSelection by score does not bias this estimate. Small forks can be too noisy to show selection,
+    Selection by score does not bias this estimate. Small forks can be too noisy to show selection,
     so an interval must contain this estimate's own interval whatever a test finds.
 
     Returns:
