@@ -368,6 +368,7 @@ class OmittedTests(msgspec.Struct, frozen=True, kw_only=True):
 
     count: int
     share: float  # of the other run's weight; for means an upper bound
+    other_mean: float | None = None  # the other run's unweighted mean on them; None for means
     # Trivial bounds. No gate reads them, but the client of release 0.4.0 requires the field.
     worker_layout: WorkerLayout = WorkerLayout(largest_weight=1.0, largest_share=1.0)
 

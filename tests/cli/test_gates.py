@@ -400,8 +400,9 @@ def test_gate_counts_one_sided_tests_and_refuses_unrelated_ones(run_command, get
         "overlap.csv": dict(list(scores.items())[1:]) | {"new": 1},
     }
     whole, subset, other, overlap = (get_source(write_table(*item)) for item in tables.items())
-    for pair in [(subset, whole), (whole, subset)]:
-        gate = ["compare", *pair, "--at-least", -0.2]
+    run_command("compare", subset, whole, "--at-least", -0.2)  # The baseline fails those tests.
+    for arguments in [(subset, whole, "--at-most", 0.2), (whole, subset, "--at-least", -0.2)]:
+        gate = ["compare", *arguments]
         assert f"{subset} lacks 73 of the 200 tests" in run_command(*gate, exit_code=3).stdout
         run_command(*gate, "--allow-different-tests")
     gate = ["compare", other, whole, "--at-least", -0.2]

@@ -176,3 +176,22 @@ def test_comparison_covers_filled_omitted_tests(seed, convert):
     filled = (convert(fill_scores(nulls, value)) for value in RANGE)
     lowest, highest = (forkline.compare(item, baseline, score_range=RANGE) for item in filled)
     assert_covers_estimates(gated, lowest.difference, highest.difference)
+
+
+@pytest.mark.parametrize("omitted_count", [3, 30, 100])
+@pytest.mark.parametrize("baseline_rate", [0.1, 0.6])
+def test_omitted_tests_of_a_log_cost_about_as_much_as_failures(omitted_count, baseline_rate):
+    rng = random.Random(0)
+    a, b = (
+        {f"t{n}": int(rng.random() < rate) for n in range(500)} for rate in (0.7, baseline_rate)
+    )
+    kept = dict(list(a.items())[omitted_count:])
+    partial, failed, baseline = (
+        [{"worker_id": "w", "scores": scores}] for scores in (kept, dict.fromkeys(a, 0) | kept, b)
+    )
+    expected = forkline.compare(failed, baseline).interval.lower
+
+    lower = gate_difference(partial, baseline).interval.lower
+
+    assert lower == pytest.approx(expected, abs=0.005)
+    assert gate_difference(baseline, partial).interval.upper == pytest.approx(-lower)

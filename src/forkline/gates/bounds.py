@@ -258,18 +258,27 @@ def _move_bound(
     total_weight = 1.0  # of the present scores and of the parts that have added to them
     for part in parts:
         side, moves = part.side or 0, []
+        score_range = results[side].score_range
+        assert score_range
+        own_end = end ^ side  # The lowest scores of run B give the highest difference.
         if added_weight := part.added_weight / total_weight:
-            test_count = coarsest.test_count * (total_weight + part.added_weight)
+            test_count = min(item.test_count for item in designs) * (
+                total_weight + part.added_weight
+            )
             added = replace(
                 part, added_weight=added_weight, replaced_share=0.0, score_count=test_count
             )
-            distance, remaining = abs(limit - center), (1 - added.share) * margin
-            grown = _grow_margin(remaining, distance, added, coarsest, confidence)
+            distance = rms_distance = abs(limit - center)
+            if part.other_means and (other_range := results[1 - side].score_range):
+                # The other run is not at the opposite end, and its scores vary about their mean.
+                mean = part.other_means[1 - own_end]
+                distance = max(0.0, distance - abs(other_range[1 - own_end] - mean))
+                deviation = math.sqrt((mean - other_range[0]) * (other_range[1] - mean))
+                rms_distance = math.hypot(distance, deviation)
+            remaining = (1 - added.share) * margin
+            grown = _grow_margin(remaining, rms_distance, added, coarsest, confidence)
             moves.append((added.share * distance, grown, part.added_weight))
         if share := part.replaced_share:
-            score_range = results[side].score_range
-            assert score_range
-            own_end = end ^ side  # The lowest scores of run B give the highest difference.
             start = score_range[1 - own_end] if part.replaced_mean is None else part.replaced_mean
             distance = abs(score_range[own_end] - start)
             remaining = margin * (1 - share if part.is_spread_evenly and len(results) == 1 else 1)

@@ -31,6 +31,8 @@ class MissingPart:
     nominal_share: float  # of the planned scores, if each has the same weight
     score_count: float  # of the run that includes them
     added_weight: float = 0.0  # on new tests, relative to the weight of the present scores
+    # The lowest and the highest mean that the other run can have on the new tests, if it has them.
+    other_means: tuple[float, float] | None = None
     common_weight: float = 0.0  # of `added_weight`: on tests that the other run lacks too
     replaced_share: float = 0.0  # on reported tests, as a share of the completed estimate
     replaced_mean: float | None = None  # of the scores whose weight they take; None if unknown
@@ -96,7 +98,8 @@ class _RunCounts:
         # This run's tests, those of either run, and those over which the estimate is a mean.
         self._test_count = self.named_test_count = self._gated_test_count = self._design.test_count
         self._omitted_count, self._omitted_share, self._has_own_tests = 0, 0.0, False
-        self._is_paired = False
+        self._is_paired, self._other_result = False, evidence.results[-1 - side]
+        self._other_mean: float | None = None  # on the omitted tests
         if isinstance(evidence.document, Comparison):
             self._count_compared_tests(evidence.document)
 
@@ -106,6 +109,7 @@ class _RunCounts:
         omitted = comparison.omitted_by_a, comparison.omitted_by_b
         if own := omitted[side]:
             self._omitted_count, self._omitted_share = own.count, own.share
+            self._other_mean = own.other_mean
         own_count = other.count if (other := omitted[1 - side]) else 0
         if not self._is_scored:  # the design of means counts IDs of every kind
             self._test_count = counts.common + own_count
@@ -148,6 +152,20 @@ class _RunCounts:
         count = round(private_count * self._missing_count / self._result.worker_count)
         return min(count, self._omitted_count)
 
+    def _bound_other_mean(self, count: int) -> tuple[float, float] | None:
+        """Return `MissingPart.other_means` for any `count` of the omitted tests."""
+        other, mean = self._other_result, self._other_mean
+        if mean is None or not (other.score_range and count and self._is_paired):
+            return None
+        lowest, highest = other.score_range
+        # All null scores of the other run may be on these tests.
+        null_share = (other.missing_scores and other.missing_scores.share) or 0.0
+        slack = (highest - lowest) * null_share * get_design(other).test_count
+        return (
+            max(lowest, highest - ((highest - mean) * self._omitted_count + slack) / count),
+            min(highest, lowest + ((mean - lowest) * self._omitted_count + slack) / count),
+        )
+
     def bound_workers(self, other: "_RunCounts") -> MissingPart | None:
         """Give each missing worker the weight of the heaviest one that has reported."""
         if not (count := self._missing_count):
@@ -180,6 +198,9 @@ class _RunCounts:
             count / expected_count,
             self._design.pair_count * expected_count / self._result.worker_count,
             added_weight=added,
+            other_means=None
+            if common
+            else self._bound_other_mean(self._count_tests_of_missing_workers()),
             common_weight=common,
             replaced_share=replaced,
             replaced_mean=self._result.estimate if is_even else None,
@@ -198,7 +219,7 @@ class _RunCounts:
         description = f"{self._input.name} lacks {count:,} of the {self.named_test_count:,} tests"
         part = self.build_test_part(description, "--allow-different-tests", count)
         if self._is_scored:
-            return part
+            return replace(part, other_means=self._bound_other_mean(count))
         # In means, a test has the weight of all of its holders.
         share = max(part.nominal_share, self._omitted_share)
         return replace(part, added_weight=0.0, replaced_share=share)

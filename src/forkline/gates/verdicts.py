@@ -136,10 +136,13 @@ def _select_metric(
     comparison = replace(comparison, a=select_result(comparison.a), b=select_result(comparison.b))
     if is_headline:
         return comparison
+    omitted_by_a, omitted_by_b = comparison.omitted_by_a, comparison.omitted_by_b
     return replace(
         comparison,
         difference=item.difference,
         interval=item.interval,
         distribution_free_interval=None,
+        omitted_by_a=omitted_by_a and replace(omitted_by_a, other_mean=None),
+        omitted_by_b=omitted_by_b and replace(omitted_by_b, other_mean=None),
         filled_estimates=list(item.filled_estimates),
     )

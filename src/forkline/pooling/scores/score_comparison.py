@@ -129,14 +129,19 @@ def _find_omitted_tests(
     own: PooledRun, other: PooledMetric, named_count: int
 ) -> Rounds[OmittedTests | None]:
     """`named_count` is the number of tests for which both runs have a score."""
+    sample, totals = own.headline.design.sample, other.covered.fit.totals
+    if totals.test_count == named_count:
+        return None
     if own.headline.missing_scores:
         sample = own.headline.design.impute_scores(0.0).sample
-        [totals] = yield [TotalsQuery(replace(sample, other_grouping=other.design.sample.grouping))]
-        named_count = totals.test_count
-    test_count = other.covered.fit.test_count
-    if not (count := test_count - named_count):
+    [named] = yield [TotalsQuery(replace(sample, other_grouping=other.design.sample.grouping))]
+    if not (count := totals.test_count - named.test_count):
         return None
-    return OmittedTests(count=count, share=count / test_count)
+    total = totals.compute_mean() * totals.test_count
+    if named.test_count:
+        total -= (named.compute_mean(is_own=True) - named.compute_mean()) * named.test_count
+    mean = other.design.scale.clip(total / count)
+    return OmittedTests(count=count, share=count / totals.test_count, other_mean=mean)
 
 
 def _list_changed_tests(
