@@ -12,7 +12,7 @@ import forkline
 from calibration.gates import measure_pass_rate
 from forkline.gates.decision import evaluate_gate
 from tests.cli.test_gate_readings import client, create_run
-from tests.cli.test_gate_rule import BASELINE, BETTER, build_records
+from tests.cli.test_gate_rule import BASELINE, BETTER, build_records, convert_to_mean
 from tests.gates.builders import build_gate
 
 __all__ = ["client"]
@@ -86,6 +86,23 @@ def test_roster_shows_that_missing_workers_make_branch_sizes_informative(evaluat
         record["lineage"] = ["snapshot", f"fork-{index % 10 if index < 100 else 0}"]
     with pytest.raises(forkline.ConflictError, match="a branch's size predicts its score"):
         evaluate(records[:100], roster=build_roster(records), at_least=0.4)
+
+
+@pytest.mark.parametrize("has_all_workers", [False, True])
+def test_means_lack_what_their_roster_lists(evaluate, has_all_workers):
+    records = build_records(BETTER)
+    roster = build_roster(records)
+    further_ids = [f"w{index + 20 * (not has_all_workers)}" for index in range(4)]
+    roster += [{"worker_id": x, "tests": [f"{x}-{n}" for n in range(100)]} for x in further_ids]
+    report = evaluate(list(map(convert_to_mean, records)), roster=roster, at_least=0.3)
+    assert report.decision == "pass"
+    assert report.gate_interval.lower < 800 / 1400
+
+
+def test_worker_whose_trial_another_has_reported_is_not_missing(evaluate):
+    roster = [{"worker_id": "preempted", "trial": "0", "tests": list(BETTER)}]
+    records = [{"worker_id": "substitute", "trial": "0", "scores": BETTER}]
+    assert not evaluate(records, roster=roster, at_least=0.7).missing.parts
 
 
 def test_roster_leaves_a_winner_that_omits_a_few_shared_tests(evaluate):

@@ -9,7 +9,6 @@ from forkline.cli.result_views import NumberFormat, describe_fixed_tags, format_
 from forkline.gates.gate_schema import GateReport
 
 _VERBS = {"pass": "is", "fail": "is not", "inconclusive": "may or may not be"}
-_OUTCOMES = {"pass": "pass", "fail": "fail", "inconclusive": "be inconclusive"}
 
 
 def build_gate_fields(report: GateReport) -> dict[str, Any]:
@@ -70,7 +69,6 @@ def explain_decision(report: GateReport, names: Sequence[str]) -> list[str]:
     if report.new_values_decision and report.new_values_decision != report.decision:
         sentences.append(
             f"This decision is for {describe_fixed_tags(document.fixed_tags)}. For new values the "
-            f"gate would {_OUTCOMES[report.new_values_decision]}; to gate on those, pass "
-            "--cluster-by."
+            "gate would be inconclusive; to gate on those, pass --cluster-by."
         )
     return sentences + ([report.next_step.message] if report.next_step else [])

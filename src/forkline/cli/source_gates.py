@@ -79,12 +79,12 @@ def _compare_records(
 ) -> Comparison:
     from forkline.pooling.comparison import compare_stored
 
-    lacks_workers = any(source.completeness.missing_worker_count for source in sources)
+    expects_workers = any(source.completeness.expected_workers for source in sources)
     comparison = compare_stored(
         records[0],
         records[1],
         options,
-        needs_worker_layout=lacks_workers,
+        needs_worker_layout=expects_workers,
         rosters=[source.roster for source in sources],
     )
     return msgspec.structs.replace(

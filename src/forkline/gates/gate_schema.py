@@ -112,7 +112,7 @@ class NextStep(msgspec.Struct, frozen=True, kw_only=True):
     action: StepAction
     message: str
     expected_decision: Decision
-    option: str | None = None  # of "declare": the flag, with its value
+    option: str | None = None  # of "declare": the flag to pass, or to omit if it was given
     factor: float | None = None  # of the "add_" actions: the multiple of the present amount
 
 

@@ -12,11 +12,12 @@ from forkline.gates.bounds import GateInterval, compute_gate_interval
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions, NextStep
 
-# The field of `GateOptions`, and the condition under which the caller may set it.
-_DECLARATIONS = {
-    "assume_same_overlap": "the missing workers share tests as the others do",
-    "allow_different_tests": "the sides differ in their tests or attempts by design",
-}
+# A field of `GateOptions`, its value, and the condition under which the caller may set that.
+_DECLARATIONS = (
+    ("assume_same_overlap", True, "the missing workers share tests as the others do"),
+    ("allow_different_tests", True, "the sides differ in their tests or attempts by design"),
+    ("distribution_free", False, "no fork or shared ID can fail whole"),
+)
 _MAX_REPORTED_FACTOR = 100.0
 # The margin toward the nearer end of the range shrinks more slowly than the square root.
 _SIZE_HEADROOM_FACTOR = 1.1
@@ -24,16 +25,17 @@ _SIZE_HEADROOM_FACTOR = 1.1
 
 def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInterval) -> NextStep:
     """Return the next step of a gate that is inconclusive on `gated`."""
-    for name, condition in _DECLARATIONS.items() if gated.parts else ():
+    for name, value, condition in _DECLARATIONS:
         try:
             declared = compute_gate_interval(
-                evidence, msgspec.structs.replace(options, **{name: True})
+                evidence, msgspec.structs.replace(options, **{name: value})
             )
         except RunIncompleteError:
             continue
         if (decision := options.decide_interval(declared.interval)) != "inconclusive":
             option = "--" + name.replace("_", "-")
-            message = f"If {condition}, pass {option}: the gate would {decision}."
+            verb = "pass" if value else "omit"
+            message = f"If {condition}, {verb} {option}: the gate would {decision}."
             return NextStep(
                 action="declare", message=message, expected_decision=decision, option=option
             )
@@ -52,8 +54,8 @@ def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInte
         )
         return NextStep(action="rerun_missing", message=message, expected_decision="inconclusive")
     message = (
-        f"Rerun what is missing: if it scores as the rest does, the gate would {decision}. If the "
-        "cause is unrelated to the scores, pass --missing-score random"
+        f"Obtain the missing scores in a complete run: if they are like the rest, the gate would "
+        f"{decision}. If their cause is unrelated to the scores, pass --missing-score random"
     )
     if (share := max(gated.missing_shares)) > evidence.options.get_max_missing_share():
         message += f" --max-missing-share {math.ceil(100 * share - 1e-10) / 100:g}"
@@ -74,7 +76,7 @@ def _plan_larger_run(evidence: GateEvidence, options: GateOptions, gated: GateIn
         margin = interval.upper - estimate if bound > estimate else estimate - interval.lower
         ratio = max(ratio, margin / abs(bound - estimate) if bound != estimate else math.inf)
     results, factor = evidence.results, _SIZE_HEADROOM_FACTOR * ratio * ratio
-    needs_branches = any(
+    needs_branches = (options.distribution_free and interval != evidence.document.interval) or any(
         result.limiting_factor in ("few_branches", "fork_effects", "worker_disagreement")
         for result in results
     )
