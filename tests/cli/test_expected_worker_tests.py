@@ -66,12 +66,7 @@ def test_comparison_with_other_workers_covers_omitted_attempts(design):
 def test_few_omitted_attempts_leave_a_clear_winner(design):
     rng = random.Random(0)
     a, b = (generate_records(design, rate, rng) for rate in (0.85, 0.55))
-    assert (
-        gate_comparison(
-            omit_attempts(a, 1, 0.01, rng), omit_attempts(b, 1, 0.01, rng), repeats="planned"
-        ).lower
-        > 0
-    )
+    assert gate_comparison(omit_attempts(a, 1, 0.01, rng), omit_attempts(b, 1, 0.01, rng)).lower > 0
 
 
 def test_omitted_replica_weighs_more_than_a_new_test_below_a_mean_of_half():
