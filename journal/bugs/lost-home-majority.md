@@ -35,7 +35,7 @@ told the old processes of their successors. An open run's records had the rule f
 - Sealed results got 503, although 0.3.0 promises them with a damaged majority. So did all lists, and an operator could not back up before `accept-loss`.
 - Afterwards every sealed run of the group had a false `lost_disks` for good. Gates against old baselines needed `--allow-incomplete`, which waives real gaps too.
 
-**Still open.** In case 1 the run is served without its pin, deletion or late records, and without `lost_disks`; only retention keeps it. Take case 1 without the
+**Open in 0.4.0;** [later releases mark the runs](../cluster-identity.md). In case 1 the run is served without its pin, deletion or late records, and without `lost_disks`; only retention keeps it. Take case 1 without the
 change and the restore: C is stopped for a while, and A and B lose their disks. C's disk, etcd and the empty disks then have the same bits, and the sealed result
 is promised and complete. So any rule that refuses or marks the first state does so in the second.
 

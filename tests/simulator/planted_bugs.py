@@ -16,6 +16,7 @@ from forkline.metadata.registry import Registry
 from forkline.reduce.local_storage import LocalStorage
 from forkline.replication import quorum_reader
 from forkline.replication.archive_manager import ArchiveManager
+from forkline.replication.catch_up import CatchUp
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.quorum import Epochs
 from forkline.replication.reconciler import Reconciler
@@ -214,6 +215,11 @@ def ignore_lost_batches() -> Patch:
         return None if original(*arguments) is None else []
 
     return wrap_method(startup, "find_lost_entries", find_lost_entries)
+
+
+@register_bug
+def pass_readiness_without_archives() -> Patch:
+    return mock.patch.object(CatchUp, "is_caught_up", True)
 
 
 @register_bug

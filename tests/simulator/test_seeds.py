@@ -32,6 +32,7 @@ SEARCHED_BUGS = {
     "commit_independent_batches": ("kill_process", 3, "a part of a transaction"),
     "select_staged_batches": ("kill_process", 3, "that no client sent"),
     "repeat_changes": ("kill_process", 3, "took effect twice"),
+    "pass_readiness_without_archives": ("kill_reducer", 3, "no progress"),
     "remove_any_node": ("remove_majority", 4, "the status passes"),
 }
 # Each block of seeds must reach these, or the simulator has stopped testing them.
@@ -49,7 +50,7 @@ EXPECTED_EVENTS = (
         "write_backup -> ok",
         "get_status -> problems",
     ),
-    *("added", "retired", "destroyed", "offline"),
+    *("added", "retired", "destroyed", "offline", "rolling_replacement"),
 )
 
 

@@ -129,6 +129,10 @@ class LocalProcess:
         """Probe `ready_path` once."""
         return self._probe_health()[0] == http.client.OK
 
+    def read_refusal(self) -> bytes:
+        """Return why the process is not ready, which includes how much it has yet to copy."""
+        return self._probe_health()[1]
+
     def has_damaged_majority(self) -> bool:
         """Whether this node cannot become ready until an operator acts."""
         status, body = self._probe_health()
@@ -181,8 +185,9 @@ def wait_until_ready(processes: list[LocalProcess], *, allows_damage: bool = Fal
     """Wait until all of `processes` serve; fail as soon as one exits.
 
     With `allows_damage`, do not wait for a node that needs an operator, who needs the cluster up.
+    A new disk can take hours to fill, so the wait continues for as long as its refusal changes.
     """
-    deadline = time.monotonic() + READY_TIMEOUT_SECONDS
+    deadline, last_refusal = time.monotonic() + READY_TIMEOUT_SECONDS, b""
     for pending in processes:
         while not (pending.is_ready() or (allows_damage and pending.has_damaged_majority())):
             for process in processes:
@@ -191,7 +196,8 @@ def wait_until_ready(processes: list[LocalProcess], *, allows_damage: bool = Fal
                         ConfigurationError(f"{process.name} exited during start-up")
                     )
             if time.monotonic() > deadline:
-                raise pending.attach_log_tail(
-                    UnavailableError(f"{pending.name} is not ready after {READY_TIMEOUT_SECONDS} s")
-                )
+                if (refusal := pending.read_refusal()) == last_refusal:
+                    message = f"{pending.name} is not ready after {READY_TIMEOUT_SECONDS} s"
+                    raise pending.attach_log_tail(UnavailableError(message))
+                deadline, last_refusal = time.monotonic() + READY_TIMEOUT_SECONDS, refusal
             time.sleep(POLL_INTERVAL_SECONDS)

@@ -1,0 +1,56 @@
+# When a node is ready
+
+**Problem.** `/readyz` of 0.4.0 meant that a node counts toward every quorum: it had its metadata and its open runs. Archives are in no quorum, so a
+node on a new disk passed with none. An independent tester (a model) replaced three disks in turn, each once all nodes passed, and destroyed the
+records of 54 of 100 sealed runs. Another returned each node to an old copy of its directory, waited for `cluster status`, and lost 49 and 62
+of 100. The status took any batch of an archived stream for a whole copy, and a start for compared before its first poll.
+
+**Rule.** A node is ready only if stopping or wiping any one other node loses none of its data. It must also not flap under load, stay ready beside a dead peer,
+ignore an archive that nobody has, let a stopped cluster start, and cost nothing for each run at a probe.
+
+| Option | Outcome |
+|---|---|
+| Fail while `missing_archive_count` is above 0 | Not built. The count had the two holes above, rises whenever a replica lags, and stays above 0 on all nodes for one lost archive |
+| Use the cluster's health | Not built. One dead node would make all unready |
+| Wait once after the start, and stay ready | Not built. It misses a node that was paused or cut off, vanished files, and a lagging node whose peer dies |
+| Compare with etcd and all peers at every probe | Not built. It is exact, but a probe would wait 1 s for each silent peer, which is Kubernetes' default timeout. Clients probe too |
+| Track the missing streams, and ask in the background who holds them | Chosen: `replication/catch_up.py` |
+
+The rule alone would let a new disk pass while two peers hold its archives, and a rolling replacement would then stop only at the last copy. So
+what a catch-up finds must be copied, and only what the node misses later is judged by its number of holders.
+
+A peer that is down cannot say whether it holds an archive. Waiting for it deadlocks a start in order, and lets one archive that was lost long ago keep a
+restarted node unready. Not waiting lets a new disk pass while the last copy is on that peer. The disk's history decides: a flag in the header of its metadata is set with
+the first write to a partial table, and cleared after the catch-up, so it survives a restart in mid-copy.
+
+**Wrong guesses.** Each has a test in `tests/simulator/test_catch_up.py`.
+
+- Each node's own share seemed enough. Replacing nodes under new names lost the run, because a new node has no share yet. Asking peers whether they were unready left a
+  window of 0.5 s, which the test hit. The holder now reports an archive whose other replicas are removed.
+- A node that reached neither etcd nor a peer kept its verdict, and was ready at once after the partition.
+- A peer's unverified file counted as a copy. The restart of a node with a damaged file of a lost archive then made both other nodes unready.
+- The first node of a stopped cluster is ready for the 2 s in which refused connections are tolerated. With clients retrying, the catch-up used those up.
+- Pulling missed batches at the first listing, not the second, would save 1 s of a restart. It hid two planted bugs from their scripts, and was undone.
+
+The new timing also exposed an older race: a recovery of the metadata asked a node whether its disk was complete before that node had read the
+peer's entry that proves it old. The recovery then ended without a run.
+
+**Counting copies.** `under_replicated_run_count` ignored dead nodes. A scan when a node falls silent would read every run at the worst time, and a dictionary of runs would take
+an estimated 250 MB at 2.2 million. Each replica instead counts its runs by their set of groups, during the sweep that it makes anyway. The replicas report
+numbers and not IDs, so overlapping faults give a lower bound.
+
+**Measurements,** on a 32-core machine that other jobs shared; one trial each.
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| Three disks replaced in turn at `/readyz`; runs of 100 MB | 54 of 100 lost | 0 of 60 |
+| Three old copies in turn at `cluster status` | 49 and 62 of 100 lost | 0 of 100 |
+| Simulated rolling replacements under load | 10 of 40 seeds fail with the rule disabled | 0 of 300 |
+| Failed probes of healthy nodes at 15,000 records/s, while a peer restarts, dies and is wiped | | 0 of 1,663 |
+| The same in an overload: 25,000 offered to nodes of one core, 12,000 to 20,000 served | | 0 of 1,671 |
+| Ready after a restart, and on a new disk with 0.8 GB, at 15,000 records/s | | 4.1 s and 6.2 s |
+| Ready after a restart with 50,000 sealed and 50,000 deleted runs (`benchmarks.scenarios.stored_runs`) | 11.9 s | 12.4 s |
+
+**Cost.** A new disk is unready until it has all its archives. By its constants, the reconciler starts at most 512 copies a second, so 2.2 million small archives would take over an
+hour. A node that cannot reach etcd while its peers can is unready, although it serves open runs. A running node finds a dead peer after up to 4 s, and may be ready
+meanwhile with data that only one peer holds. Neither check reads archives, so corruption stays unknown until a scrub.
