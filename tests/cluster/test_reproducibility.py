@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,9 @@ from forkline.results import SCORE_METHOD_VERSION, Result
 from forkline.synthetic.generator import RecordGenerator
 from forkline.synthetic.workload import Workload
 from tests.cluster.helpers import get_statistics, wait_until
+from tests.pooling.scores.test_selection import draw_declared_run
 from tests.pooling.test_renamed_evidence import FORMS, draw_run
+from tests.pooling.undeclared.test_retry_bounds import draw_best_scores_so_far, draw_retried_errors
 
 
 def seal_while_killing_reducer(
@@ -111,3 +114,26 @@ def test_scored_run_ignores_order_partitions_and_a_killed_node(
             submit_shuffled(client, run_id, generator, seed, batch_size, kill_node_halfway)
             assert not cluster.nodes[0].is_running()
             assert get_statistics(client.seal(run_id)) == get_statistics(expected)
+
+
+def test_runs_with_retries_and_rosters_equal_offline_pooling(
+    start_cluster: Callable[..., LocalCluster],
+) -> None:
+    runs = [draw_declared_run(random.Random(seed)) for seed in range(9)]
+    for draw_records in draw_retried_errors, draw_best_scores_so_far:
+        runs.append((draw_records(np.random.default_rng(0))[0], []))
+
+    with forkline.Client(start_cluster().urls, timeout_seconds=120) as client:
+        for index, (records, roster) in enumerate(runs):
+            options = {
+                "missing_score": ["unknown", "random", 0][index % 3],
+                "roster": roster or None,
+            }
+            client.create_run(run_id := f"run-{index}", partition_count=2 + index % 4, **options)
+            client.submit_many(run_id, records[::-1] + records[:2])
+            result, expected = (
+                client.seal(run_id, allow_incomplete=True),
+                forkline.pool(records, **options),
+            )
+            assert get_statistics(result) == get_statistics(expected)
+            assert result.filled_estimates == expected.filled_estimates
