@@ -17,6 +17,8 @@ ResultWarning = Literal[
     "ambiguous_metric",  # records have several metrics, and no option says which is the headline
     "possible_worker_effects",  # workers without a lineage widen the interval by a quarter
     "informative_branch_size",  # a branch's size predicts its score
+    "outlying_fork",  # a branch differs from the others by more than `interval` assumes
+    "invalid_weights",  # the result has no statistics; see `weight_error`
     "unequal_repeats",  # some repeats do not count, because they may be retries of failures
     "undeclared_trials",  # records without `trial` and `retry` widen the interval by a quarter
 ]
@@ -212,6 +214,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     cluster_count: int | None = None  # with `cluster_by`
     tag_conflict_count: int = 0  # (test, tag) pairs with several values, of the options' tags
     undeclared_cluster_tag: str | None = None  # causes `missing_cluster_tag` without `cluster_by`
+    weight_error: str | None = None  # why the tests cannot have their declared weights
     # Of means: what narrows an interval that shared IDs of flat lists widen by a quarter.
     # It is no warning, because the client of 0.3.0 rejects a result with an unknown one.
     width_advice: str | None = None

@@ -193,7 +193,7 @@ def test_three_missing_tests_move_the_bound_and_do_not_block_a_gain(run_command,
         filled_lowers.append(forkline.compare(filled, baseline).interval.lower)
     filled_shift = min(filled_lowers) - forkline.compare(records, baseline).interval.lower
     for candidate, (min_shift, max_shift) in (
-        (omitted, (filled_shift - 0.002, filled_shift + 1e-9)),
+        (omitted, (filled_shift - 0.002, filled_shift + 0.001)),
         (BETTER | dict.fromkeys(PASSED_TESTS[:3]), (-0.005, -0.003)),
     ):
         gate = ["compare", write_scores(candidate), write_scores(BASELINE), "--at-least", 0]

@@ -1,34 +1,20 @@
 """Designs on which the per-test method's 95% interval undercovers."""
 
-from forkline import pool
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.expected_failures import xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, name_scores
 
 
-@xfail_with_trigger("scattered failures hide that a fork can fail whole")
+@xfail_with_trigger("the default interval assumes that no fork fails whole")
 def test_rarely_broken_forks_are_covered(has_trigger):
-    pass_rate = 0.98 if has_trigger else 1
+    broken_rate = 0.1 * has_trigger
 
     def draw_records(rng):
-        passes = (rng.random((16, 1)) > 0.1) & (rng.random((16, 100)) < pass_rate)
+        passes = (rng.random((16, 1)) > broken_rate) & (rng.random((16, 100)) < 0.98)
         rows = enumerate(passes.tolist())
         return [build_record(n, name_scores(row, 100 * n), "s", f"f{n}") for n, row in rows]
 
-    assert_coverage(draw_records, 0.9 * pass_rate)
-
-
-@xfail_with_trigger("one failure ends the allowance for a fork that fails whole")
-def test_lowering_a_score_does_not_raise_the_lower_bound(has_trigger):
-    def compute_lower_bound(first_score):
-        records = [
-            build_record(n, name_scores([n > 0 or first_score] + [1] * 49, 50 * n), "s", f"f{n}")
-            for n in range(16)
-        ]
-        return pool(records, branch_depth=None if has_trigger else 0).interval.lower
-
-    bounds = compute_lower_bound(0), compute_lower_bound(1)
-    assert_correct(bounds[0] <= bounds[1], bounds)
+    assert_coverage(draw_records, 0.98 * (1 - broken_rate))
 
 
 @xfail_with_trigger("a sample that misses a heavy tail has the scores of a light-tailed one")

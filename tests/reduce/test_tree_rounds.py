@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from forkline.errors import UnavailableError
 from forkline.pooling.index import selected_scores
 from forkline.pooling.pool import encode_records
-from forkline.pooling.scores import covered_fits, sample_fit
+from forkline.pooling.scores import covered_fits, fitting
 from forkline.reduce import dispatch, index_cache
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.tree import TreeNode
@@ -80,7 +80,7 @@ def test_failed_partition_is_not_retried_by_every_level(
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_documents_do_not_depend_on_passes_spills_or_pages_of_groups(tmp_path, monkeypatch, seed):
+def test_documents_do_not_depend_on_passes_spills_or_split_rounds(tmp_path, monkeypatch, seed):
     is_scored = seed < 2
     records = generate_clustered_records(seed) if is_scored else generate_records(60, seed=seed)
     cluster = ReduceCluster(tmp_path, records, reserved_disk_bytes=0)
@@ -101,7 +101,7 @@ def test_documents_do_not_depend_on_passes_spills_or_pages_of_groups(tmp_path, m
     monkeypatch.setattr(TreeNode, "_answer_own_partition", answer_and_evict)
     monkeypatch.setattr(IndexCache, "plan_partition_count", lambda *_: config["partition_count"])
     monkeypatch.setattr(index_cache, "CLOSED_STREAM_EXPIRY_SECONDS", 600)
-    monkeypatch.setattr(sample_fit, "_MAX_ROUND_BYTES", [50_000, 10_000][seed % 2])
+    monkeypatch.setattr(fitting, "_MAX_ROUND_BYTES", [50_000, 10_000][seed % 2])
     monkeypatch.setattr(covered_fits, "_MAX_FITTED_RECORD_COUNT", 500)
     monkeypatch.setattr(selected_scores, "_MIN_CACHE_BYTES", 0)
     monkeypatch.setattr(selected_scores, "_CACHE_BYTES_PER_LOG_BYTE", 0)
@@ -139,7 +139,7 @@ def test_round_begins_with_the_last_pass_of_the_previous_one(tmp_path, monkeypat
 
 
 def test_reply_above_the_frame_limit_is_computed_in_more_partitions(tmp_path, monkeypatch):
-    monkeypatch.setattr(peer_connection, "MAX_FRAME_BYTES", 40_000)
+    monkeypatch.setattr(peer_connection, "MAX_FRAME_BYTES", 64_000)
     cluster = ReduceCluster(tmp_path, generate_clustered_records(0))
     selection = cluster.select(partition_count=2, cluster_by="repo")
 

@@ -45,6 +45,11 @@ WARNINGS: dict[str, str] = {
         "some tests lack the tag of --cluster-by, and count as independent; without that option, a "
         "tag with many values widens the interval, unless you pass --cluster-by none"
     ),
+    "outlying_fork": (
+        "one fork differs from the others by more than the interval assumes, so forks may fail "
+        "whole; the distribution-free interval allows for that"
+    ),
+    "invalid_weights": "the tests cannot have the weights of --stratify-by or --weight-by",
     "missing_metric": "records have no score in this metric",
     "ambiguous_metric": "the records have several metrics; choose one with --metric",
     "possible_worker_effects": (

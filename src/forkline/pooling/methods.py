@@ -24,6 +24,7 @@ from forkline.pooling.scores.scored_run import (
     pool_metrics,
     pool_scores,
 )
+from forkline.pooling.scores.strata import find_weight_error
 from forkline.records.record_layout import DEFAULT_METRIC, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range
 from forkline.records.score_summary import select_default_metric
@@ -88,6 +89,9 @@ def check_metric(result: Result, message_prefix: str = "") -> None:
     """Raise `InvalidRequestError` if `result` has records but no metric to estimate."""
     if not result.record_count or result.estimate is not None:
         return
+    if result.weight_error:
+        field = result.weight_error.partition(" ")[0]
+        raise InvalidRequestError(message_prefix + result.weight_error, field=field)
     if "ambiguous_metric" in result.warnings:
         message = (
             f"metric is required, because {result.unscored_record_count} records have only a mean "
@@ -207,7 +211,7 @@ def _report_no_estimate(
     )
     is_ambiguous = unscored_count and _is_ambiguous(columns, options, metric)
     if has_scores and not is_ambiguous:
-        return None
+        return (yield from _report_invalid_weights(columns, options, metric, run))
     result = msgspec.structs.replace(
         build_empty_result(columns),
         method=METHOD_VERSION if unscored_count else SCORE_METHOD_VERSION,
@@ -223,6 +227,30 @@ def _report_no_estimate(
         summaries = {name: metrics[name].build_summary() for name in sorted(metrics)}
         result = msgspec.structs.replace(result, metrics=summaries)
     return result
+
+
+def _report_invalid_weights(
+    columns: RecordColumns, options: PoolingOptions, metric: str, run: ScoredRun | None
+) -> Rounds[Result | None]:
+    """Return a result without an estimate if the tests cannot have their declared weights."""
+    error = None
+    if run:
+        error = yield from find_weight_error(run.designs[metric].sample)
+    elif tag := options.stratify_by or options.weight_by:
+        error = (
+            f"{'stratify_by' if options.stratify_by else 'weight_by'} needs scores in every record,"
+            f" got {tag!r} for {columns.metrics.unscored_record_count} records without scores"
+        )
+    if not error:
+        return None
+    return msgspec.structs.replace(
+        build_empty_result(columns),
+        method=SCORE_METHOD_VERSION if run else METHOD_VERSION,
+        metric=metric,
+        warnings=("invalid_weights",),
+        weight_error=error,
+        unscored_record_count=columns.metrics.unscored_record_count,
+    )
 
 
 def _pool_by_test(run: ScoredRun) -> Rounds[PooledRun]:

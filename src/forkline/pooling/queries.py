@@ -57,6 +57,14 @@ class RecordColumns:
     with_placeholders: "RecordColumns | None" = None
     needs_worker_layout: bool = False  # the run expects workers, so it may lack some
 
+    def get_path(self, node: int) -> list[str]:
+        """Return the names from the root of the fork tree to `node`."""
+        names = []
+        while node > 0:
+            names.append(self.node_names[node])
+            node = int(self.node_parents[node])
+        return names[::-1]
+
 
 @dataclass(frozen=True)
 class OverlapQuery:

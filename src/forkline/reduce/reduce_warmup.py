@@ -46,6 +46,16 @@ def load_kernels() -> None:
         {"worker_id": "w", "scores": {str(n): n % 2 + gain for n in range(0, 40, 1 + bool(gain))}}
         for gain in (0, 0.25, 0.5)
     )
+    # Uneven workers, and clusters that divide their tests.
+    tags = {str(n): {"tag": str(n % 2)} for n in range(9)}
+    shards = [{str(n): n % 4 > 0 for n in tests} for tests in (range(2), range(2, 9))]
+    explain(
+        (
+            {"worker_id": str(w), "scores": scores, "tags": {test: tags[test] for test in scores}}
+            for w, scores in enumerate(shards)
+        ),
+        cluster_by="tag",
+    )
     explain([{"worker_id": "w", "scores": {"a": None}}], missing_score=0)
     # Three distinct records on the same tests are compared with a reference.
     explain({"worker_id": str(w), "scores": {str(n): n > w for n in range(8)}} for w in range(3))

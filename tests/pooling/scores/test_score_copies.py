@@ -103,7 +103,8 @@ def test_merged_record_with_more_tests_keeps_the_branches_of_its_parts():
     rng = np.random.default_rng(0)
     records = design.draw_records(rng, design.draw_test_effects(rng))
     scores = {test: score for item in records for test, score in item["scores"].items()}
-    without_last_branch = [*records[:-6], build_record("merged", scores, "snapshot", "setup")]
+    merged = build_record("merged", scores, "snapshot", "setup", evidence=records[0]["evidence"])
+    without_last_branch = [*records[:-6], merged]
     interval, parts_interval = pool(without_last_branch).interval, pool(records[:-6]).interval
     declared = pool([record | {"trial": "0"} for record in without_last_branch]).interval
     assert get_width(parts_interval) <= get_width(interval)

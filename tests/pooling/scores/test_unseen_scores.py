@@ -9,15 +9,18 @@ from tests.pooling.scores.score_builders import build_record, name_scores
 
 
 @pytest.mark.parametrize("depth", [0, 1, 2])
-def test_no_failure_in_few_branches_is_as_certain_as_that_many_tests(depth):
+@pytest.mark.parametrize(("count", "field"), [(7, "interval"), (16, "distribution_free_interval")])
+def test_no_failure_in_few_branches_is_as_certain_as_that_many_tests(depth, count, field):
     records = [
-        build_record(n, name_scores([1] * 50, 50 * n), *["s", f"f{n}"][:depth]) for n in range(16)
+        build_record(n, name_scores([1] * 50, 50 * n), *["s", f"f{n}"][:depth])
+        for n in range(count)
     ]
 
     result, as_shards = pool(records), pool(records, branch_depth=0)
 
-    assert result.interval.lower == pytest.approx(stats.binomtest(16, 16).proportion_ci().low)
-    assert as_shards.interval.lower == pytest.approx(stats.binomtest(800, 800).proportion_ci().low)
+    expected = stats.binomtest(count, count).proportion_ci().low
+    assert getattr(result, field).lower == pytest.approx(expected, abs=1e-4)
+    assert as_shards.interval.lower == pytest.approx(expected ** (1 / 50))
 
 
 def test_interval_covers_the_mean_of_few_log_normal_costs():
@@ -40,4 +43,4 @@ def test_comparison_allows_for_an_unseen_group_that_fails_whole(depth, options, 
 
     assert compare(build_run(0), build_run(6), **options).verdict == "inconclusive"
     assert compare(build_run(6), build_run(0), **options).verdict == "inconclusive"
-    assert compare(build_run(20), build_run(26), **options).verdict != "inconclusive"
+    assert compare(build_run(60), build_run(66), **options).verdict != "inconclusive"

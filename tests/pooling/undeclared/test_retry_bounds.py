@@ -61,7 +61,7 @@ def test_retried_run_covers_the_interval_of_its_first_attempts(rule, sender):
 
     result = pool(build_attempts(passes, RETRY_RULES[rule](passes), sender))
 
-    assert result.interval.lower <= first.interval.lower
+    assert result.interval.lower <= first.interval.lower + 1e-12
     assert result.interval.upper >= first.interval.upper
     assert result.estimate_range[0] == pytest.approx(first.estimate, abs=0.02)
     assert "undeclared_trials" in result.warnings

@@ -10,8 +10,10 @@ from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index.cell_access import (
     GROUP_COUNT,
     WORKER_COUNT,
+    find_run_end,
     is_at_mean,
     load_group,
+    load_weights,
 )
 from forkline.pooling.scores import moment_queries as queries
 
@@ -101,93 +103,220 @@ def sum_tests(
     return test_count, shared_count, worker_sum, max_worker_count
 
 
+@compile_inline_helper
+def _get_weight(weights: Any, index: Any) -> Any:
+    """`weights` is empty if all tests have the weight 1."""
+    return weights[index] if len(weights) else 1.0
+
+
 @compile_kernel
-def sum_residuals(
-    is_selected: Any, columns: Any, scales: Any, sums: Any, cluster_sums: Any
-) -> None:
-    """Fill `Moments.test_sums` and `cluster_sums`. `clusters` is empty or -1 without a cluster."""
-    values, holders, clusters = columns
-    mean, inverse_unit, scale, worker_scale = scales
-    total = squares = cubes = weighted_total = shared_total = shared_squares = 0
+def sum_residuals(is_selected: Any, columns: Any, centering: Any, sums: Any) -> None:
+    """Fill `TestMoments.sums`. `centering` is (mean, own mean, inverse unit, scale)."""
+    values, weights, holders = columns
+    mean, _, inverse_unit, scale = centering
+    weight_sum = weight_squares = weight_fourths = squares = cubes = fourths = 0
+    weighted_total = shared_total = shared_squares = 0
     for test in range(len(values)):  # the sums stay in vector registers
-        residual = ((values[test] if is_selected[test] else mean) - mean) * inverse_unit
+        weight = _get_weight(weights, test) * is_selected[test]
+        residual = weight * ((values[test] if is_selected[test] else mean) - mean) * inverse_unit
         square, worker_count = residual * residual, holders[test, WORKER_COUNT]
         fixed_residual, fixed_square = int(residual * scale), int(square * scale)
-        total, squares = total + fixed_residual, squares + fixed_square
+        weight_sum += int(weight * scale)
+        weight_squares += int(weight * weight * scale)
+        weight_fourths += int(weight * weight * weight * weight * scale)
+        squares += fixed_square
         cubes += int(square * residual * scale)
-        weighted_total += int(residual * worker_scale) * worker_count
+        fourths += int(square * square * scale)
+        weighted_total += fixed_residual * worker_count
         shared_total += fixed_residual if worker_count > 1 else 0
         shared_squares += fixed_square if worker_count > 1 else 0
+    sums[queries.WEIGHT_SQUARES], sums[queries.WEIGHT_FOURTH_POWERS] = (
+        weight_squares,
+        weight_fourths,
+    )
+    sums[queries.TEST_WEIGHT], sums[queries.FOURTH_POWERS] = weight_sum, fourths
     sums[queries.SQUARES], sums[queries.CUBES] = squares, cubes
     sums[queries.WORKER_WEIGHTED_SUM] = weighted_total
     sums[queries.SHARED_SUM], sums[queries.SHARED_SQUARES] = shared_total, shared_squares
-    for test in range(len(clusters)):
-        if is_selected[test] and clusters[test] >= 0:
-            residual = (values[test] - mean) * inverse_unit
-            cluster_sums[clusters[test]] += int(residual * scale)
-            total, squares = (
-                total - int(residual * scale),
-                squares - int(residual * residual * scale),
-            )
-    sums[queries.UNCLUSTERED_SUM], sums[queries.UNCLUSTERED_SQUARES] = total, squares
 
 
 @compile_kernel
-def sum_shifts(
-    cells: Any, columns: Any, groups: Any, scales: Any, sums: Any, scratch: Any, blocks: Any
-) -> int:
-    """Fill `Moments.group_sums`, and a row of `blocks` for each cluster of each group.
+def fill_histogram(is_selected: Any, values: Any, scales: Any, scratch: Any, counts: Any) -> None:
+    """Add each selected value to the two points around it, so that its mean is kept.
 
-    Deleting a group shifts the mean of a test that others hold too, and removes a private test. A
-    score that at most `max_copy_counts` groups have alike is private to each, because any of them
-    may be its origin. SHIFT_SQUARES has only the tests without a cluster. Returns the block count.
+    The points are the floats with HISTOGRAM_MANTISSA_BITS, so the bits of a distance give its
+    index. `scales` is (lowest score, highest score, fixed-point scale). `scratch` has one float.
     """
-    means, values, holders, clusters = columns
-    max_copy_counts, group_scales = groups
-    mean, inverse_unit, private_square_factor = scales
-    last_blocks, block_count = scratch, 0
+    lowest, highest, scale = scales
+    factor, bits = (1 - 2 * queries.HISTOGRAM_OFFSET), scratch.view(np.int64)
+    shift = 52 - queries.HISTOGRAM_MANTISSA_BITS
+    scratch[0] = queries.HISTOGRAM_OFFSET
+    first_bits = bits[0]
+    for test in range(len(values)):
+        if is_selected[test]:
+            below, above = values[test] - lowest, highest - values[test]
+            distance = max(0.0, min(below, above)) / (highest - lowest)
+            scratch[0] = min(0.5, distance * factor + queries.HISTOGRAM_OFFSET)
+            index, step = (bits[0] - first_bits) >> shift, 1
+            inner_count = int((bits[0] & ((1 << shift) - 1)) * (scale / (1 << shift)))
+            if above < below:
+                index, step = 2 * queries.HISTOGRAM_MIDDLE - index, -1
+            counts[index] += int(scale) - inner_count
+            counts[index + step] += inner_count
+
+
+@compile_kernel
+def sum_by_label(is_selected: Any, columns: Any, centering: Any, sums: Any) -> None:
+    """Fill the answer to `TagSumsQuery`. A test without the tag has the label -1."""
+    values, weights, own_values, labels = columns
+    mean, own_mean, inverse_unit, scale = centering
+    for test in range(len(values)):
+        if not is_selected[test]:
+            continue
+        weight, column = _get_weight(weights, test), labels[test] if labels[test] >= 0 else -2
+        residual = weight * (values[test] - mean) * inverse_unit
+        own_residual = weight * (own_values[test] - own_mean) * inverse_unit
+        for row, term in enumerate((weight, residual, own_residual)):
+            sums[row, column] += int(term * scale)
+            sums[row, -1] += int(term * term * scale) if column < 0 else 0
+
+
+@compile_kernel
+def sum_branches(
+    cells: Any, columns: Any, max_copy_counts: Any, centering: Any, sums: Any
+) -> tuple[int, int, float]:
+    """Fill `GroupMoments.sums` for a `BranchMomentsQuery`, and return its other fields.
+
+    Deleting a group shifts the mean of a test that others hold too, and removes a private test.
+    """
+    values, weights, means, holders = columns
+    mean, own_mean, inverse_unit, scale = centering
+    cell_squares, noise_squares, max_cell_weight = 0, 0, 0.0
     for group in range(len(cells[3])):
-        scale, first_block = group_scales[group], block_count
-        max_copy_count = max_copy_counts[group]
-        shift_sum = square_sum = weight_sum = private_count = 0
-        keys, cell_values = load_group(cells, group)
+        weight_sum = residual_sum = own_sum = shift_sum = shift_squares = private_weight = 0
+        (keys, cell_values), max_copy_count = load_group(cells, group), max_copy_counts[group]
         for cell in range(np.uint64(len(keys))):
             intrinsics.prefetch(holders, _get_later_key(keys, cell) * holders.shape[1])
             intrinsics.prefetch(values, _get_later_key(keys, cell))
             key = keys[cell]
-            holder_count = holders[key, GROUP_COUNT]
-            is_private = holder_count <= max_copy_count and (
+            holder_count, weight = holders[key, GROUP_COUNT], _get_weight(weights, key)
+            residual = (values[key] - mean) * inverse_unit
+            distance = (cell_values[cell] - means[key]) * inverse_unit
+            if holder_count <= max_copy_count and (
                 holder_count == 1 or is_at_mean(cell_values[cell], means[key])
-            )
-            if is_private:
-                shift = (values[key] - mean) * inverse_unit
-                square = shift * shift * private_square_factor
-                private_count += 1
+            ):
+                shift = weight * residual
+                private_weight += int(weight * scale)
             else:
-                factor, weight = _compute_shift_factors(holder_count)
-                shift = (cell_values[cell] - means[key]) * inverse_unit * factor
-                square = shift * shift
-                weight_sum += int(weight * scale)
+                ratio = weight / (np.float64(holder_count) * (holder_count - 1))
+                shift, weight = ratio * holder_count * distance, ratio * (holder_count - 1)
+            fixed_weight = weight * scale
+            weight_sum += int(fixed_weight)
+            residual_sum += int(fixed_weight * (residual + distance))
+            own_sum += int(fixed_weight * ((cell_values[cell] - own_mean) * inverse_unit))
             shift_sum += int(shift * scale)
-            if len(clusters) == 0 or clusters[key] < 0:
-                square_sum += int(square * scale)
+            shift_squares += int(shift * shift * scale)
+            cell_squares += int(fixed_weight * weight)
+            noise = residual * residual + distance * distance
+            noise_squares += int(fixed_weight * weight * noise)
+            max_cell_weight = max(max_cell_weight, weight)
+        totals = weight_sum, residual_sum, own_sum, shift_sum, shift_squares, private_weight
+        for row, total in enumerate(totals):
+            sums[row, group] = total
+    return cell_squares, noise_squares, max_cell_weight
+
+
+@compile_kernel
+def sum_parts(
+    cells: Any, part_branches: Any, columns: Any, centering: Any, scratch: Any, sums: Any
+) -> None:
+    """Fill `GroupMoments.sums` for a `FactorMomentsQuery`.
+
+    `scratch` is (slots, cell weights). The first starts with two zeros for each key. The
+    second is empty, or gets the weight w s of each cell in the order of the parts.
+    """
+    values, weights, means, holders = columns
+    mean, own_mean, inverse_unit, scale = centering
+    (branch_slots, cell_weights), start, cell_count = scratch, 0, 0
+    while start < len(part_branches):
+        end = find_run_end(part_branches, start)
+        for part in range(start, end):
+            keys, slots = load_group(cells, part)[0], load_weights(cells, part)
+            for cell in range(len(keys)):
+                state = branch_slots[keys[cell]]  # the branch's slots, and its last part
+                state[0], state[1] = slots[cell] + state[0] * (state[1] == end), end
+        for part in range(start, end):
+            (keys, cell_values), slots = load_group(cells, part), load_weights(cells, part)
+            weight_sum = residual_sum = own_sum = 0
+            for cell in range(len(keys)):
+                key = keys[cell]
+                divisor = branch_slots[key, 0] * holders[key, GROUP_COUNT]
+                weight = _get_weight(weights, key) * slots[cell] / divisor
+                residual = (values[key] - mean + (cell_values[cell] - means[key])) * inverse_unit
+                weight_sum += int(weight * scale)
+                residual_sum += int(weight * scale * residual)
+                own_sum += int(weight * scale * ((cell_values[cell] - own_mean) * inverse_unit))
+                if len(cell_weights):
+                    cell_weights[cell_count + cell] = weight
+            cell_count += len(keys)
+            for row, total in enumerate((weight_sum, residual_sum, own_sum)):
+                sums[row, part] = total
+        start = end
+
+
+@compile_kernel
+def sum_part_noise(
+    cells: Any, order: Any, columns: Any, centering: Any, scratch: Any
+) -> tuple[int, int, float]:
+    """Merge the cells of each group's parts, and return the last three fields of `GroupMoments`.
+
+    `order` has the parts sorted by group, their groups, and the index of the first cell of each.
+    `scratch` is (two zeros for each key, the cell weights of `sum_parts`, room for the keys).
+    """
+    (parts, groups, cell_starts), (values, _, means, _) = order, columns
+    (mean, _, inverse_unit, scale), (totals, cell_weights, group_keys) = centering, scratch
+    cell_squares, noise_squares, max_cell_weight, start = 0, 0, 0.0, 0
+    while start < len(parts):
+        end, key_count = find_run_end(groups, start), 0
+        for index in range(start, end):
+            keys, cell_values = load_group(cells, parts[index])
+            for cell in range(len(keys)):
+                key, weight = keys[cell], cell_weights[cell_starts[index] + cell]
+                group_keys[key_count] = key
+                key_count += totals[key, 0] == 0 < weight
+                totals[key, 0] += weight
+                totals[key, 1] += weight * ((cell_values[cell] - means[key]) * inverse_unit)
+        for key in group_keys[:key_count]:
+            weight, distance = totals[key, 0], totals[key, 1]
+            residual = weight * ((values[key] - mean) * inverse_unit)
+            cell_squares += int(weight * weight * scale)
+            noise_squares += int((residual * residual + distance * distance) * scale)
+            max_cell_weight, totals[key, 0], totals[key, 1] = max(max_cell_weight, weight), 0, 0
+        start = end
+    return cell_squares, noise_squares, max_cell_weight
+
+
+@compile_kernel
+def sum_joint_weights(cells: Any, columns: Any, scale: float, last_rows: Any, rows: Any) -> int:
+    """Write a key and a weight to `rows` for each label of each group, and return their number.
+
+    It returns -1 if they do not fit. `last_rows` has a zero for each label.
+    """
+    weights, holders, labels = columns
+    row_count = 0
+    for group in range(len(cells[3])):
+        first_row = row_count
+        keys, _ = load_group(cells, group)
+        for key in keys:
+            label = labels[key]
+            if label < 0:
                 continue
-            if last_blocks[clusters[key]] <= first_block:  # one more than the cluster's last block
-                blocks[block_count, 0] = group * len(last_blocks) + clusters[key]
-                blocks[block_count, 1] = blocks[block_count, 2] = 0
-                block_count += 1
-                last_blocks[clusters[key]] = block_count
-            blocks[last_blocks[clusters[key]] - 1, 1] += int(shift * scale)
-            blocks[last_blocks[clusters[key]] - 1, 2] += is_private
-        sums[queries.SHIFT_SUM, group], sums[queries.SHIFT_SQUARES, group] = shift_sum, square_sum
-        sums[queries.SHARED_WEIGHT, group] = weight_sum
-        sums[queries.PRIVATE_COUNT, group] = private_count
-    return block_count
-
-
-@compile_inline_helper
-def _compute_shift_factors(holder_count: Any) -> tuple[float, float]:
-    """Return a shared test's shift for each unit of a cell's deviation, and the cell's weight."""
-    other_count = holder_count - 1
-    ratio = 1 / (np.float64(holder_count) * other_count)
-    return ratio * holder_count, ratio * other_count
+            if last_rows[label] <= first_row:  # one more than the index of the label's last row
+                if row_count == len(rows):
+                    return -1
+                rows[row_count, 0], rows[row_count, 1] = group * len(last_rows) + label, 0
+                row_count += 1
+                last_rows[label] = row_count
+            weight = _get_weight(weights, key) / holders[key, GROUP_COUNT]
+            rows[last_rows[label] - 1, 1] += int(weight * scale)
+    return row_count

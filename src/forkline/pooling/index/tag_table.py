@@ -1,6 +1,8 @@
 """The tags of one partition's tests, as a chosen set of records gives them."""
 
+import contextlib
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import msgspec
@@ -54,6 +56,15 @@ class TagColumn:
         _move_values(data, value_spans, values)
         conflict_count = int(np.count_nonzero(has_conflict))
         return cls(hashes, values, value_spans, text_codes.take(texts), conflict_count)
+
+    @cached_property
+    def numbers(self) -> Array:
+        """The number that each value spells, or NaN."""
+        data, numbers = self.data.tobytes(), np.full(len(self.hashes), np.nan)
+        for code, (start, end) in enumerate(self.spans.tolist()):
+            with contextlib.suppress(ValueError):
+                numbers[code] = float(data[start:end])
+        return numbers
 
     def find_keys(self, value: str) -> Array:
         """Return whether each key has `value`."""

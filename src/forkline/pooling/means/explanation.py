@@ -66,7 +66,7 @@ def _describe_branches(
         margins = Margins(min(margin, estimate - lowest), min(margin, highest - estimate))
         branches.append(
             Branch(
-                path=get_path(columns, int(fit.branch_nodes[branch])),
+                path=columns.get_path(int(fit.branch_nodes[branch])),
                 record_count=int(record_counts[branch]),
                 estimate=estimate,
                 interval=build_interval(estimate, margins, confidence),
@@ -96,12 +96,3 @@ def _list_influential_records(columns: RecordColumns, fit: Fit) -> list[Influent
 
 def _find_largest(values: Floats, count: int) -> list[int]:
     return [int(index) for index in np.argsort(-values, kind="stable")[:count]]
-
-
-def get_path(columns: RecordColumns, node: int) -> list[str]:
-    """Return the names from the root of the fork tree to `node`."""
-    names = []
-    while node > 0:
-        names.append(columns.node_names[node])
-        node = int(columns.node_parents[node])
-    return names[::-1]

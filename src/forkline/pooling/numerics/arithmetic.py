@@ -5,6 +5,7 @@ Distribution functions depend on the platform's math library in their last bits,
 evaluated on scalars and rounded to fewer bits.
 """
 
+import functools
 import math
 
 import numpy as np
@@ -122,12 +123,28 @@ def round_quantile(value: float) -> float:
     return math.ldexp(math.ceil(math.ldexp(mantissa, _QUANTILE_BITS)), exponent - _QUANTILE_BITS)
 
 
+@functools.lru_cache(maxsize=1024)
 def compute_critical_value(confidence: float, degrees_of_freedom: float = math.inf) -> float:
     """Return the two-sided critical value of Student's t, or of the normal distribution."""
     tail = (1 - confidence) / 2
     if degrees_of_freedom > _MAX_DEGREES_OF_FREEDOM:
         return round_quantile(abs(float(special.ndtri(tail))))
     return round_quantile(abs(float(special.stdtrit(degrees_of_freedom, tail))))
+
+
+def compute_normal_quantile(probability: float) -> float:
+    """Return the probit of `probability`. It is finite at 0 and 1."""
+    return round_quantile(float(special.ndtri(min(max(probability, 2**-53), 1 - 2**-53))))
+
+
+def compute_normal_probability(quantile: float) -> float:
+    """Return the normal distribution function at `quantile`."""
+    return round_quantile(float(special.ndtr(quantile)))
+
+
+def compute_unseen_share(confidence: float, count: float) -> float:
+    """Return the upper bound on the probability of an event that none of `count` draws showed."""
+    return round_quantile(-math.expm1(math.log((1 - confidence) / 2) / count))
 
 
 def compute_inflation(degrees_of_freedom: float) -> float:

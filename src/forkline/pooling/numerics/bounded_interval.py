@@ -44,8 +44,8 @@ def compute_bounded_interval(
     if variance > 0 and 0 < mean < 1:
         count = min(count, mean * (1 - mean) / variance)
     tail = (1 - confidence) / 2
-    lower = _compute_lower_bound(mean, variance, count, tail)
-    upper = 1 - _compute_lower_bound(1 - mean, variance, count, tail)
+    lower = compute_lower_bound(mean, variance, count, tail)
+    upper = 1 - compute_lower_bound(1 - mean, variance, count, tail)
     return min(lower, mean), max(upper, mean)
 
 
@@ -79,7 +79,8 @@ def compute_skewed_margins(
     return (0.0, distance) if side else (distance, 0.0)
 
 
-def _compute_lower_bound(mean: float, variance: float, count: float, tail: float) -> float:
+def compute_lower_bound(mean: float, variance: float, count: float, tail: float) -> float:
+    """Return the lower bound of `compute_bounded_interval` that misses with the rate `tail`."""
     # Of one score. The second term is the largest variance that scores with this mean can have.
     score_variance = min(count * variance, mean * (1 - mean))
     beta_mean = count * mean / (count + 1)

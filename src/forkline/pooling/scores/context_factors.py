@@ -1,4 +1,8 @@
-"""Arranges the records that share a prompt, an observation or a base model into factors."""
+"""Arranges the records that share a prompt, an observation or a base model into factors.
+
+The IDs alone give the factors. One is *ambiguous* if the IDs may have its sets by chance, or if
+they may be the tests' own inputs. Its term is scaled by the size of its effects, and only widens.
+"""
 
 import math
 from dataclasses import replace
@@ -15,7 +19,7 @@ from forkline.pooling.scores.factors import Factor, RecordSet, rate_minority
 from forkline.pooling.scores.input_sets import (
     classify_holder_sets,
     find_shard_sets,
-    has_heterogeneous_sets,
+    rate_heterogeneity,
 )
 from forkline.pooling.scores.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
@@ -30,7 +34,7 @@ from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFI
 
 _CONTEXT_KINDS = sorted({*KIND_MASKS.values(), UNSPECIFIED_KIND_MASK} - {TEST_CASE_MASK})
 # Among observations that are listed by test, a setting is one that divides nearly all records.
-# If none does, but the records differ by more than their tests explain, fewer records suffice.
+# If none does, one that divides fewer records is ambiguous.
 _MIN_DIVIDED_SHARE, _MIN_DIFFERING_SHARE = 0.9, 0.4
 # The search for divisions reads this many sets of each record, or more within the limit for all.
 _MIN_SEARCHED_SET_COUNT, _MAX_SEARCHED_SET_COUNT, _MAX_MEMBER_COUNT = 32, 512, 2**18
@@ -60,22 +64,26 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
         # The hashes order equally even sets, so they must not depend on record IDs.
         query = replace(query, ranks=(yield from records.rank_records(metric)))
         setting_labels, ambiguous_labels, test_sets = yield from _list_sets(records, query)
-    rows = yield from _arrange_ambiguous_sets(records, query, ambiguous_labels, test_sets)
+    rows, ambiguous_rows = yield from _arrange_ambiguous_sets(
+        records, query, ambiguous_labels, test_sets
+    )
+    rated_rows = [(row, _rate_sets(records, metric, row)) for row in ambiguous_rows]
     if len(setting_labels):
         labels, shares = yield from _rank_sets(records, query, setting_labels)
         rows += _arrange_sets(labels * (shares >= FULL_CONTEXT_SHARE))
         partial_rows = _arrange_sets(labels * (shares < FULL_CONTEXT_SHARE))
         rows += filter(_divides_records, partial_rows)
         if labels[:, 1].any():
-            covers = yield from _find_covers(records, query, setting_labels, labels)
-            for cover in covers:
-                if not any(_have_equal_groups(cover, row) for row in rows):
-                    rows.append(cover)
-            has_full_cover = any(np.bincount(cover)[cover].min() > 1 for cover in covers)
-            if not has_full_cover and _select_differing(records, metric, [np.arange(len(labels))]):
-                rows += filter(_divides_some_records, partial_rows)
+            covers, rated_covers = yield from _find_covers(records, query, setting_labels, labels)
+            rows += [x for x in covers if not any(_have_equal_groups(x, row) for row in rows)]
+            rated_rows += rated_covers
+            if not any(np.bincount(cover)[cover].min() > 1 for cover in covers):
+                rating = _rate_sets(records, metric, np.arange(len(labels)))
+                rated_rows += [(row, rating) for row in partial_rows if _divides_some_records(row)]
     factors, has_local_setting = [], None
-    for row in rows:
+    for row, rating in [*((row, 1.0) for row in rows), *rated_rows]:
+        if not rating:
+            continue
         # An ID that only a few records lack is common to the run, unless they have another one.
         has_several_sets = len(np.unique(row[row > 0])) > 1
         relevance = 1.0 if has_several_sets else rate_minority(row, records.test_counts)
@@ -84,7 +92,7 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
                 has_local_setting = yield from _find_local_settings(records, query, setting_labels)
             relevance = 1.0 if has_local_setting[row == 0].any() else relevance
         if relevance:
-            factors.append(records.build_factor("context", row, relevance))
+            factors.append(records.build_factor("context", row, relevance * rating))
     return factors
 
 
@@ -141,38 +149,36 @@ def _divides_some_records(row: Integers) -> bool:
 
 def _arrange_ambiguous_sets(
     records: RecordSet, query: HolderSetsQuery, labels: Integers, test_sets: KeyedSums
-) -> Rounds[list[Integers]]:
-    """Return the factors of the sets with `labels` that are shards, or that differ in score."""
+) -> Rounds[tuple[list[Integers], list[Integers]]]:
+    """Return the factors of the sets with `labels` that are shards, and those of the others."""
     if not len(labels):
-        return []
+        return [], []
     labels, _ = yield from _rank_sets(records, query, labels)
     shard_labels = find_shard_sets(np.nonzero(labels)[0], labels[labels > 0], test_sets)
     is_shard = np.isin(labels, shard_labels) & bool(query.kind & SETTING_KINDS)
-    rows = _arrange_sets(labels * ~is_shard)
-    return _arrange_sets(labels * is_shard) + _select_differing(records, query.metric, rows)
+    return _arrange_sets(labels * is_shard), _arrange_sets(labels * ~is_shard)
 
 
-def _select_differing(records: RecordSet, metric: str, factors: list[Integers]) -> list[Integers]:
-    """Return the `factors` whose sets differ in score."""
-    if not factors:
-        return []
+def _rate_sets(records: RecordSet, metric: str, row: Integers) -> float:
+    """Return the weight of an ambiguous factor, which has the set `row` of each record."""
     column = records.columns.metrics.by_name[metric]
     _, rows, column_rows = np.intersect1d(records.positions, column.positions, return_indices=True)
     estimates = column.compute_estimates()[column_rows]
     variances = 1 / column.compute_precisions(0, first_only=False)[column_rows]
-    return [row for row in factors if has_heterogeneous_sets(row[rows], estimates, variances)]
+    return rate_heterogeneity(row[rows], estimates, variances)
 
 
 def _find_covers(
     records: RecordSet, query: HolderSetsQuery, all_labels: Integers, labels: Integers
-) -> Rounds[list[Integers]]:
-    """Return the factors in which nearly every record has a set. `labels` is from `_rank_sets`.
+) -> Rounds[tuple[list[Integers], list[tuple[Integers, float]]]]:
+    """Return the factors in which nearly every record has a set, and ambiguous ones with a weight.
 
-    Other IDs can displace the sets of such a factor from `labels`, or from the greedy packing.
+    Other IDs can displace the sets of such a factor from `labels`, the answer of `_rank_sets`, or
+    from the greedy packing.
     """
     record_count = len(labels)
     if record_count <= (100 * len(all_labels) ** 2).bit_length():
-        return []  # two of so many sets can be complements by chance
+        return [], []  # two of so many sets can be complements by chance
     if labels[:, -1].any():
         set_count = min(
             max(_MIN_SEARCHED_SET_COUNT, _MAX_MEMBER_COUNT // record_count),
@@ -183,11 +189,14 @@ def _find_covers(
     flags = np.zeros((2, len(all_labels)), np.bool_)
     covers = _search_covers(labels[:, :_MIN_SEARCHED_SET_COUNT], record_count, flags)
     # Among more sets, or without some records, many divisions arise by chance.
+    # The effects of the sets that are found make those of such a division differ too.
+    ratings, rated_covers = [_rate_sets(records, query.metric, row) for row in covers], []
     for min_count in (record_count, math.ceil(_MIN_DIVIDED_SHARE * record_count)):
-        if _select_differing(records, query.metric, covers):
-            break  # the effects of these sets make those of a chance division differ too
-        covers += _select_differing(records, query.metric, _search_covers(labels, min_count, flags))
-    return covers
+        if unexplained_share := 1 - max(ratings, default=0):
+            for row in _search_covers(labels, min_count, flags):
+                ratings.append(_rate_sets(records, query.metric, row))
+                rated_covers.append((row, unexplained_share * ratings[-1]))
+    return covers, rated_covers
 
 
 def _search_covers(labels: Integers, min_count: int, all_flags: Array) -> list[Integers]:

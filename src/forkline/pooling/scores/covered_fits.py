@@ -9,9 +9,9 @@ import numpy as np
 from forkline.pooling.queries import Rounds, T, gather_rounds, route_queries
 from forkline.pooling.scores.context_factors import find_context_factors
 from forkline.pooling.scores.factors import rate_minority
-from forkline.pooling.scores.fitting import ComparedRun, fit_differences, fit_scores, swap_runs
+from forkline.pooling.scores.fitting import fit_differences, fit_scores
 from forkline.pooling.scores.metric_design import Hypothesis, MetricDesign
-from forkline.pooling.scores.sample_fit import sum_record_shares
+from forkline.pooling.scores.sample_sums import FittedRun, sum_record_shares, swap_runs
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_queries import CellCountsQuery, Sample
 from forkline.pooling.scores.tag_clusters import ClusterTags
@@ -67,10 +67,10 @@ def cover_samples(
 
     A sample without a test gives None. Queries about two designs are routed to their sides.
     """
-    confidence, names = confidence or designs[0].options.confidence, tags.drawn + tags.fixed
+    confidence = confidence or designs[0].options.confidence
     rows: list[list[_HypothesisFits]] = [[] for _ in samples]
     for hypotheses in product(*(design.hypotheses for design in designs)):
-        fits = yield from _fit_hypotheses(designs, hypotheses, samples, names, confidence)
+        fits = yield from _fit_hypotheses(designs, hypotheses, samples, tags, confidence)
         narrowed = yield from gather_rounds(
             _gather_sides([*map(_narrow_hypothesis, hypotheses, _list_sides(sample, hypotheses))])
             for sample in samples
@@ -78,7 +78,7 @@ def cover_samples(
         for row, sample, item, own in zip(rows, samples, fits, narrowed, strict=True):
             row += [item] if item else []
             if item and any(new is not old for new, old in zip(own, hypotheses, strict=True)):
-                own_fits = yield from _fit_hypotheses(designs, own, [sample], names, confidence)
+                own_fits = yield from _fit_hypotheses(designs, own, [sample], tags, confidence)
                 row += filter(None, own_fits)
     return [_take_hull(row, tags) if row else None for row in rows]
 
@@ -88,7 +88,7 @@ def split_samples(
 ) -> list[list[Sample]]:
     """Return `samples` in batches whose fits can be in memory together."""
     record_count = max(len(design.selected.records.positions) for design in designs)
-    fit_count = 1 + len(tags.drawn) + len(tags.fixed)
+    fit_count = 1 + bool(tags.drawn) + len(tags.fixed)
     size = max(1, _MAX_FITTED_RECORD_COUNT // (fit_count * record_count))
     return [samples[start : start + size] for start in range(0, len(samples), size)]
 
@@ -108,11 +108,12 @@ def _fit_hypotheses(
     designs: Sequence[MetricDesign],
     hypotheses: Sequence[Hypothesis],
     samples: Sequence[Sample],
-    tag_names: list[str],
+    tags: ClusterTags,
     confidence: float,
 ) -> Rounds[list[_HypothesisFits | None]]:
-    variants = [*samples, *(replace(x, cluster_by=tag) for tag in tag_names for x in samples)]
-    runs = [ComparedRun(x.factors, y.scale) for x, y in zip(hypotheses, designs, strict=True)]
+    tag_names = tags.drawn[:1] + tags.fixed
+    variants = [*samples, *(tags.cluster_sample(x, tag) for tag in tag_names for x in samples)]
+    runs = [FittedRun(x.factors, y.scale) for x, y in zip(hypotheses, designs, strict=True)]
     shifts = yield from gather_rounds(
         _gather_sides([*map(_compute_shifts, hypotheses, _list_sides(sample, hypotheses))])
         for sample in samples
@@ -173,20 +174,19 @@ def _take_hull(row: list[_HypothesisFits], tags: ClusterTags) -> CoveredFit:
         ratio = (interval.upper - interval.lower) / fit.width
         return ratio * ratio
 
-    plain, clustered, fit = cover_tags(), cover_tags(*tags.drawn), cover_retries(*tags.drawn)
-    widths = {tag: cover_tags(tag).width for tag in tags.drawn}
-    wide_tags = [tag for tag in widths if widths[tag] > _WARNING_WIDTH_RATIO * plain.width]
+    drawn = tags.drawn[:1]  # Its fit covers the other drawn tags too.
+    plain, clustered, fit = cover_tags(), cover_tags(*drawn), cover_retries(*drawn)
     shifts = [shift for item in row for shift in item.shifts]
     lowest, highest = (fit.scale.clip(fit.estimate + shift) for shift in (min(shifts), max(shifts)))
     plain_share, clustered_share = (compute_share(x.evidence_interval) for x in (plain, clustered))
+    # Retries also distort the sizes of siblings, which widens the interval about as much again.
+    remaining_share = max(0.0, 1 - 2 * (highest - lowest) / fit.width)
     return CoveredFit(
         fit=fit,
         widest_fit=max((item.by_tag[None] for item in row), key=lambda item: item.width),
         estimate_range=(lowest, highest) if lowest < highest else None,
-        retry_share=1 - compute_share(clustered.interval),
+        retry_share=1 - min(compute_share(clustered.interval), remaining_share * remaining_share),
         cluster_share=clustered_share - plain_share,
-        cluster_tag=max(wide_tags, key=widths.__getitem__, default=None),
-        new_values_interval=cover_retries(*tags.drawn, *tags.fixed).interval
-        if tags.fixed
-        else None,
+        cluster_tag=drawn[0] if clustered.width > _WARNING_WIDTH_RATIO * plain.width else None,
+        new_values_interval=cover_retries(*drawn, *tags.fixed).interval if tags.fixed else None,
     )

@@ -19,13 +19,13 @@ from forkline.pooling.means.tie_breaks import (
     link_paths,
     rank_compared_records,
 )
-from forkline.pooling.numerics.arithmetic import sum_ordered
+from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
-from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.score_overlaps import ComparedScoreOverlaps, ScoreOverlaps
 from forkline.pooling.scores.score_queries import Grouping, Sample, ScoreSelection
+from forkline.pooling.scores.sibling_weights import compute_sibling_multipliers
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
 # for each distinct lineage or worker, and adds no term; see `fork_sizes.py`.
@@ -136,6 +136,29 @@ class Factor:
     record_groups: Integers
     relevance: float = 1.0  # multiplies the factor's margin
     is_flat: bool = False  # the groups are the workers of one snapshot, and not its forks
+    # The cache of `split_groups`, by the digest of the branches.
+    _parts: dict[bytes, "FactorParts"] = field(default_factory=dict, init=False, compare=False)
+
+    def split_groups(self, factor: "Factor") -> "FactorParts":
+        """Return the intersections of these branches with the groups of `factor`."""
+        if self.grouping.digest not in factor._parts:
+            keys = self.record_groups * len(factor.labels) + factor.record_groups
+            keys, record_parts = np.unique(keys, return_inverse=True)
+            grouping = self.records.build_factor(factor.kind, record_parts).grouping
+            branches, groups = (x.astype(np.int32) for x in np.divmod(keys, len(factor.labels)))
+            parts = FactorParts(grouping, record_parts, branches, groups)
+            factor._parts[self.grouping.digest] = parts
+        return factor._parts[self.grouping.digest]
+
+
+@dataclass(frozen=True)
+class FactorParts:
+    """The records of each branch in each group of another factor, sorted by branch."""
+
+    grouping: Grouping
+    record_parts: Integers
+    branches: Array  # of each part
+    groups: Array
 
 
 def rate_minority(labels: Integers, test_counts: Array) -> float:
@@ -149,27 +172,30 @@ def find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fac
 
     With `includes_workers`, it has a group for each worker if the workers of a lineage are uneven.
     """
-    if records.branch_depth == 0:
-        return []
-    parents, workers = records.columns.node_parents, records.columns.node_indexes[records.positions]
-    if includes_workers and _are_workers_uneven(records):
-        return [replace(records.build_factor("lineages", workers), is_flat=True)]
-    sizes = np.bincount(parents[workers], records.test_counts).astype(np.float64)
-    nodes = np.flatnonzero(sizes)
-    fit = fit_siblings(parents, nodes, sizes[nodes], np.zeros(len(nodes)))
-    return [records.build_factor("lineages", parents[workers])] if fit.correlations else []
-
-
-def _are_workers_uneven(records: RecordSet) -> bool:
-    """A worker's records on the same tests count once."""
     columns, positions = records.columns, records.positions
-    workers = columns.node_indexes[positions]
+    if records.branch_depth == 0 or len(positions) < 2:
+        return []
+    parents, workers = columns.node_parents, columns.node_indexes[positions]
+    # A worker's records on the same tests count once.
     pairs = workers * len(columns.estimates) + columns.test_set_indexes[positions]
     rows = np.unique(pairs, return_index=True)[1]
-    sizes = np.bincount(workers[rows], records.test_counts[rows])
-    lineages, sizes = columns.node_parents[np.flatnonzero(sizes)], sizes[sizes > 0]
-    ratios = sizes * np.bincount(lineages)[lineages] / np.bincount(lineages, sizes)[lineages]
-    return sum_ordered(np.square(ratios - 1)) > _MAX_EVEN_WORKER_VARIANCE * len(ratios)
+    sizes = sum_by_group(workers[rows], records.test_counts[rows].astype(np.float64))
+    if not len(nodes := np.flatnonzero(sizes)):
+        return []
+    lineages, sizes = parents[nodes], sizes[nodes]
+    lineage_sizes = sum_by_group(lineages, sizes)
+    ratios = sizes * np.bincount(lineages)[lineages] / lineage_sizes[lineages]
+    variance = sum_ordered(np.square(ratios - 1)) / len(ratios)
+    if includes_workers and variance > _MAX_EVEN_WORKER_VARIANCE:
+        return [replace(records.build_factor("lineages", workers), is_flat=True)]
+    branches = records.tree_factors[0]
+    # A worker that is a branch is a group of its own. Its node has a larger index than its parent.
+    labels = np.maximum(parents[workers], branches.labels[branches.record_groups])
+    sizes = sum_by_group(labels[rows], records.test_counts[rows].astype(np.float64))
+    nodes = np.flatnonzero(sizes)
+    if compute_sibling_multipliers(columns, branches.labels, nodes, sizes[nodes]) is None:
+        return []
+    return [records.build_factor("lineages", labels)]
 
 
 def _find_tree_factors(records: RecordSet) -> list[Factor]:

@@ -2,135 +2,153 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
-from functools import partial
+from dataclasses import replace
 
-from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
-from forkline.pooling.scores import moment_queries, sample_fit
+from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
+from forkline.pooling.queries import Rounds, gather_rounds
+from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
 from forkline.pooling.scores.factors import Factor
-from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit, compute_overlap
-from forkline.pooling.scores.score_fit import ScoreFit
+from forkline.pooling.scores.margins import Bound, FactorTerm, TestTerm
+from forkline.pooling.scores.sample_sums import FittedRun, SampleSums, sum_sample
+from forkline.pooling.scores.score_fit import FitDetails, ScoreFit
 from forkline.pooling.scores.score_queries import Sample
-from forkline.pooling.scores.score_scale import ScoreScale, compute_unseen_step
+from forkline.pooling.scores.score_scale import ScoreScale, are_equal
+from forkline.results import Interval
 
-
-@dataclass(frozen=True)
-class ComparedRun:
-    """One side of a comparison."""
-
-    factors: Sequence[Factor]
-    scale: ScoreScale
+# The answers of a round.
+_ROUND_BYTES_PER_RECORD, _MIN_ROUND_BYTES, _MAX_ROUND_BYTES = 128, 2**22, 2**28
 
 
 def fit_scores(
     samples: Sequence[Sample], factors: Sequence[Factor], scale: ScoreScale, confidence: float
 ) -> Rounds[list[ScoreFit | None]]:
-    """Fit samples of one metric, weighted by `factors[0]`. An empty sample gives None."""
-    fits = yield from sample_fit.fit_samples(samples, factors, confidence)
-    return [_convert_fit(fit, scale) if fit else None for fit in fits]
+    """Fit samples of one metric, weighted by `factors[0]`.
 
-
-def fit_pass_rates(
-    samples: Sequence[Sample], branches: Factor, mean_fit: ScoreFit
-) -> Rounds[list[ScoreFit | None]]:
-    """Fit samples that have an `attempt_count`, with the group effects of `mean_fit`."""
-    fits = yield from sample_fit.fit_samples(samples, [branches], mean_fit.interval.confidence)
-    source, scale = mean_fit.details, mean_fit.scale
-    return [_convert_fit(_transfer_terms(source, fit), scale) if fit else None for fit in fits]
+    A sample gives None if it has no test, or one without a valid weight.
+    """
+    return _fit_samples(samples, [FittedRun(factors, scale)], confidence)
 
 
 def fit_differences(
-    samples: Sequence[Sample], a: ComparedRun, b: ComparedRun, confidence: float
+    samples: Sequence[Sample], a: FittedRun, b: FittedRun, confidence: float
 ) -> Rounds[list[ScoreFit | None]]:
     """Fit run A minus run B on their common tests. The queries are routed to both sides.
 
     `grouping` and `other_grouping` of a sample give only the repeat limits of run A and run B.
     """
-    samples = [
-        swap_runs(swap_runs(sample).regroup(b.factors[0].grouping)).regroup(a.factors[0].grouping)
-        for sample in samples
-    ]
-    sides = (
-        sample_fit.fit_samples(samples, a.factors, confidence),
-        sample_fit.fit_samples(list(map(swap_runs, samples)), b.factors, confidence),
-    )
-    fits_a, fits_b = yield from gather_rounds(map(route_queries, (0, 1), sides))
-    fits = yield from gather_rounds(map(partial(_add_terms, (a, b)), fits_a, fits_b))
-    results: list[ScoreFit | None] = []
-    for fit, fit_a, fit_b in zip(fits, fits_a, fits_b, strict=True):
-        if fit and fit_a and fit_b:
-            means = (item.sums.totals.compute_mean(is_own=True) for item in (fit_a, fit_b))
-            results.append(_convert_fit(fit, a.scale.subtract(b.scale, *means)))
-        else:
-            results.append(None)
-    return results
+    return _fit_samples(samples, [a, b], confidence)
 
 
-def swap_runs(sample: Sample) -> Sample:
-    """Return the sample of run B minus run A."""
-    assert sample.other_grouping
-    return replace(sample, grouping=sample.other_grouping, other_grouping=sample.grouping)
+def fit_pass_rates(
+    samples: Sequence[Sample], branches: Factor, mean_fit: ScoreFit
+) -> Rounds[list[ScoreFit | None]]:
+    """Fit samples that have an `attempt_count`.
+
+    Such a rate combines the attempts of several groups, so no group has a value of its own. The
+    effects of groups of records are those of `mean_fit`, in proportion to the tests' spread.
+    """
+    runs, confidence = [FittedRun([branches], mean_fit.scale)], mean_fit.interval.confidence
+    return _fit_samples(samples, runs, confidence, mean_fit.details)
 
 
-def _convert_fit(fit: SampleFit, scale: ScoreScale) -> ScoreFit:
-    floor, evidence, interval = scale.build_intervals(fit)
-    sample, estimate = fit.sums.query.sample, scale.clip(fit.mean)
+def _fit_samples(
+    samples: Sequence[Sample],
+    runs: list[FittedRun],
+    confidence: float,
+    effect_source: FitDetails | None = None,
+) -> Rounds[list[ScoreFit | None]]:
+    def fit_sample(sample: Sample) -> Rounds[ScoreFit | None]:
+        sums = yield from sum_sample(sample, runs)
+        return _fit_sums(sums, confidence, effect_source) if sums else None
+
+    size_bytes = _ROUND_BYTES_PER_RECORD * sum(len(run.factors[0].record_groups) for run in runs)
+    max_answer_bytes = min(max(size_bytes, _MIN_ROUND_BYTES), _MAX_ROUND_BYTES)
+    return gather_rounds(map(fit_sample, samples), max_answer_bytes)
+
+
+def _fit_sums(sums: SampleSums, confidence: float, effect_source: FitDetails | None) -> ScoreFit:
+    builder, scale = TermBuilder(sums), sums.runs[0].scale
+    if len(sums.runs) > 1:
+        scale = scale.subtract(sums.runs[1].scale, *(item.own_mean for item in sums.centerings))
+    tests, weightings = builder.test_term, builder.list_weightings()
+    if effect_source:
+        weightings = _transfer_effects(effect_source, tests, sums, weightings[0].terms)
+    totals, min_margin = sums.totals[0], 0.0
+    if not scale.bounds and (are_equal(totals.lowest, totals.highest) or not tests.variance):
+        tests, min_margin = replace(tests, variance=0.0), _allow_for_unseen_test(sums, confidence)
+    estimate = scale.clip(min(max(sums.centerings[0].mean, totals.lowest), totals.highest))
+    bounds = [_build_bound(sign, sums, scale, tests, confidence) for sign in (1.0, -1.0)]
+    details = FitDetails(sums, builder, scale, estimate, bounds, weightings)
+    # A width below the spacing of floating-point numbers is rounded outward.
+    lower, upper = (scale.clip(math.nextafter(estimate, end)) for end in (-math.inf, math.inf))
+    lower, upper = min(lower, estimate - min_margin), max(upper, estimate + min_margin)
+    narrowest = Interval(lower=lower, upper=upper, confidence=confidence)
+    terms = weightings[0].terms
+    evidence_terms = [term for term in terms if term.kind in ("clusters", "context")]
+    floor = details.widen_interval(narrowest, [Weighting([])])
+    evidence = details.widen_interval(floor, [Weighting(evidence_terms)] if evidence_terms else [])
+    interval = details.widen_interval(evidence, weightings[len(evidence_terms) == len(terms) :])
+    distribution_free = None
+    if scale.bounds:
+        covered, compute_margin = (
+            weightings if terms else [],
+            Bound.compute_distribution_free_margin,
+        )
+        distribution_free = details.widen_interval(interval, covered, compute_margin)
     return ScoreFit(
-        sample, scale, fit.sums.totals, estimate, floor, evidence, interval, interval, fit
+        sums.sample, scale, totals, estimate, floor, evidence, interval, distribution_free, details
     )
 
 
-def _add_terms(
-    runs: tuple[ComparedRun, ComparedRun], a: SampleFit | None, b: SampleFit | None
-) -> Rounds[SampleFit | None]:
-    """Where two branches hold the same tests, the effect of each shows in the terms of both."""
-    if not (a and b):
-        return None
-    unit = max(a.unit, b.unit)
-    (low_a, high_a), (low_b, high_b) = (
-        run.scale.compute_own_pseudo_weights(fit) for run, fit in zip(runs, (a, b), strict=True)
-    )
-    cells = max(a, b, key=compute_unseen_step).sums.totals  # each fit has those of its own run
-    totals = replace(a.sums.totals, lowest_cell=cells.lowest_cell, highest_cell=cells.highest_cell)
-    a = replace(a, sums=replace(a.sums, totals=totals))
-    a = replace(
-        a.convert_unit(unit),
-        shift_below=a.shift_below + b.shift_above,
-        shift_above=a.shift_above + b.shift_below,
-        min_pseudo_weights=(max(low_a, high_b), max(high_a, low_b)),
-        # Without `cluster_by`, each run has its own possible clusters.
-        cluster_square=max(fit.convert_unit(unit).cluster_square for fit in (a, b)),
-        mean_cluster_size=max(a.mean_cluster_size, b.mean_cluster_size),
-        readings=(),  # they lack the other run's terms
-    )
-    terms = [*a.terms, *b.convert_unit(unit).terms]
-    fine, coarse = terms[0], terms[len(a.terms)]
-    if not (fine.square and coarse.square):
-        return replace(a, terms=tuple(terms))
-    own, other = fine.factor.grouping, coarse.factor.grouping
-    sample = replace(a.sums.query.sample, grouping=own, other_grouping=other)
-    [pairs] = yield [SideQuery(0, moment_queries.BranchPairsQuery(sample))]
-    if len(pairs.keys):
-        (rows, columns), shares = (
-            divmod(pairs.keys, other.group_count),
-            pairs.sums[:, 0] / a.sums.test_count,
+def _build_bound(
+    sign: float, sums: SampleSums, scale: ScoreScale, tests: TestTerm, confidence: float
+) -> Bound:
+    totals, mean, unit = sums.totals[0], sums.centerings[0].mean, sums.centerings[0].unit
+    position = scale.locate_mean(sign, mean, (totals.lowest, totals.highest), unit)
+    if len(sums.runs) == 1:
+        is_cost = sign < 0 and not scale.bounds and scale.unseen_low == 0 <= totals.lowest
+        cost_mean = max(0.0, mean / unit) if is_cost else 0.0
+        return Bound(sign, confidence, bool(scale.bounds), position, [position], tests, cost_mean)
+    run_positions = [
+        run.scale.locate_mean(run_sign, own.own_mean, (item.lowest_cell, item.highest_cell), unit)
+        for run, run_sign, own, item in zip(
+            sums.runs, (sign, -sign), sums.centerings, sums.totals, strict=True
         )
-        if own.group_count < other.group_count:
-            fine, coarse, rows, columns = coarse, fine, columns, rows
-        overlap, squares = compute_overlap(rows, columns, shares), [fine.square, coarse.square]
-        if own.group_count == other.group_count:  # the order of the runs is moot
-            overlap, squares = min(overlap, compute_overlap(columns, rows, shares)), sorted(squares)
-        coverage = int(pairs.sums.sum()) / a.sums.test_count
-        terms.append(
-            FactorTerm(fine.effects, -min(squares[1], coverage * coverage * overlap * squares[0]))
+    ]
+    return Bound(sign, confidence, bool(scale.bounds), position, run_positions, tests)
+
+
+def _allow_for_unseen_test(sums: SampleSums, confidence: float) -> float:
+    """If the tests are equal, an unseen one differs as any two scores do, or by their magnitude."""
+    totals, centering = sums.totals[0], sums.centerings[0]
+    step = max(
+        (max(abs(item.highest_cell), abs(centering.mean)) or 1.0)
+        if are_equal(item.lowest_cell, item.highest_cell)
+        else item.highest_cell - item.lowest_cell
+        for item in sums.totals
+    )
+    if totals.test_count == 1:
+        return step * compute_critical_value(confidence, 1)
+    return step * compute_unseen_share(confidence, totals.test_count)
+
+
+def _transfer_effects(
+    source: FitDetails, tests: TestTerm, sums: SampleSums, cluster_terms: list[FactorTerm]
+) -> list[Weighting]:
+    """Return the weightings of `source` with `cluster_terms`, and its other terms scaled."""
+    source_variance = source.terms.test_term.variance
+    ratio = math.sqrt(tests.variance / source_variance) if source_variance else 0.0
+    if not source_variance:
+        ratio = source.unit / sums.centerings[0].unit
+
+    def scale_term(term: FactorTerm) -> FactorTerm:
+        spread = replace(term.spread, deviations=term.spread.deviations * ratio)
+        return replace(term, spread=spread, noise_variance=term.noise_variance * ratio * ratio)
+
+    return [
+        Weighting(
+            cluster_terms + [scale_term(term) for term in item.terms if term.kind != "clusters"],
+            item.shift * ratio,
         )
-    return replace(a, terms=tuple(terms))
-
-
-def _transfer_terms(source: SampleFit, target: SampleFit) -> SampleFit:
-    """Give `target` the factors' terms of `source`, in proportion to the tests' variance."""
-    unit = max(source.unit, target.unit)
-    source, target = source.convert_unit(unit), target.convert_unit(unit)
-    ratio = target.test_variance / source.test_variance if source.test_variance else 1.0
-    below, above = (math.sqrt(ratio) * shift for shift in (source.shift_below, source.shift_above))
-    return replace(target, terms=source.scale_terms(ratio), shift_below=below, shift_above=above)
+        for item in source.weightings
+    ]

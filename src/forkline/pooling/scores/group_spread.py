@@ -1,10 +1,12 @@
-"""Measures how much the means of clusters or branches differ."""
+"""The variance of a weighted mean of independent groups, such as clusters or branches."""
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
+from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_ordered
 from forkline.pooling.numerics.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats
@@ -15,37 +17,97 @@ _AMPLE_DEGREES_OF_FREEDOM = 30
 _STRAY_SHARE, _REPLICATE_SHARE = 1 / 30, 1 / 10
 # From this many groups on, a minority can measure their spread, and so is more than strays.
 MIN_REPLICATE_COUNT = 3
+_TIE_RATIO = 1 + 1e-9  # weights within this ratio may differ by rounding only
 
 
 @dataclass(frozen=True)
 class GroupSpread:
-    """The variance of one group's mean, averaged over the groups with the weights `shares`."""
+    """A variance of the form sum(coefficients * deviations**2)."""
 
-    variance: float
-    degrees_of_freedom: float
-    shares: Floats  # they sum to 1
+    weights: Floats  # positive, with the sum 1
+    deviations: Floats  # of the groups' means from their weighted mean
+    coefficients: Floats  # positive
+
+    @cached_property
+    def variance(self) -> float:
+        return sum_ordered(self.coefficients * np.square(self.deviations))
+
+    def compute_min_variance(self, sign: float, reduction: float) -> float:
+        """Return the least variance after lowering groups so that the mean falls by `reduction`.
+
+        A `sign` of -1 raises the groups instead.
+        """
+        if not reduction:
+            return self.variance
+        return _minimize_variance(self.weights, self.deviations, self.coefficients, sign, reduction)
 
 
-def estimate_group_spread(
-    weights: Floats, counts: Floats, means: Floats, mean_squares: Floats
-) -> GroupSpread:
-    """Return the CR2 estimate for two or more groups, with the heaviest weights capped.
+@compile_kernel
+def _minimize_variance(
+    weights: Floats, deviations: Floats, coefficients: Floats, sign: float, reduction: float
+) -> float:
+    """The optimum truncates each deviation from the new mean at level * weight / coefficient.
 
-    Uneven weights leave about one degree of freedom. The groups' effects have one distribution, so
-    the light groups measure its variance too. They are noisier, which errs on the wide side.
+    The weighted sum of the truncated deviations must be 0. It is concave and piecewise linear in
+    the level, so Newton's method from 0 ends after finitely many steps.
+    """
+    level = 0.0
+    while True:
+        kept_sum = kept_variance = slope = 0.0
+        for i in range(len(weights)):
+            deviation = sign * deviations[i] + reduction
+            if deviation * coefficients[i] > level * weights[i]:
+                slope += weights[i] * weights[i] / coefficients[i]
+            else:
+                kept_sum += weights[i] * deviation
+                kept_variance += coefficients[i] * deviation * deviation
+        if not (slope > 0 and -kept_sum / slope > level):
+            return kept_variance + level * level * slope
+        level = -kept_sum / slope
+
+
+def design_for_effects(weights: Floats, counts: Floats) -> tuple[Floats, float]:
+    """Return the coefficients and degrees of freedom for groups whose means vary alike.
+
+    Uneven weights would leave about one degree of freedom. The light groups measure the variance
+    too, so the coefficients use capped weights. The cap minimizes the expected width at 95% if
+    effects double the variance. It depends on no score.
 
     Args:
         weights: The weight of a group in the estimate. `counts * weights` sums to 1.
         counts: The number of groups that each element stands for.
-        means: The average of these groups' means.
-        mean_squares: The average of their squares.
     """
-    capped, divisors, degrees_of_freedom = _cap_weights(weights, counts)
-    center = sum_ordered(counts * capped * means)
-    deviations = np.square(means - center) + np.maximum(0, mean_squares - np.square(means))
-    shares = counts * np.square(capped)
-    shares /= sum_ordered(shares)
-    return GroupSpread(sum_ordered(shares * deviations / divisors), degrees_of_freedom, shares)
+    square_sum = sum_ordered(counts * np.square(weights))
+    candidates, cap, min_weight = [], float(weights.max()), float(weights.min())
+    while True:
+        capped = np.minimum(weights, cap)
+        capped /= sum_ordered(counts * capped)
+        degrees_of_freedom = compute_cluster_design(capped, counts)[1]
+        squares = counts * np.square(capped)
+        noise_variance = sum_ordered(squares / weights) / sum_ordered(squares)
+        critical_value = compute_critical_value(0.95, degrees_of_freedom)
+        cost = critical_value * critical_value * (noise_variance + 1 / square_sum)
+        candidates.append((cost, squares, degrees_of_freedom))
+        if cap <= min_weight * _TIE_RATIO or degrees_of_freedom > _AMPLE_DEGREES_OF_FREEDOM:
+            break
+        cap /= 2
+    _, squares, degrees_of_freedom = min(candidates, key=lambda candidate: candidate[0])
+    # A group's squared deviation has this expectation, in multiples of the variance of its mean.
+    expectations = np.square(1 - weights) + np.maximum(0, square_sum - np.square(weights))
+    return squares * (square_sum / sum_ordered(squares * expectations)), degrees_of_freedom
+
+
+def design_for_noise(weights: Floats, counts: Floats) -> tuple[Floats, float]:
+    """Return the CR2 coefficients and Bell and McCaffrey's degrees of freedom.
+
+    The working model is independent tests, so a group's mean has a variance of 1 / weight. The
+    arguments are those of `design_for_effects`.
+    """
+    coefficients = np.square(weights) / (1 - weights)
+    total = sum_ordered(counts * coefficients)
+    cross_terms = total * total - sum_ordered(counts * np.square(coefficients))
+    squared_norm = sum_ordered(counts * np.square(weights)) + max(0.0, cross_terms)
+    return counts * coefficients, max(1.0, 1 / squared_norm)
 
 
 def compute_relevance(largest_share: float, group_count: int) -> float:
@@ -56,24 +118,3 @@ def compute_relevance(largest_share: float, group_count: int) -> float:
     share = (1 - largest_share) * min(MIN_REPLICATE_COUNT, math.sqrt(group_count - 1))
     position = min(1.0, max(0.0, (share - _STRAY_SHARE) / (_REPLICATE_SHARE - _STRAY_SHARE)))
     return position * position * (3 - 2 * position)  # smoothstep
-
-
-def _cap_weights(weights: Floats, counts: Floats) -> tuple[Floats, Floats, float]:
-    """Choose the cap that minimizes the expected width if group effects double the variance.
-
-    The choice depends on no score, and not on the confidence level, so that intervals are nested.
-    """
-    effect_variance = 1 / sum_ordered(counts * np.square(weights))
-    candidates, cap, min_weight = [], float(weights.max()), float(weights.min())
-    while True:
-        capped = np.minimum(weights, cap)
-        capped /= sum_ordered(counts * capped)
-        divisors, degrees_of_freedom = compute_cluster_design(capped, counts)
-        squares = counts * np.square(capped)
-        noise_variance = sum_ordered(squares / weights) / sum_ordered(squares)
-        critical_value = compute_critical_value(0.95, degrees_of_freedom)
-        cost = critical_value * critical_value * (noise_variance + effect_variance)
-        candidates.append((cost, (capped, divisors, degrees_of_freedom)))
-        if cap <= min_weight or degrees_of_freedom > _AMPLE_DEGREES_OF_FREEDOM:
-            return min(candidates, key=lambda candidate: candidate[0])[1]
-        cap /= 2

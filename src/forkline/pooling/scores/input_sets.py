@@ -9,6 +9,7 @@ from forkline.pooling.scores.score_queries import KeyedSums
 # A larger excess of IDs over a holder set's tests means that the tests' input counts vary.
 _MAX_SETTING_ID_COUNT, _MIN_TESTS_PER_SETTING_ID = 3, 4
 _HETEROGENEITY_LEVEL = 0.9
+_SHRINKAGE = 2
 _MIN_SHARD_RATIO = 3
 
 
@@ -46,18 +47,32 @@ def find_shard_sets(members: Integers, keys: Integers, test_sets: KeyedSums) -> 
     return np.setdiff1d(keys, keys[~is_shard | (counts < _MIN_TESTS_PER_SETTING_ID)])
 
 
+def rate_heterogeneity(labels: Integers, estimates: Floats, variances: Floats) -> float:
+    """Return the variance of the sets' effects over that of their noise, limited to 0 to 1.
+
+    The estimate is shrunk, because that of a few sets without effects is often large.
+    """
+    q, degrees_of_freedom = _compute_cochran_q(labels, estimates, variances)
+    return min(1.0, max(0.0, (q - _SHRINKAGE) / max(1, degrees_of_freedom) - 1))
+
+
 def has_heterogeneous_sets(labels: Integers, estimates: Floats, variances: Floats) -> bool:
-    """Return whether the means of the sets differ by more than their tests explain (Cochran's Q).
+    """Return whether the means of the sets differ by more than their tests explain."""
+    q, count = _compute_cochran_q(labels, estimates, variances)
+    return count > 0 and q > count * compute_chi_squared_ratio(_HETEROGENEITY_LEVEL, count)
+
+
+def _compute_cochran_q(labels: Integers, estimates: Floats, variances: Floats) -> tuple[float, int]:
+    """Return Cochran's Q for the means of the sets, and its degrees of freedom.
 
     The records of a set may hold the same tests, so its variance is the mean of their `variances`.
     """
     order = np.lexsort((variances, estimates))  # The sums must not depend on the workers' names.
     _, sets, sizes = np.unique(labels[order], return_inverse=True, return_counts=True)
     if len(sizes) < 2:
-        return False
+        return 0.0, 0
     means = np.bincount(sets, estimates[order]) / sizes
     set_variances = np.bincount(sets, variances[order]) / sizes
     weights = set_variances.min() / set_variances
     residuals = means - sum_ordered(weights * means) / sum_ordered(weights)
-    limit = (len(sizes) - 1) * compute_chi_squared_ratio(_HETEROGENEITY_LEVEL, len(sizes) - 1)
-    return sum_ordered(weights * np.square(residuals)) > limit * float(set_variances.min())
+    return sum_ordered(weights * np.square(residuals)) / float(set_variances.min()), len(sizes) - 1

@@ -16,7 +16,7 @@ from forkline.pooling.scores.context_factors import find_context_factors
 from forkline.pooling.scores.factors import Factor, RecordSet, find_lineage_factors
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.moment_queries import TotalsQuery
-from forkline.pooling.scores.score_queries import Executions, Sample
+from forkline.pooling.scores.score_queries import Executions, Sample, WeightOptions
 from forkline.pooling.scores.score_scale import ScoreScale, choose_scale
 from forkline.pooling.scores.selection import SelectedRun, choose_repeats, select_records
 from forkline.pooling.undeclared.copy_hypotheses import find_copy_hypotheses
@@ -77,9 +77,10 @@ class MetricDesign:
 
     def build_sample(self, records: RecordSet) -> Sample:
         """Return the tests of `records` that match the options."""
-        options = self.options
-        grouping = records.tree_factors[0].grouping
-        return Sample(self.metric, grouping, options.where, options.cluster_by)
+        options, grouping, weights = self.options, records.tree_factors[0].grouping, None
+        if options.stratify_by or options.weight_by:
+            weights = WeightOptions(options.stratify_by, options.stratum_weights, options.weight_by)
+        return Sample(self.metric, grouping, options.where, options.cluster_by, weights=weights)
 
     def limit_repeats(self, samples: list[Sample]) -> Rounds[list[Sample]]:
         """Let each of the slices `samples` count the repeats that its own tests have."""

@@ -8,8 +8,8 @@ import msgspec
 
 from forkline.pooling.differences import get_verdict
 from forkline.pooling.queries import Rounds, gather_rounds, route_queries
+from forkline.pooling.scores.branch_effects import has_informative_branch_size
 from forkline.pooling.scores.covered_fits import CoveredFit, cover_samples, split_samples
-from forkline.pooling.scores.fit_statistics import has_informative_branch_size
 from forkline.pooling.scores.fitting import fit_scores
 from forkline.pooling.scores.metric_design import MetricDesign, find_hypotheses
 from forkline.pooling.scores.score_fit import ScoreFit

@@ -3,9 +3,9 @@
 import math
 from dataclasses import replace
 
-from forkline.pooling.queries import Rounds
+from forkline.pooling.queries import Rounds, gather_rounds
 from forkline.pooling.scores.metric_design import MetricDesign
-from forkline.pooling.scores.moment_queries import TotalsQuery
+from forkline.pooling.scores.sample_sums import compute_sample_mean
 from forkline.pooling.scores.score_queries import MISSING_COUNT_SCALE, MissingCountsQuery
 from forkline.records.record_limits import MAX_REPEATS
 from forkline.results import MissingScores
@@ -21,7 +21,7 @@ def measure_missing_scores(design: MetricDesign, estimate: float) -> Rounds[Miss
     scaled_count, test_count = counts.tolist()
     if not scaled_count:
         return None
-    mean, share = (totals.compute_mean() for totals in (yield list(map(TotalsQuery, samples))))
+    mean, share = yield from gather_rounds(map(compute_sample_mean, samples))
     lowest, highest = design.column.observed_range
     present_mean = estimate + (mean - estimate) / (1 - share) if share < 1 else estimate
     return MissingScores(

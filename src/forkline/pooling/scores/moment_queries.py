@@ -11,27 +11,47 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import Integers, MergedQuery, register_query_type
-from forkline.pooling.scores.score_queries import KeyedSums, KeyedSumsQuery, Sample
+from forkline.pooling.queries import Floats, Integers, MergedQuery, register_query_type
+from forkline.pooling.scores.score_queries import Grouping, KeyedSums, KeyedSumsQuery, Sample
 
 TEST_SHARE_SCALE = 2**40
+MAX_STRATUM_COUNT = 1024
+MIN_TEST_WEIGHT, MAX_TEST_WEIGHT = 1e-30, 1e30
+_MIN_JOINT_WEIGHT_COUNT = 1024
 # The exponent of the least significant bit of a float64 whose exponent field is 0.
 _EXPONENT_BIAS = 1075
 MANTISSA_SPLIT_BITS = 26
 
-# Indexes of `ScoreMoments.test_sums`: sums of powers of the tests' scaled residuals.
+# Below, w is a test's weight, r its residual and s the share of one of its cells.
+# Indexes of `TestMoments.sums`.
+TEST_SUM_COUNT = 9
 (
-    SQUARES,
-    CUBES,
-    WORKER_WEIGHTED_SUM,
-    SHARED_SUM,
-    SHARED_SQUARES,
-    UNCLUSTERED_SUM,
-    UNCLUSTERED_SQUARES,
-) = range(7)
-TEST_SUM_POWERS = (2, 3, 1, 1, 2, 1, 2)
-# Rows of `ScoreMoments.group_sums`.
-SHIFT_SUM, SHIFT_SQUARES, SHARED_WEIGHT, PRIVATE_COUNT = range(4)
+    TEST_WEIGHT,  # w
+    WEIGHT_SQUARES,  # w**2
+    WEIGHT_FOURTH_POWERS,  # w**4
+    SQUARES,  # (w r)**2
+    CUBES,  # (w r)**3
+    FOURTH_POWERS,  # (w r)**4
+    WORKER_WEIGHTED_SUM,  # w r times the test's workers
+    SHARED_SUM,  # w r, over the tests of several workers
+    SHARED_SQUARES,  # (w r)**2, over the same
+) = range(TEST_SUM_COUNT)
+# Rows of `GroupMoments.sums`. The answer to `TagSumsQuery` has the first three. A shift is what a
+# cell contributes to the change of the mean if its group is deleted.
+TAG_SUM_COUNT, GROUP_SUM_COUNT = 3, 6
+(
+    WEIGHT,  # w s
+    RESIDUAL_SUM,  # w s times the cell's residual
+    OWN_RESIDUAL_SUM,  # the same of this run's scores, if the values are differences
+    SHIFT_SUM,
+    SHIFT_SQUARES,
+    PRIVATE_WEIGHT,  # of the tests that no other group holds
+) = range(GROUP_SUM_COUNT)
+# The histogram of the tests' means has this many points in each halving of the distance to the
+# nearer end of the range, and this many halvings.
+HISTOGRAM_MANTISSA_BITS, HISTOGRAM_OCTAVE_COUNT = 7, 16
+HISTOGRAM_MIDDLE = HISTOGRAM_OCTAVE_COUNT << HISTOGRAM_MANTISSA_BITS
+HISTOGRAM_OFFSET = 0.5 ** (HISTOGRAM_OCTAVE_COUNT + 1)
 
 
 @dataclass(frozen=True)
@@ -49,6 +69,10 @@ def _merge_fields(answers: Sequence[Any]) -> Any:
         merge = item.metadata.get("merge")
         values[item.name] = merge(parts) if merge else sum(parts[1:], parts[0])
     return type(answers[0])(**values)
+
+
+def _merge_keyed_lists(answers: Sequence[list[KeyedSums]]) -> list[KeyedSums]:
+    return list(map(KeyedSums.merge, zip(*answers, strict=True)))
 
 
 @register_query_type
@@ -69,7 +93,8 @@ class Totals:
     lowest_cell: float = field(metadata={"merge": min})
     highest_cell: float = field(metadata={"merge": max})
     cell_counts: Integers  # of each group
-    cluster_sizes: KeyedSums = field(metadata={"merge": KeyedSums.merge})  # by hash of the tag
+    # For each of `Sample.cluster_tags`: the number of tests by the hash of their value.
+    cluster_sizes: list[KeyedSums] = field(metadata={"merge": _merge_keyed_lists})
 
     def compute_mean(self, is_own: bool = False) -> float:
         """Return the correctly rounded mean of the values, or of `own_mantissa_sums`."""
@@ -90,44 +115,201 @@ class TotalsQuery(SampleQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class ScoreMoments:
-    """The answer to `MomentsQuery`, in fixed point.
+class CellRangeQuery(SampleQuery):
+    """The lowest cell, and the highest cell negated."""
 
-    A shift is what one test contributes to the change of the mean if a group is deleted.
-    """
-
-    test_sums: Integers
-    group_sums: Integers
-    cluster_sums: Integers  # of the residuals
-    # The shifts and the private tests of each group * cluster count + cluster.
-    block_sums: KeyedSums = field(metadata={"merge": KeyedSums.merge})
+    def merge_answers(self, answers: Sequence[Floats]) -> Any:
+        return np.minimum.reduce(answers)
 
 
 @register_query_type
 @dataclass(frozen=True)
-class MomentsQuery(SampleQuery):
-    """The second round of a fit. The fields after `sample` come from the first."""
+class WeightSurvey:
+    """The answer to `WeightSurveyQuery`."""
+
+    # The hash of each value of `stratify_by`. Beyond MAX_STRATUM_COUNT, only one more is listed.
+    strata: dict[str, int]
+    untagged_counts: list[int]  # the tests without `stratify_by`, and without `weight_by`
+    invalid_weights: list[str]  # the first value of `weight_by` that is no valid weight, if any
+    min_weight: float
+    max_weight: float
+
+
+@register_query_type
+@dataclass(frozen=True)
+class WeightSurveyQuery(SampleQuery):
+    """What the tests have of the tags that `Sample.weights` names."""
+
+    def merge_answers(self, answers: Sequence[WeightSurvey]) -> WeightSurvey:
+        strata = {value: key for answer in answers for value, key in answer.strata.items()}
+        return WeightSurvey(
+            dict(sorted(strata.items())[: MAX_STRATUM_COUNT + 1]),
+            np.sum([answer.untagged_counts for answer in answers], axis=0).tolist(),
+            sorted(value for answer in answers for value in answer.invalid_weights)[:1],
+            min(answer.min_weight for answer in answers),
+            max(answer.max_weight for answer in answers),
+        )
+
+
+@register_query_type
+@dataclass(frozen=True)
+class Centering:
+    """Defines each test's weight w, which is at most 1, and its residual r, from -1 to 1."""
 
     mean: float
-    unit: float  # a power of two; residuals are divided by it
-    test_count: int
-    worker_test_count: int
-    cell_counts: Integers
-    max_copy_counts: Array  # int8; see `sum_shifts`
-    cluster_hashes: Integers
-    # The groups of `cell_counts` start at this one. Only an answer from 0 on has sums over tests.
-    first_group: int = 0
+    own_mean: float  # of this run's scores, if the values are differences
+    unit: float  # a power of two; r is the value less `mean`, over this
+    scale: float  # of the fixed point
+    # With `Sample.weights`, by the sorted hashes of the strata: w over the value of `weight_by`,
+    # and the mean that replaces `mean`. A sample without `stratify_by` has one stratum.
+    stratum_hashes: Integers = field(default_factory=lambda: np.empty(0, np.int64))
+    stratum_factors: Floats = field(default_factory=lambda: np.empty(0))
+    stratum_means: Floats = field(default_factory=lambda: np.empty(0))
 
-    def bound_group_bytes(self) -> Integers:
-        """Return the most that each group adds to the merged answer."""
-        block_counts: Integers = np.minimum(self.cell_counts, len(self.cluster_hashes))
-        return 8 * (PRIVATE_COUNT + 1 + 3 * block_counts)
+
+@register_query_type
+@dataclass(frozen=True)
+class TestMoments:
+    """The answer to `TestMomentsQuery`."""
+
+    __test__ = False  # not a class of pytest
+
+    sums: Integers
+    max_weight: float = field(metadata={"merge": max})
+    # By point of `list_histogram_points`. A test is split between the two points around its mean.
+    histogram: KeyedSums = field(metadata={"merge": KeyedSums.merge})
+
+
+@register_query_type
+@dataclass(frozen=True)
+class TestMomentsQuery(SampleQuery):
+    """Sums over all tests. The histogram is empty without `score_range`."""
+
+    __test__ = False
+
+    centering: Centering
+    score_range: list[float] | None
+
+    def merge_answers(self, answers: Sequence[TestMoments]) -> Any:
+        return _merge_fields(answers)
+
+
+def list_histogram_points(indexes: Integers) -> Floats:
+    """Return the position of each of a histogram's `indexes` in the range, from 0 to 1."""
+    octaves, steps = np.divmod(
+        HISTOGRAM_MIDDLE - np.abs(indexes - HISTOGRAM_MIDDLE), 1 << HISTOGRAM_MANTISSA_BITS
+    )
+    distances = np.ldexp(1 + np.ldexp(steps, -HISTOGRAM_MANTISSA_BITS), octaves) - 1
+    distances *= HISTOGRAM_OFFSET / (1 - 2 * HISTOGRAM_OFFSET)
+    points: Floats = np.where(indexes > HISTOGRAM_MIDDLE, 1 - distances, distances)
+    return points
+
+
+@register_query_type
+@dataclass(frozen=True)
+class TagValues:
+    """A tag, and the sorted hashes of the values that the tests of a sample have."""
+
+    name: str
+    hashes: Integers
+
+
+@register_query_type
+@dataclass(frozen=True)
+class TagSumsQuery(SampleQuery):
+    """Sums with a column for each value of `tag`.
+
+    Two more columns are for the tests without it: their sums, and the sums of their squares.
+    """
+
+    centering: Centering
+    tag: TagValues
 
     def bound_answer_bytes(self) -> int:
-        return int(self.bound_group_bytes().sum())
+        return 8 * TAG_SUM_COUNT * len(self.tag.hashes)
 
-    def merge_answers(self, answers: Sequence[ScoreMoments]) -> Any:
+    def merge_answers(self, answers: Sequence[Integers]) -> Any:
+        return np.sum(answers, axis=0)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class GroupMoments:
+    """The answer to `BranchMomentsQuery` or `FactorMomentsQuery`."""
+
+    sums: Integers
+    # Over the pairs of a test and a group: (w s)**2, and that times the sum of the squares of r and
+    # of the cell's distance from the test's mean.
+    cell_squares: int
+    noise_squares: int
+    max_cell_weight: float = field(metadata={"merge": max})  # of w s
+
+
+@register_query_type
+@dataclass(frozen=True)
+class BranchMomentsQuery(SampleQuery):
+    """Sums with a column for each group of `sample.grouping`, whose cells have equal shares.
+
+    A score that at most `max_copy_counts` groups have alike is private to each, because any of them
+    may be its origin.
+    """
+
+    centering: Centering
+    max_copy_counts: Array | None  # int8
+
+    def bound_answer_bytes(self) -> int:
+        return 8 * GROUP_SUM_COUNT * self.sample.grouping.group_count
+
+    def merge_answers(self, answers: Sequence[GroupMoments]) -> Any:
         return _merge_fields(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class FactorMomentsQuery(SampleQuery):
+    """The first three sums for each of `parts`, with the weights of the estimate.
+
+    A part has the records of one branch in one group of another factor. They are sorted by branch.
+    """
+
+    centering: Centering
+    parts: Grouping
+    part_branches: Array  # int32
+    part_groups: Array | None  # int32; without them, the other fields of the answer are 0
+
+    def bound_answer_bytes(self) -> int:
+        return 8 * TAG_SUM_COUNT * self.parts.group_count
+
+    def merge_answers(self, answers: Sequence[GroupMoments]) -> Any:
+        return _merge_fields(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class JointWeightsQuery(SampleQuery):
+    """The weight of each row * len(columns.hashes) + column that has a test.
+
+    The rows are the groups of `sample.grouping`, unless `rows` is set. The answer is None if it
+    exceeds `max_count`, which shows that neither factor is nested in the other.
+    """
+
+    centering: Centering
+    rows: TagValues | None
+    columns: TagValues
+
+    @property
+    def max_count(self) -> int:
+        row_count = len(self.rows.hashes) if self.rows else self.sample.grouping.group_count
+        return 2 * (row_count + len(self.columns.hashes)) + _MIN_JOINT_WEIGHT_COUNT
+
+    def bound_answer_bytes(self) -> int:
+        return 16 * self.max_count
+
+    def merge_answers(self, answers: Sequence[KeyedSums | None]) -> KeyedSums | None:
+        if len(parts := [answer for answer in answers if answer]) < len(answers):
+            return None
+        merged = KeyedSums.merge(parts)
+        return merged if len(merged.keys) <= self.max_count else None
 
 
 @register_query_type

@@ -47,18 +47,14 @@ def _fit_rates(
     design: MetricDesign, covered: CoveredFit, tags: ClusterTags, attempt_counts: list[int]
 ) -> Rounds[list[ScoreFit | None]]:
     """Return the fits of pass@k and pass^k for each k of `attempt_counts`."""
+    sample = tags.cluster_sample(design.sample, tags.drawn[0]) if tags.drawn else design.sample
     samples = [
-        replace(design.sample, attempt_count=k, needs_all_attempts=needs_all, cluster_by=tag)
-        for tag in (design.sample.cluster_by, *tags.drawn)
+        replace(sample, attempt_count=k, needs_all_attempts=needs_all)
         for k in attempt_counts
         for needs_all in (False, True)
     ]
     fits = yield from fit_pass_rates(samples, design.hypotheses[0].factors[0], covered.widest_fit)
-    count = 2 * len(attempt_counts)
-    return [
-        fit and _cover_undeclared_attempts(fit.cover_fits(*fits[index::count]), design, covered)
-        for index, fit in enumerate(fits[:count])
-    ]
+    return [fit and _cover_undeclared_attempts(fit, design, covered) for fit in fits]
 
 
 def _cover_undeclared_attempts(fit: ScoreFit, design: MetricDesign, mean: CoveredFit) -> ScoreFit:

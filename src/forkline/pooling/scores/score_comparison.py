@@ -7,9 +7,9 @@ from forkline.pooling.differences import combine_margins
 from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.fit_statistics import estimate_correlation, is_widened_by_workers
-from forkline.pooling.scores.fitting import swap_runs
 from forkline.pooling.scores.metric_pair import build_difference, pair_metric
 from forkline.pooling.scores.moment_queries import TotalsQuery
+from forkline.pooling.scores.sample_sums import swap_runs
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_queries import ChangedTests
 from forkline.pooling.scores.scored_run import PooledMetric, PooledRun, ScoredRun, map_metrics

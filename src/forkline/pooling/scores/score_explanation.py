@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 
 from forkline.pooling.queries import DistinctQuery, RecordColumns, Rounds
+from forkline.pooling.scores.branch_effects import describe_branches, list_influential_records
 from forkline.pooling.scores.covered_fits import cover_samples, split_samples
-from forkline.pooling.scores.fit_statistics import describe_branches, list_influential_records
 from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
 from forkline.pooling.scores.scored_run import PooledRun
 from forkline.results import (

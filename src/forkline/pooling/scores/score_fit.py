@@ -1,17 +1,51 @@
 """The estimate and the intervals of one sample. Callers combine fits by hull and shift only."""
 
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from itertools import product
 
+from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
+from forkline.pooling.scores.margins import Bound
 from forkline.pooling.scores.moment_queries import Totals
-from forkline.pooling.scores.sample_fit import SampleFit
+from forkline.pooling.scores.sample_sums import SampleSums
 from forkline.pooling.scores.score_queries import Sample
 from forkline.pooling.scores.score_scale import ScoreScale
 from forkline.results import Interval, ScoreSummary
 
 
 @dataclass(frozen=True)
+class FitDetails:
+    """The sums and terms behind a `ScoreFit`, before any hull or shift."""
+
+    sums: SampleSums
+    terms: TermBuilder
+    scale: ScoreScale
+    estimate: float
+    bounds: list[Bound]  # the lower and the upper one, without factors
+    weightings: list[Weighting]
+
+    @property
+    def unit(self) -> float:
+        return self.sums.centerings[0].unit
+
+    def widen_interval(
+        self,
+        interval: Interval,
+        weightings: Sequence[Weighting],
+        compute_margin: Callable[[Bound], float] = Bound.compute_margin,
+    ) -> Interval:
+        """Return the hull of `interval` and the intervals of `weightings`."""
+        limits = [interval.lower, interval.upper]
+        for item, bound in product(weightings, self.bounds):
+            bound = replace(bound, terms=item.terms, test_weight_ratio=item.test_weight_ratio)
+            distance = item.shift - bound.sign * compute_margin(bound.shift_estimate(item.shift))
+            limits.append(self.scale.clip(self.estimate + distance * self.unit))
+        return Interval(lower=min(limits), upper=max(limits), confidence=interval.confidence)
+
+
+@dataclass(frozen=True)
 class ScoreFit:
-    """Each interval contains the previous one. Only `fit_statistics.py` reads `details`."""
+    """Each interval contains the previous one. `details` serve only to describe the fit."""
 
     sample: Sample
     scale: ScoreScale
@@ -20,8 +54,9 @@ class ScoreFit:
     floor_interval: Interval  # for independent tests
     evidence_interval: Interval  # adds clusters and shared IDs
     interval: Interval  # adds forks
-    distribution_free_interval: Interval  # assumes nothing about the distribution of effects
-    details: SampleFit
+    # Assumes nothing about the distribution of effects. Unbounded scores have no such interval.
+    distribution_free_interval: Interval | None
+    details: FitDetails
 
     @property
     def test_count(self) -> int:
@@ -34,13 +69,13 @@ class ScoreFit:
     def cover_fits(self, *others: "ScoreFit | None") -> "ScoreFit":
         """Return this fit with the hull of each interval but the floor. The estimate stays."""
         fits = [self, *filter(None, others)]
+        free_intervals = (fit.distribution_free_interval or fit.interval for fit in fits)
         return replace(
             self,
             evidence_interval=compute_hull(*(fit.evidence_interval for fit in fits)),
             interval=compute_hull(*(fit.interval for fit in fits)),
-            distribution_free_interval=compute_hull(
-                *(fit.distribution_free_interval for fit in fits)
-            ),
+            distribution_free_interval=self.distribution_free_interval
+            and compute_hull(*free_intervals),
         )
 
     def shift_estimate(self, distance: float) -> "ScoreFit":
@@ -56,7 +91,8 @@ class ScoreFit:
             floor_interval=shift_interval(self.floor_interval),
             evidence_interval=shift_interval(self.evidence_interval),
             interval=shift_interval(self.interval),
-            distribution_free_interval=shift_interval(self.distribution_free_interval),
+            distribution_free_interval=self.distribution_free_interval
+            and shift_interval(self.distribution_free_interval),
         )
 
     def build_summary(self) -> ScoreSummary:

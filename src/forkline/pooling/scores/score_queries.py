@@ -141,6 +141,16 @@ class Grouping:
 
 @register_query_type
 @dataclass(frozen=True)
+class WeightOptions:
+    """The method options that give tests unequal weights."""
+
+    stratify_by: str | None
+    stratum_weights: dict[str, float] | None
+    weight_by: str | None
+
+
+@register_query_type
+@dataclass(frozen=True)
 class Sample:
     """A set of tests with one value each: by default every test's mean over its groups."""
 
@@ -156,6 +166,12 @@ class Sample:
     needs_all_attempts: bool = False
     # If set, the value is the difference to the other run, whose branches these are.
     other_grouping: Grouping | None = None
+    other_cluster_tags: list[str] = field(default_factory=list)  # may mark clusters too
+    weights: WeightOptions | None = None
+
+    @property
+    def cluster_tags(self) -> list[str]:
+        return [*filter(None, [self.cluster_by]), *self.other_cluster_tags]
 
     def regroup(self, grouping: Grouping) -> "Sample":
         """Return the same tests and repeats under `grouping`."""

@@ -10,12 +10,12 @@ import msgspec
 from forkline.errors import InvalidRequestError
 from forkline.pooling.means.statistics import build_empty_result
 from forkline.pooling.queries import RecordColumns, Rounds, T, gather_rounds
+from forkline.pooling.scores.branch_effects import has_informative_branch_size
 from forkline.pooling.scores.covered_fits import CoveredFit, cover_samples
 from forkline.pooling.scores.executions import resolve_declarations
 from forkline.pooling.scores.fit_statistics import (
     FitStatistics,
     compute_statistics,
-    has_informative_branch_size,
 )
 from forkline.pooling.scores.metric_design import MetricDesign, find_design
 from forkline.pooling.scores.missing_scores import measure_missing_scores

@@ -8,8 +8,8 @@ import msgspec
 
 from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
 from forkline.pooling.scores import score_queries as queries
-from forkline.pooling.scores.fitting import swap_runs
 from forkline.pooling.scores.metric_pair import MetricPair
+from forkline.pooling.scores.sample_sums import swap_runs
 from forkline.pooling.scores.score_explanation import select_slices
 from forkline.pooling.scores.score_queries import Sample
 from forkline.pooling.scores.tag_clusters import compute_sum_scale

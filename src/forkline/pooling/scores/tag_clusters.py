@@ -6,7 +6,7 @@ any other tag define the suite, as its languages do.
 
 import math
 import sys
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -23,7 +23,7 @@ from forkline.schema import MethodOptions
 
 MIN_EFFECTIVE_VALUE_COUNT = 20  # by Kish's formula
 _MAX_LISTED_VALUE_COUNT = 1024  # whose scores are read to rank a tag
-# Only the widest tags can set a bound of the hull, so no more are fitted.
+# The widest tags have nearly all of the variance, so no more are fitted.
 _MAX_FITTED_TAG_COUNT = 3
 
 
@@ -34,6 +34,11 @@ class ClusterTags:
     drawn: list[str] = field(default_factory=list)
     fixed: list[str] = field(default_factory=list)
     fixed_value_counts: dict[str, int] = field(default_factory=dict)  # of every fixed tag
+
+    def cluster_sample(self, sample: Sample, tag: str) -> Sample:
+        """Return `sample` with the clusters of `tag` and of all drawn tags, whose variances add."""
+        other_tags = [name for name in self.drawn if name != tag]
+        return replace(sample, cluster_by=tag, other_cluster_tags=other_tags)
 
 
 def compute_sum_scale(*columns: MetricColumn) -> float:

@@ -11,13 +11,18 @@ const WARNINGS = new Map(
       "Tests that several workers hold score differently from the rest. The estimate counts each distinct test once.",
     missing_cluster_tag:
       "Some tests lack the tag of cluster_by, and count as independent. Without that option, a tag with many values widens the interval, unless you declare cluster_by=none.",
+    outlying_fork:
+      "One fork differs from the others by more than the interval assumes, so forks may fail whole. The distribution-free interval allows for that.",
+    invalid_weights: "The tests cannot have the weights of stratify_by or weight_by.",
     missing_metric: "Records have no score in this metric.",
     ambiguous_metric:
       "The records have several metrics, and no option says which one the estimate is of. Choose a metric.",
     possible_worker_effects:
       "Workers without a lineage may have effects of their own, which widen the interval. If they are only shards of one evaluation, declare branch_depth=0.",
     unequal_repeats:
-      "Tests have unequal numbers of repeats, as when failures are retried. Only first attempts count. If the records do not show which those are, the interval covers either case, unless you send lists of repeats.",
+      "Tests have unequal numbers of repeats or attempts, as when failures are retried, so only the first ones count. If the numbers were decided in advance, declare repeats=planned.",
+    undeclared_trials:
+      "Records may be retries of each other, so the interval also covers the estimate without them. Give each record its trial, and each further execution a higher retry.",
     informative_branch_size:
       "A branch's size predicts its score, as when good parents are forked more. The estimate may be biased.",
   }),

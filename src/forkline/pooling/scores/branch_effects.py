@@ -1,0 +1,208 @@
+"""Compares each branch with the others on the same tests, for warnings and explanations.
+
+No interval depends on these statistics.
+"""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from forkline.pooling.branch_sizes import is_size_informative
+from forkline.pooling.numerics.arithmetic import (
+    compute_chi_squared_ratio,
+    compute_critical_value,
+    compute_normal_probability,
+    compute_normal_quantile,
+    normalize_weights,
+    sum_by_group,
+    sum_ordered,
+)
+from forkline.pooling.queries import Floats, Integers, Rounds
+from forkline.pooling.scores import moment_queries as queries
+from forkline.pooling.scores.factors import Factor
+from forkline.pooling.scores.fork_sizes import fit_siblings
+from forkline.pooling.scores.group_spread import design_for_effects
+from forkline.pooling.scores.margins import MAX_EFFECT_STDDEV
+from forkline.pooling.scores.sample_sums import FittedRun, SampleSums, has_branch_term, sum_sample
+from forkline.pooling.scores.score_fit import ScoreFit
+from forkline.results import Branch, InfluentialRecord, Interval
+
+_MAX_BRANCH_COUNT = 100
+_MAX_OUTLIER_COUNT = 10
+_BRANCH_BOUND_CONFIDENCE = 0.8
+_SIZE_WARNING_CONFIDENCE = 0.999  # a false warning stops a gate
+_OUTLIER_RATE = 0.01  # of runs whose effects are as large as the interval assumes
+
+
+@dataclass(frozen=True)
+class BranchEffects:
+    """The arrays have an element for each branch. Lengths are in the unit of the sums."""
+
+    factor: Factor
+    weights: Floats
+    deviations: Floats  # from the mean, on the same tests
+    noise_variances: Floats  # of the branch's mean, without an effect
+    replicate_count: int = 0
+    degrees_of_freedom: float = 0.0  # 0 if there are no replicates
+    variance: float = 0.0  # of one branch's mean
+    noise_variance: float = 0.0  # the part of it that the tests explain
+
+
+@dataclass(frozen=True)
+class BranchStatistics:
+    """The fields of an `Explanation` that describe the branches."""
+
+    branch_count: int
+    heaviest: list[Branch]
+    deviating: list[Branch]
+    max_stddev: float | None
+
+
+def estimate_branch_effects(sums: SampleSums) -> BranchEffects:
+    """Compare each branch of the first run with the others by the delete-one jackknife."""
+    total_weight, factor = float(sums.tests.sums[queries.TEST_WEIGHT]), sums.runs[0].factors[0]
+    shares, _, _, shifts, squares, private_shares = sums.groups[0, 0].sums / total_weight
+    deviations, noise_variances = np.zeros((2, len(shares)))
+    effects = BranchEffects(factor, normalize_weights(shares), deviations, noise_variances)
+    if len(active := np.flatnonzero((shares > 0) & (shares < 1))) < 2:
+        return effects
+    shares, remaining_shares = shares[active], 1 - private_shares[active]
+    leverages = (1 - shares) / (shares * remaining_shares)
+    deviations[active] = leverages * shifts[active]
+    squares = squares[active] * (sums.centerings[0].scale / total_weight)
+    noises = np.square(leverages) * squares * remaining_shares
+    noise_variances[active] = noises / (1 - shares)
+    weights = normalize_weights(shares)
+    coefficients, degrees_of_freedom = design_for_effects(weights, np.ones(len(weights)))
+    coefficients /= sum_ordered(np.square(weights))
+    residuals = deviations[active] - sum_ordered(weights * deviations[active])
+    return replace(
+        effects,
+        replicate_count=len(active),
+        degrees_of_freedom=degrees_of_freedom,
+        variance=sum_ordered(coefficients * np.square(residuals)),
+        noise_variance=sum_ordered(coefficients * noises),
+    )
+
+
+def has_outlying_branch(fit: ScoreFit, effects: BranchEffects) -> bool:
+    """Return whether a branch is further from the median one than the assumed effects allow.
+
+    A branch must exceed that limit by three standard errors of as many pass/fail tests, and by
+    three tests.
+    """
+    bounds, is_active = fit.scale.bounds, effects.weights > 0
+    if not (bounds and has_branch_term(fit.totals)) or effects.replicate_count < 3:
+        return False
+    means = fit.details.estimate + effects.deviations[is_active] * fit.details.unit
+    rates, counts = (means - bounds[0]) / (bounds[1] - bounds[0]), fit.totals.cell_counts[is_active]
+    median_count = float(np.median(counts))
+    center = compute_normal_quantile(
+        (float(np.median(rates)) * median_count + 1) / (median_count + 2)
+    )
+    # The median of n normal effects has pi / (2 n) of the variance of one.
+    distance = MAX_EFFECT_STDDEV * math.sqrt(1 + math.pi / (2 * len(rates)))
+    distance *= compute_critical_value(1 - _OUTLIER_RATE / len(rates))
+    for sign in (-1, 1):
+        limit = min(1.0, compute_normal_probability(center + sign * distance))
+        tolerances = 3 * np.maximum(np.sqrt(limit * (1 - limit) / counts), 1 / counts)
+        if (sign * (rates.clip(0, 1) - limit) > tolerances).any():
+            return True
+    return False
+
+
+def has_informative_branch_size(fit: ScoreFit) -> bool:
+    """Return whether the size of a fork, at any depth, predicts its score in one run's `fit`."""
+    details, sums = fit.details, fit.details.sums
+    margin = min(fit.estimate - fit.interval.lower, fit.interval.upper - fit.estimate)
+    margin, factors = margin / details.unit, sums.runs[0].factors
+    if factors[-1].kind == "lineages" and 4 * abs(details.weightings[-1].shift) > margin:
+        parents, parts = (
+            factors[0].records.columns.node_parents,
+            factors[0].split_groups(factors[-1]),
+        )
+        nodes = factors[-1].labels[parts.groups]
+        weights, totals, _ = (
+            sum_by_group(parents[nodes] if factors[-1].is_flat else nodes, row)
+            for row in details.terms.convert_sums(sums.groups[0, len(factors) - 1].sums)
+        )
+        nodes = np.flatnonzero(weights)
+        siblings = fit_siblings(parents, nodes, weights[nodes], totals[nodes] / weights[nodes])
+        if all(siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, x) for x in (False, True)):
+            return True
+    if factors[0].kind != "branches":
+        return False
+    effects = estimate_branch_effects(sums)
+    sizes = fit.totals.cell_counts[effects.weights > 0].astype(np.float64)
+    return is_size_informative(sizes, effects.deviations[effects.weights > 0], margin)
+
+
+def describe_branches(fit: ScoreFit) -> BranchStatistics:
+    """Describe the branches of one run's `fit`."""
+    details, confidence = fit.details, fit.interval.confidence
+    effects, cell_counts = estimate_branch_effects(details.sums), fit.totals.cell_counts.clip(min=1)
+    factor, record_counts = effects.factor, np.bincount(effects.factor.record_groups)
+    # A branch with a few equal scores measures no noise, so it has at least that of the tests.
+    test_variances = details.terms.test_term.variance * fit.test_count / cell_counts
+    errors = np.sqrt(np.maximum(effects.noise_variances, test_variances)) * details.unit
+    margins = compute_critical_value(confidence) * errors
+    average_noise = sum_ordered(effects.weights * effects.noise_variances * cell_counts)
+    noises = np.maximum(effects.noise_variances, average_noise / cell_counts)
+    distances = np.abs(effects.deviations) / np.sqrt(np.where(noises > 0, noises, math.inf))
+
+    def describe_branch(group: int) -> Branch:
+        clip = fit.scale.clip
+        estimate = clip(details.estimate + float(effects.deviations[group]) * details.unit)
+        lower, upper = (clip(estimate + sign * float(margins[group])) for sign in (-1, 1))
+        return Branch(
+            path=factor.records.columns.get_path(int(factor.labels[group])),
+            record_count=int(record_counts[group]),
+            estimate=estimate,
+            interval=Interval(lower=lower, upper=upper, confidence=confidence),
+            weight=float(effects.weights[group]),
+        )
+
+    max_stddev = None
+    if effects.degrees_of_freedom:
+        ratio = compute_chi_squared_ratio(1 - _BRANCH_BOUND_CONFIDENCE, effects.degrees_of_freedom)
+        max_variance = max(0.0, effects.variance / ratio - effects.noise_variance)
+        max_stddev = math.sqrt(max_variance) * details.unit
+    return BranchStatistics(
+        int(np.count_nonzero(fit.totals.cell_counts)),
+        list(map(describe_branch, _find_largest(effects.weights, _MAX_BRANCH_COUNT))),
+        list(map(describe_branch, _find_largest(distances, _MAX_OUTLIER_COUNT))),
+        max_stddev,
+    )
+
+
+def list_influential_records(fit: ScoreFit) -> Rounds[list[InfluentialRecord]]:
+    """Delete each record from an estimate in which every record is a branch."""
+    records = replace(fit.details.sums.runs[0].factors[0].records, max_copy_counts=None)
+    columns, factor = records.columns, records.build_factor("branches", records.positions)
+    sample = replace(fit.sample, cluster_by=None, other_cluster_tags=[])
+    sums = yield from sum_sample(sample, [FittedRun([factor], fit.scale)])
+    assert sums
+    effects, column = estimate_branch_effects(sums), columns.metrics.by_name[sample.metric]
+    complements = np.maximum(1 - effects.weights, np.finfo(np.float64).eps)
+    influences = effects.weights * effects.deviations / complements * sums.centerings[0].unit
+    estimates = np.zeros(len(columns.estimates))
+    estimates[column.positions] = column.compute_estimates()
+    ranks = np.lexsort((-effects.weights, -np.abs(influences)))[:_MAX_OUTLIER_COUNT]
+    return [
+        InfluentialRecord(
+            record_id=columns.record_ids[position].tobytes().hex(),
+            worker_id=columns.node_names[columns.node_indexes[position]],
+            estimate=float(estimates[position]),
+            weight=float(effects.weights[row]),
+            influence=float(influences[row]),
+        )
+        for row, position in zip(ranks, records.positions[ranks], strict=True)
+        if effects.weights[row] > 0
+    ]
+
+
+def _find_largest(values: Floats, count: int) -> Integers:
+    """Return the indexes of at most `count` positive `values`, the largest first."""
+    indexes = np.argsort(-values, kind="stable")[:count]
+    return indexes[values[indexes] > 0]

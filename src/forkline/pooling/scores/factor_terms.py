@@ -1,0 +1,303 @@
+"""Turns the sums of a sample into the terms of `margins.py`."""
+
+import math
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+
+from forkline.pooling.numerics.arithmetic import (
+    normalize_weights,
+    sum_by_group,
+    sum_ordered,
+)
+from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.scores import moment_queries as queries
+from forkline.pooling.scores.factors import Factor, FactorParts
+from forkline.pooling.scores.group_spread import (
+    GroupSpread,
+    compute_relevance,
+    design_for_effects,
+    design_for_noise,
+)
+from forkline.pooling.scores.margins import FactorTerm, TermKind, TestTerm
+from forkline.pooling.scores.sample_sums import FactorKey, SampleSums, has_branch_term
+from forkline.pooling.scores.sibling_weights import compute_sibling_multipliers
+
+# If the strata's means absorb more of a factor's degrees of freedom, the rest cannot measure its
+# effects, and the differences between the strata count as such.
+_MAX_ABSORBED_SHARE, _MIN_STRATIFIED_DEGREES_OF_FREEDOM = 0.6, 3.9
+
+
+@dataclass(frozen=True)
+class Weighting:
+    """The terms of one estimate that the interval covers."""
+
+    terms: list[FactorTerm]
+    shift: float = 0.0  # from the fit's estimate, in its unit
+    test_weight_ratio: float = 1.0
+
+
+class TermBuilder:
+    """Builds the terms of `sums`. Weights sum to 1, and lengths are in the unit of the sums."""
+
+    def __init__(self, sums: SampleSums) -> None:
+        self._sums, self._scale = sums, sums.centerings[0].scale
+        self.total_weight = float(sums.tests.sums[queries.TEST_WEIGHT]) / self._scale
+
+    def get_test_sum(self, index: int, power: int) -> float:
+        """Return an element of `TestMoments.sums` that has the weights to this `power`."""
+        total = float(self._sums.tests.sums[index]) / self._scale
+        return total / math.prod([self.total_weight] * power)
+
+    def convert_sums(self, sums: Integers) -> Floats:
+        """Return fixed-point `sums` that are linear in the weights."""
+        return sums / (self._scale * self.total_weight)
+
+    @cached_property
+    def test_term(self) -> TestTerm:
+        sums, square_sum = self._sums, self.get_test_sum(queries.WEIGHT_SQUARES, 2)
+        degrees_of_freedom, leverage = sums.totals[0].test_count - 1.0, square_sum
+        if strata := sums.strata:
+            squares = np.square(strata.weights) / strata.test_counts
+            leverages = squares / strata.test_counts * (strata.test_counts > 1)
+            leverage = max(leverage, sum_ordered(leverages) / sum_ordered(squares))
+            # Satterthwaite's approximation.
+            count = square_sum * square_sum / self.get_test_sum(queries.WEIGHT_FOURTH_POWERS, 4)
+            degrees_of_freedom = min(degrees_of_freedom, count * (1 - leverage))
+        return TestTerm(
+            count=self.total_weight / sums.tests.max_weight,
+            degrees_of_freedom=max(1.0, degrees_of_freedom),
+            variance=self.get_test_sum(queries.SQUARES, 2) / max(1e-9, 1 - leverage),
+            third_moment=self.get_test_sum(queries.CUBES, 3),
+            fourth_power_sum=self.get_test_sum(queries.FOURTH_POWERS, 4),
+            histogram=self._build_histogram(),
+        )
+
+    @cached_property
+    def factor_terms(self) -> dict[FactorKey, FactorTerm]:
+        """The terms of the factors that have several groups, the coarsest first."""
+        terms: dict[FactorKey, FactorTerm | None] = {
+            name: self._build_cluster_term(name) for name in self._sums.tags
+        }
+        terms |= {key: self._build_record_term(key) for key in self._sums.groups}
+        ordered = [(key, term) for key, term in terms.items() if term and term.relevance]
+        ordered.sort(key=lambda item: self._rank_term(*item))
+        result = dict[FactorKey, FactorTerm]()
+        for key, term in ordered:
+            covered_share = 0.0
+            for coarse_key, coarse in result.items():
+                nested_share = self._sum_joint_squares(key, coarse_key) / term.square_sum
+                share = (min(1.0, nested_share) - coarse.square_sum) / (1 - coarse.square_sum)
+                covered_share = max(covered_share, share * coarse.relevance * coarse.relevance)
+            result[key] = replace(term, uncovered_share=1 - covered_share)
+        return result
+
+    def list_weightings(self) -> list[Weighting]:
+        """Return the estimate's own terms, and those with equal weights for each run's siblings."""
+        weightings = [Weighting(list(self.factor_terms.values()))]
+        for side, index in self._sums.groups:
+            if self._get_factor((side, index)).kind == "lineages":
+                weightings += self._equalize_siblings(side, index)
+        return weightings
+
+    def _rank_term(self, key: FactorKey, term: FactorTerm) -> tuple[float, ...]:
+        """Scores break ties only in a comparison, in which the order of the runs must not."""
+        group_count = round(1 / term.square_sum, 6)
+        if len(self._sums.runs) == 1:
+            return (group_count,)
+        rest = () if isinstance(key, str) else (key[1], self._sums.centerings[key[0]].own_mean)
+        return group_count, -float(np.float32(term.spread.variance)), *rest
+
+    def _get_factor(self, key: tuple[int, int]) -> Factor:
+        return self._sums.runs[key[0]].factors[key[1]]
+
+    def _get_parts(self, key: tuple[int, int]) -> FactorParts:
+        return self._get_factor((key[0], 0)).split_groups(self._get_factor(key))
+
+    def _build_histogram(self) -> GroupSpread | None:
+        histogram, bounds = self._sums.tests.histogram, self._sums.runs[0].scale.bounds
+        if not (bounds and len(histogram.keys)):
+            return None
+        weights = self.convert_sums(histogram.sums[:, 0])
+        points = queries.list_histogram_points(histogram.keys)
+        points -= sum_ordered(weights * points)
+        points *= (bounds[1] - bounds[0]) / self._sums.centerings[0].unit
+        return GroupSpread(weights, points, weights / self.total_weight)
+
+    def _build_cluster_term(self, name: str) -> FactorTerm | None:
+        """Each test without the tag is a cluster of its own. One column stands for all of them."""
+        sums, totals = self.convert_sums(self._sums.tags[name]), self._sums.totals[0]
+        sizes = totals.cluster_sizes[self._sums.sample.cluster_tags.index(name)]
+        counts = np.ones(len(sizes.keys) + 1)
+        counts[-1] = max(1, totals.test_count - int(sizes.sums.sum()))
+        tests, answer = self._sums.tests, self._sums.tags[name]
+        weight_squares, squares = tests.sums[[queries.WEIGHT_SQUARES, queries.SQUARES]].tolist()
+        # That column lacks the spread among its tests, so the noise must lack it too.
+        untagged_sum, untagged_squares = answer[queries.RESIDUAL_SUM, -2:].tolist()
+        squares -= untagged_squares - untagged_sum * untagged_sum // int(counts[-1] * self._scale)
+        moments = queries.GroupMoments(answer, weight_squares, squares, tests.max_weight)
+        if not (term := self._build_term("clusters", name, sums[:, :-1], moments, counts)):
+            return None
+        largest_share = float((sums[queries.WEIGHT, :-1] / counts).max())
+        return replace(term, relevance=compute_relevance(largest_share, term.group_count))
+
+    def _build_record_term(
+        self, key: tuple[int, int], sums: Floats | None = None
+    ) -> FactorTerm | None:
+        """`sums` replace those of the branches."""
+        factor, moments = self._get_factor(key), self._sums.groups[key]
+        if factor.kind == "lineages" or not (key[1] or has_branch_term(self._sums.totals[key[0]])):
+            return None
+        if sums is None:
+            sums = self.convert_sums(moments.sums[: queries.TAG_SUM_COUNT])
+        if key[1]:
+            groups = self._get_parts(key).groups
+            sums = np.array([sum_by_group(groups, row) for row in sums])
+        # The records in no fork or set have no effect, but show that of the others.
+        exposures = sums[queries.WEIGHT] * (factor.labels > 0 if key[1] else 1)
+        if factor.kind == "fork" and np.count_nonzero(exposures) > 1:
+            sums = sums * (exposures > 0)  # They must not dilute the spread of several forks.
+        term = self._build_term(factor.kind, key, sums, moments, np.ones(len(exposures)))
+        if not term:
+            return None
+        # A possible copy counts in each branch that has it, so their weights may exceed 1. The
+        # effects of the other branches sum to minus a branch's own, so their copies cancel a part.
+        total = sum_ordered(sums[queries.WEIGHT])
+        retained_share = 1 - min(0.5, max(0.0, total - 1) / (term.group_count - 1))
+        ratio = math.sqrt(sum_ordered(np.square(exposures)) / term.square_sum) / retained_share
+        if ratio > 1:
+            spread = replace(term.spread, deviations=term.spread.deviations * ratio)
+            return replace(term, spread=spread, relevance=factor.relevance)
+        return replace(term, relevance=factor.relevance * ratio, weight_ratio=1 / min(1.0, total))
+
+    def _build_term(
+        self,
+        kind: TermKind,
+        key: FactorKey,
+        sums: Floats,
+        moments: queries.GroupMoments,
+        counts: Floats,
+    ) -> FactorTerm | None:
+        """`sums` has the first three rows of `moments` for each `counts` of the factor's groups."""
+        if len(active := np.flatnonzero(sums[queries.WEIGHT] > 0)) < 2:
+            return None
+        totals, counts = sums[queries.WEIGHT, active], counts[active]
+        weights, is_paired = normalize_weights(totals), len(self._sums.runs) > 1
+        if (square_sum := sum_ordered(np.square(weights) / counts)) >= 1 - 1e-12:
+            return None
+        means, own_means = sums[queries.RESIDUAL_SUM : queries.TAG_SUM_COUNT, active] / totals
+        # Pairing cancels most of a cluster's effect, so the noise of its tests dominates.
+        design = design_for_noise if is_paired and kind == "clusters" else design_for_effects
+        coefficients, degrees_of_freedom = design(weights / counts, counts)
+
+        def build_spread(values: Floats) -> GroupSpread:
+            return GroupSpread(weights, values - sum_ordered(weights * values), coefficients)
+
+        offsets, retained_share = self._project_on_strata(key, sums[queries.WEIGHT])
+        side, offsets = 0 if isinstance(key, str) else key[0], offsets[active]
+        run_variances = {side: build_spread(own_means).variance if is_paired else math.inf}
+        if is_paired and kind == "clusters":
+            run_variances[1] = build_spread(own_means - means - offsets).variance
+        min_share = _MIN_STRATIFIED_DEGREES_OF_FREEDOM / degrees_of_freedom
+        if retained_share >= max(1 - _MAX_ABSORBED_SHARE, min(0.9, min_share)):
+            coefficients = coefficients / retained_share
+            degrees_of_freedom = max(1.0, degrees_of_freedom * retained_share)
+        else:
+            means = means + offsets
+        divisor = self._scale * self.total_weight * self.total_weight
+        noise = moments.noise_squares / divisor - square_sum * self.get_test_sum(queries.SQUARES, 2)
+        noise_share = (1 - square_sum) * max(0.5, 1 - 1 / self._sums.totals[0].test_count)
+        slope = 2 * (moments.max_cell_weight + square_sum) / self.total_weight
+        return FactorTerm(
+            kind=kind,
+            spread=build_spread(-means if side else means),
+            group_count=int(counts.sum()),
+            degrees_of_freedom=degrees_of_freedom,
+            square_sum=square_sum,
+            cell_square_sum=max(1, moments.cell_squares) / divisor,
+            noise_variance=max(0.0, noise) / noise_share,
+            noise_slope=slope / noise_share,
+            run_variances=run_variances,
+        )
+
+    def _list_joint_weights(
+        self, key: FactorKey, tag: str, value_count: int
+    ) -> tuple[Integers, Integers, Floats] | None:
+        """Return the group, the index of the tag's value and the weight of each pair of the two."""
+        if not (joint := self._sums.joint_weights.get((key, tag))):
+            return None
+        if not isinstance(key, str) and key[1]:
+            parts, values = np.divmod(joint.keys, value_count)
+            keys = self._get_parts(key).groups[parts].astype(np.int64) * value_count + values
+            joint = joint.from_rows(keys, joint.sums)
+        groups, values = np.divmod(joint.keys, value_count)
+        return groups, values, self.convert_sums(joint.sums[:, 0])
+
+    def _project_on_strata(self, key: FactorKey, weights: Floats) -> tuple[Floats, float]:
+        """Return what the strata's means take from each group's, and the variance share they leave.
+
+        The share is 1 if the groups cross the strata, and 0 if each group is a stratum.
+        """
+        strata = self._sums.strata
+        if not (strata and strata.tag):
+            return np.zeros(len(weights)), 1.0
+        if not (joint := self._list_joint_weights(key, strata.tag.name, len(strata.weights))):
+            return np.zeros(len(weights)), 1.0
+        groups, values, pair_weights = joint
+        weights = np.maximum(sum_by_group(groups, pair_weights, len(weights)), 1e-100)
+        offsets = (
+            sum_by_group(groups, pair_weights * strata.offsets[values], len(weights)) / weights
+        )
+        absorbed = sum_ordered(weights[groups] * np.square(pair_weights) / strata.weights[values])
+        square_sum, cube_sum = (
+            sum_ordered(np.square(weights)),
+            sum_ordered(np.square(weights) * weights),
+        )
+        return offsets, min(1.0, (square_sum - absorbed) / max(1e-100, square_sum - cube_sum))
+
+    def _sum_joint_squares(self, key: FactorKey, other: FactorKey) -> float:
+        """Return the sum of the squared weights of the intersections of two factors' groups.
+
+        It is 0 where they are not measured, so that such factors count as crossed.
+        """
+        if isinstance(key, str) or isinstance(other, str):
+            rows, tag = (key, other) if (key, other) in self._sums.joint_weights else (other, key)
+            assert isinstance(tag, str)
+            joint = self._list_joint_weights(rows, tag, self._sums.tags[tag].shape[1] - 2)
+            return sum_ordered(np.square(joint[2])) if joint else 0.0
+        if key[0] != other[0]:
+            if key[1] or other[1] or not (pairs := self._sums.branch_pairs):
+                return 0.0
+            return sum_ordered(np.square(pairs.sums[:, 0] / self._sums.totals[0].test_count))
+        other, key = sorted((key, other))
+        weights = self.convert_sums(self._sums.groups[key].sums[queries.WEIGHT])
+        if other[1]:  # A part's weight is split among its records by their test counts.
+            parts, factor = self._get_parts(key).record_parts, self._get_factor(other)
+            sizes = np.maximum(1.0, factor.records.test_counts)
+            keys = self._get_factor(key).record_groups * len(factor.labels) + factor.record_groups
+            weights = sizes * (weights / sum_by_group(parts, sizes))[parts]
+            weights = sum_by_group(np.unique(keys, return_inverse=True)[1], weights)
+        return sum_ordered(np.square(weights))
+
+    def _equalize_siblings(self, side: int, index: int) -> list[Weighting]:
+        branches, lineages = self._get_factor((side, 0)), self._get_factor((side, index))
+        sums, parts = (
+            self.convert_sums(self._sums.groups[side, index].sums),
+            self._get_parts((side, index)),
+        )
+        multipliers = compute_sibling_multipliers(
+            branches.records.columns, branches.labels, lineages.labels[parts.groups], sums[0]
+        )
+        if multipliers is None:
+            return []
+        ratio = 1 / float(multipliers[sums[queries.WEIGHT] > 0].min())
+        shift = sum_ordered((multipliers - 1) * sums[queries.RESIDUAL_SUM]) * (1 - 2 * side)
+        sums = np.array([sum_by_group(parts.branches, multipliers * row) for row in sums])
+        terms = []
+        for key, term in self.factor_terms.items():
+            if key == (side, 0) and (equal_term := self._build_record_term((side, 0), sums)):
+                terms.append(replace(equal_term, uncovered_share=term.uncovered_share))
+            else:
+                terms.append(replace(term, weight_ratio=term.weight_ratio * ratio))
+        return [Weighting(terms, shift, ratio)]

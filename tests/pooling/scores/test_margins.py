@@ -1,0 +1,166 @@
+"""Each bound is monotone where that is promised, misses rarely, and lets a comparison decide."""
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from forkline import compare, pool
+from tests.pooling.scores.score_builders import build_record, get_bounds, get_width, name_scores
+from tests.pooling.test_skewed_effects import TRIAL_COUNT, build_forks, draw_passes
+
+MAX_MISS_COUNT = stats.binom.ppf(0.999, TRIAL_COUNT, 0.025)
+
+
+def draw_design(rng):
+    """Return the records of a run with 8 or more groups in each factor, and its options."""
+    fork_count, shared_count = rng.choice([8, 12]), rng.choice([0, 20])
+    sizes = rng.integers(1, rng.choice([2, 5]), fork_count) + 1
+    rate, is_graded, has_prompts = rng.choice([0.5, 0.9, 1]), *(rng.random(2) < 0.4)
+    records = []
+    for index, fork in enumerate(np.repeat(range(fork_count), sizes)):
+        tests = [*range(shared_count), *range(20 + 12 * index, 32 + 12 * index)]
+        scores = (rng.random(len(tests)) < rate) * (1 - is_graded * rng.random(len(tests)) / 4)
+        fields = {"trial": str(index), "tags": {f"t{n}": {"repo": str(n % 24)} for n in tests}}
+        fields |= {"evidence": {"prompt": [f"p{index % 8}"]}} if has_prompts else {}
+        scores_by_test = {f"t{n}": x for n, x in zip(tests, scores.tolist(), strict=True)}
+        records.append(build_record(index, scores_by_test, "s", f"f{fork}", **fields))
+    return records, {"score_range": (0, 1), "cluster_by": str(rng.choice(["repo", "none"]))}
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_lowering_scores_raises_no_bound(seed):
+    rng = np.random.default_rng(seed)
+    records, options = draw_design(rng)
+    bounds = [get_bounds(pool(records, **options).interval)]
+    for _ in range(12):
+        best = max(records, key=lambda record: np.mean([*record["scores"].values()]))
+        scores = (best if rng.random() < 0.7 else records[rng.integers(len(records))])["scores"]
+        for test in rng.choice([*scores], rng.choice([1, 6])):
+            scores[test] *= float(rng.choice([0, 0, 0.9]))
+        bounds.append(get_bounds(pool(records, **options).interval))
+
+    assert np.diff(bounds, axis=0).max() <= 1e-9
+
+
+def test_first_failure_does_not_raise_the_lower_bound():
+    def compute_lower_bound(first_score):
+        return pool(
+            build_record(n, name_scores([n > 0 or first_score] + [1] * 49, 50 * n), "s", f"f{n}")
+            for n in range(16)
+        ).interval.lower
+
+    assert compute_lower_bound(0) <= compute_lower_bound(1)
+
+
+def test_one_high_grade_does_not_lower_the_lower_bound():
+    runs = ([build_record(0, name_scores([0.1] * 29 + [last]))] for last in (0.1, 0.3, 1))
+    bounds = [pool(run, score_range=(0, 1)).interval.lower for run in runs]
+    assert np.diff(bounds).min() >= -1e-9
+
+
+def test_scattered_failures_do_not_hide_the_skewness_of_fork_effects():
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(TRIAL_COUNT):
+        rows = draw_passes(rng, 0.97, 0.8)
+        rows &= rng.random(rows.shape) > 0.03
+        miss_count += pool(build_forks(rows, has_scores=True)).interval.lower > 0.97 * 0.97
+    assert miss_count <= MAX_MISS_COUNT
+
+
+def test_run_with_fork_effects_beats_an_equal_baseline_in_a_fortieth_of_the_runs():
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(TRIAL_COUNT):
+        runs = (draw_passes(rng, 0.9, effect_stddev) for effect_stddev in (0.8, 0.0))
+        comparison = compare(*(build_forks(rows, has_scores=True) for rows in runs))
+        miss_count += comparison.interval.lower > 0
+    assert miss_count <= MAX_MISS_COUNT
+
+
+def test_upper_bound_is_below_the_mean_cost_in_a_fortieth_of_the_runs():
+    runs = np.random.default_rng(0).lognormal(0, 1.5, (2000, 100)).tolist()
+    bounds = [pool([build_record(0, name_scores(costs))]).interval.upper for costs in runs]
+    assert np.sum(np.less(bounds, np.exp(1.5**2 / 2))) <= stats.binom.ppf(0.999, 2000, 0.025)
+
+
+def test_equal_pairs_allow_for_an_unseen_regression():
+    run = [build_record(0, name_scores([0, 1] * 100))]
+    limit = 1 - 0.025 ** (1 / 200)
+    assert get_bounds(compare(run, run).interval) == pytest.approx((-limit, limit))
+
+
+def test_lower_bound_of_sparse_differences_misses_in_at_most_3_5_percent():
+    """The probability is exact: a sum over the numbers of tests that improve and regress."""
+    counts = np.array([(gain, loss, 200 - gain - loss) for gain, loss in np.ndindex(16, 20)])
+    bounds = [
+        compare(
+            *(
+                [build_record(0, name_scores(np.repeat(scores, row).tolist()))]
+                for scores in ([1, 0, 1], [0, 1, 1])
+            )
+        ).interval.lower
+        for row in counts
+    ]
+    for gain, loss in np.mgrid[0.001:0.025:9j, 0.005:0.05:19j].reshape(2, -1).T:
+        probabilities = stats.multinomial.pmf(counts, 200, [gain, loss, 1 - gain - loss])
+        assert probabilities[np.greater(bounds, gain - loss)].sum() <= 0.035
+
+
+def test_sandbox_for_each_trial_has_the_interval_of_one_log_and_about_that_of_paired_t():
+    rng = np.random.default_rng(0)
+    passes = (
+        rng.normal(rng.normal(0, 1.5, (150, 1)) + np.reshape([0.3, 0], (2, 1, 1)), 1, (2, 150, 4))
+        > 0
+    )
+    logs = [[build_record(0, name_scores(rows))] for rows in passes.tolist()]
+    sandboxes = [
+        [
+            build_record(f"{n}-{k}", {f"t{n}": rows[n][k]}, "root", f"task-{n}", trial=str(k))
+            for n, k in np.ndindex(150, 4)
+        ]
+        for rows in passes.tolist()
+    ]
+
+    interval = compare(*logs).interval
+
+    assert get_bounds(compare(*sandboxes).interval) == pytest.approx(get_bounds(interval))
+    lower, upper = stats.ttest_rel(*passes.mean(axis=2)).confidence_interval()
+    assert upper - lower <= get_width(interval) < 1.1 * (upper - lower)
+
+
+def test_variances_of_crossed_tags_add():
+    effects = stats.norm.ppf(np.linspace(0.02, 0.98, 25))
+    scores = name_scores((effects[:, None] + effects).ravel().tolist())
+    tags = name_scores([{"behavior": str(i), "template": str(j)} for i, j in np.ndindex(25, 25)])
+    records = [build_record(0, scores, tags=tags)]
+
+    both, one = (get_width(pool(records, cluster_by=tag).interval) for tag in (None, "behavior"))
+
+    assert both == pytest.approx(2**0.5 * one, rel=0.03)
+
+
+def test_distribution_free_interval_covers_forks_that_rarely_fail_whole():
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(200):
+        is_broken = rng.random((16, 1)) < 0.1
+        rows = ~is_broken & (rng.random((16, 100)) < 0.98)
+        result = pool(build_forks(rows, has_scores=True))
+        miss_count += result.distribution_free_interval.lower > 0.9 * 0.98
+        assert ("outlying_fork" in result.warnings) == is_broken.any()
+    assert miss_count <= stats.binom.ppf(0.999, 200, 0.025)
+
+
+def test_effects_within_the_assumption_rarely_give_a_warning():
+    rng = np.random.default_rng(0)
+    runs = (draw_passes(rng, rate, 0.8) for rate in [0.5, 0.97] * 100)
+    assert sum("outlying_fork" in pool(build_forks(rows, True)).warnings for rows in runs) <= 6
+
+
+def test_distribution_free_difference_allows_for_a_broken_fork_and_needs_a_range():
+    rows = np.resize([1.0, 1, 0], (16, 30))
+    passes, costs = (build_forks(scores, has_scores=True) for scores in (rows, 3 * rows))
+
+    comparison = compare(passes, passes)
+
+    assert comparison.distribution_free_interval.lower < -0.2 < -0.01 < comparison.interval.lower
+    assert compare(costs, costs).distribution_free_interval is None
+    assert pool(costs).distribution_free_interval is None
