@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections.abc import Iterator
 from typing import Any, Literal
 
@@ -12,6 +13,7 @@ Guarantee = Literal[
 ]
 
 STATES = ("open", "sealing", "sealed", "deleted")
+LOST_MAJORITY_MARK = re.compile(r"from the lost disks of [\w-]+, [\w-]+")
 CONFIG_DEFAULTS = {
     "confidence": 0.95,
     "expected_workers": None,
@@ -91,6 +93,18 @@ def _find_mark_errors(
         lines = (line for request in requests for line in request.splitlines())
         return any(ids_by_line[line] not in exported_ids for line in lines)
 
+    def has_temporary_loss(export: Operation) -> bool:
+        """A mark names a home group's missing majority, and must end once those disks are back."""
+        return LOST_MAJORITY_MARK.search(export.response) is not None and any(
+            later.status == 410
+            or (
+                (later.kind, later.status) == ("export", 200)
+                and not LOST_MAJORITY_MARK.search(later.response)
+            )
+            for later in operations
+            if later.started_at > export.ended_at
+        )
+
     for operation in operations:
         if operation.kind not in ("export", "late_export") or operation.status != 200:
             continue
@@ -98,6 +112,7 @@ def _find_mark_errors(
         is_late_export = operation.kind == "late_export"
         needs_mark = has_gap or (not is_late_export and late_by < operation.started_at)
         allows_mark = has_gap or (not is_late_export and may_omit_late_records(operation))
+        allows_mark = allows_mark or has_temporary_loss(operation)
         if False in marks and (True in marks or needs_mark or operation.ended_at < open_until):
             yield "contract", operation, "a record of an open or incomplete run is not marked"
         if True in marks and result and not allows_mark and sealed_at < operation.started_at:

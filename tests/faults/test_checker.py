@@ -335,6 +335,19 @@ def test_export_of_an_incomplete_run_must_be_marked():
     assert find_violated(history) == {"contract"}
 
 
+def test_export_may_name_a_lost_majority_only_until_its_disks_return():
+    history = {name: build_history()[name] for name in ("create", "submit", "seal", "export")}
+    history["seal"] = replace(history["seal"], **build_sealed_reply([A, B], is_labelled=False))
+    export = replace(history["export"], response=f"{A}\n{B}")
+    text = encode_marked_export(export.response.splitlines())
+    text = text.replace("was not sealed", "may lack records from the lost disks of a, b")
+    history["export"] = replace(export, response=text)
+    assert find_violated(history) == {"contract"}
+
+    history["later"] = replace(export, started_at=export.ended_at + 1, ended_at=export.ended_at + 2)
+    assert find_violated(history) == set()
+
+
 def test_concurrent_reads_may_differ():
     history = build_history()
     history["second_read"] = replace(

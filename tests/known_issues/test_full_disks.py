@@ -6,6 +6,7 @@ import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.cluster import RESERVED_DISK_BYTES
+from tests.simulator.rolling_replacement import drop_messages
 from tests.simulator.test_recovery_faults import (
     RUN_ID,
     call_ingress,
@@ -54,6 +55,7 @@ def test_open_run_is_read_after_full_disks_have_refused_a_submission(read_run, h
         for machine in others:
             machine.file_system.free_bytes = 0 if has_trigger else RESERVED_DISK_BYTES // 2
         assert (await get_outcome(submit_records(first, [1]))).startswith("storage_full")
+        drop_messages(cluster, others[0], "ListBatches")  # the read's majority must include `first`
         outcome = await get_outcome(read_run(first))
         assert_correct(outcome == "ok", outcome)
 
