@@ -652,7 +652,8 @@ def test_page_gives_the_true_reason_for_what_it_cannot_show(cluster, page, run_i
     seal_run(cluster, run_id, {"worker_id": "w", "scores": dict.fromkeys("abc")})
     page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
     expect(page.locator("main")).to_contain_text("Missing scores: 3.")
-    expect(page.locator("main")).not_to_contain_text("No record has this metric")
+    expect(page.locator("main")).to_contain_text("Every score of the metric score is null")
+    expect(page.locator("main .warning")).to_have_count(1)
 
     for side, estimate in ("a", 0.5), ("b", 0.72):
         seal_run(cluster, f"{run_id}-{side}", make_mean_record(estimate, range(400)))
@@ -663,3 +664,57 @@ def test_page_gives_the_true_reason_for_what_it_cannot_show(cluster, page, run_i
     seal_run(cluster, f"{run_id}-c", {"worker_id": "w", "scores": {"t0": 1}})
     page.goto(f"{cluster.urls[0]}/#/compare?a={run_id}-c&b={run_id}-b&where=repo=x")
     expect(page.get_by_role("alert")).to_contain_text("for 1 records without scores")
+
+
+def test_trend_shows_crashed_and_open_nights_on_its_time_axis(cluster, page, run_id):
+    midnight = datetime(2020, 2, 28, tzinfo=UTC).timestamp()
+    scored = make_scored_record(5, 1, test_count=10)
+    crashed = {"worker_id": "w", "scores": dict.fromkeys(scored["scores"])}
+    for day, record in (0, scored), (1, None), (3, scored), (4, crashed):
+        call_api(cluster, "PUT", f"{run_id}-{day}")
+        url = f"{cluster.urls[0]}/v1/runs/{run_id}-{day}/restore"
+        httpx.post(url, json={"created_at": midnight + 86_400 * day}, timeout=120)
+        if record:
+            seal_run(cluster, f"{run_id}-{day}", record)
+    page.goto(f"{cluster.urls[0]}/#/trend?prefix={run_id}")
+    expect(page.locator("main h2")).to_have_text(["Trend of cost"])
+    expect(page.locator("td.name")).to_have_text([f"{run_id}-{day}" for day in (4, 3, 1, 0)])
+    expect(page.locator(".warning")).to_contain_text(f"{run_id}-4, was sealed without an estimate")
+    link = page.get_by_role("link", name="Compare with previous")
+    expect(link).to_have_attribute("href", f"#/compare?a={run_id}-3&b={run_id}-0")
+    expect(page.locator(".times span")).to_contain_text(["2020-02-28", "2020-03-03"])
+    boxes = [mark.bounding_box() for mark in page.locator(".mark").all()]
+    *centers, origin = (box["x"] + box["width"] / 2 for box in boxes)
+    days = [(center - origin) / (centers[-1] - origin) for center in centers]
+    assert days == pytest.approx([4, 3, 1], abs=0.05)
+
+    page.get_by_label("From (UTC)").fill("2020-02-29")
+    page.get_by_label("To (UTC)").fill("2020-03-02")
+    expect(page.locator("td.name")).to_have_text([f"{run_id}-3", f"{run_id}-1"])
+    expect(page.locator(".warning")).to_have_count(0)
+
+
+def test_list_and_trend_mark_an_earlier_method(cluster, page, run_id, run_command):
+    record = make_scored_record(5, 1, test_count=10)
+    result = seal_run(cluster, f"{run_id}-new", record)
+    call_api(cluster, "PUT", f"{run_id}-old")
+    call_api(cluster, "POST", f"{run_id}-old/records", record)
+    result |= {"run_id": f"{run_id}-old", "method": "forkline-scores/3"}
+    restoration = {"created_at": 1, "sealed_at": 2, "result": json.dumps(result)}
+    url = f"{cluster.urls[0]}/v1/runs/{run_id}-old/restore"
+    httpx.post(url, json=restoration, timeout=120).raise_for_status()
+    assert call_api(cluster, "GET", f"{run_id}-old")["result_method"] == "forkline-scores/3"
+    assert run_command("runs", "list", "--prefix", run_id).count("earlier") == 1
+    page.goto(f"{cluster.urls[0]}/#/trend?prefix={run_id}")
+    expect(page.locator(".mark.earlier")).to_contain_text("by forkline-scores/3")
+    expect(page.locator("tr", has_text="earlier method")).to_contain_text(f"{run_id}-old")
+
+
+def test_late_records_follow_the_slice_and_keep_integer_digits(cluster, page, run_id):
+    tags = {"a": {"repo": "x"}, "b": {"repo": "y"}}
+    seal_run(cluster, run_id, {"worker_id": "w", "scores": {"a": 1, "b": 2}, "tags": tags})
+    late = {"worker_id": "late", "scores": {"a": 5_117_284, "b": 2}, "tags": tags}
+    call_api(cluster, "POST", f"{run_id}/records", late)
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}?where=repo=x")
+    cells = get_card(page, "Late records").locator("td")
+    expect(cells).to_have_text(["late", "", "score", "5,117,284", "1"])

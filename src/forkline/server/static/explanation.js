@@ -251,6 +251,13 @@ function listExplanationWarnings(run, { result, sealed_result }) {
   ];
 }
 
+function describeAbsentEstimate({ metric, missing_scores, unscored_record_count }) {
+  if (unscored_record_count > 0)
+    return "Some records have only a mean, so each of the others needs a score in one chosen metric.";
+  if (missing_scores?.count > 0) return `Every score of the metric ${metric} is null.`;
+  return `No test has the metric ${metric}.`;
+}
+
 export function renderExplanation(run, explanation, selection) {
   const result = explanation.sealed_result ?? explanation.result;
   const warnings = listExplanationWarnings(run, explanation).map((text) => createWarning(text));
@@ -259,7 +266,7 @@ export function renderExplanation(run, explanation, selection) {
   if (!result.interval)
     return [
       warnings,
-      createCard("No scores", `No test has the metric ${result.metric}.`),
+      createCard("No estimate", describeAbsentEstimate(result)),
       renderMetrics(result, selection, 1),
     ];
   const facts = [

@@ -15,10 +15,12 @@ export function formatConfidence(confidence) {
   return `${Number((100 * confidence).toPrecision(10))}%`;
 }
 
+/** Formats `digitCount` significant digits of `value`, and all digits before its decimal point. */
 export function formatSignificant(value, digitCount = 3) {
   const isOrdinary = value === 0 || (Math.abs(value) >= 1e-5 && Math.abs(value) < 1e9);
   if (!isOrdinary) return value.toExponential(digitCount - 1);
-  return value.toLocaleString("en-US", { maximumSignificantDigits: digitCount });
+  const maximumSignificantDigits = Math.max(digitCount, Math.abs(value).toFixed(0).length);
+  return value.toLocaleString("en-US", { maximumSignificantDigits });
 }
 
 const getLastDigitExponent = (resolution) => Math.floor(Math.log10(resolution) + 1e-9);

@@ -92,9 +92,9 @@ export function renderIntervalPlot(rows, reference, [heading, ...noteHeadings], 
   );
 }
 
-/** Returns the intervals of sealed `runs`, which are newest first, over their creation times. */
+/** Returns the sealed intervals of `runs`, which are newest first, over their creation times. */
 export function renderTrendPlot(runs) {
-  const scores = createAxis(runs.map((run) => run.interval));
+  const scores = createAxis(runs.map((run) => run.interval).filter(Boolean));
   const [first, last] = [runs.at(-1).created_at, runs[0].created_at];
   const getX = (run) =>
     `${last > first ? 3 + (94 * (run.created_at - first)) / (last - first) : 50}%`;
@@ -105,22 +105,33 @@ export function renderTrendPlot(runs) {
       createSvgElement("text", { class: "tick", x: -6, y }, scores.formatTick(tick)),
     ];
   };
+  const createLink = (run, className, title, ...shapes) =>
+    createSvgElement(
+      "a",
+      { class: `mark ${className}`, href: getRunLink(run.run_id), "data-key": run.run_id },
+      createSvgElement("title", {}, `${run.run_id}: ${title}`),
+      shapes,
+    );
   const createMark = (run) => {
+    if (!run.interval) {
+      const cross = createSvgElement("text", { x: getX(run), y: "96%" }, "×");
+      return createLink(run, "absent", "no sealed estimate", cross);
+    }
     const [x, y1, y2] = [
       getX(run),
       scores.getY(run.interval.lower),
       scores.getY(run.interval.upper),
     ];
-    const className = run.is_incomplete ? "mark incomplete" : "mark";
-    return createSvgElement(
-      "a",
-      { class: className, href: getRunLink(run.run_id), "data-key": run.run_id },
-      createSvgElement(
-        "title",
-        {},
-        `${run.run_id}: ${formatEstimate(run)} ${formatInterval(run.interval)}`,
-        run.is_incomplete && " (incomplete)",
-      ),
+    const classNames = [run.is_incomplete && "incomplete", run.has_earlier_method && "earlier"];
+    const title = [
+      `${formatEstimate(run)} ${formatInterval(run.interval)}`,
+      run.is_incomplete && "(incomplete)",
+      run.has_earlier_method && `(by ${run.result_method})`,
+    ];
+    return createLink(
+      run,
+      classNames.filter(Boolean).join(" "),
+      title.filter(Boolean).join(" "),
       createSvgElement("line", { x1: x, x2: x, y1, y2 }),
       createSvgElement("circle", { cx: x, cy: scores.getY(run.estimate), r: 4 }),
     );

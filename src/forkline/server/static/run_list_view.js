@@ -8,6 +8,7 @@ import {
   createNote,
   createRegion,
   createTable,
+  createWarning,
 } from "./dom.js";
 import { MISSING, formatEstimate, formatInterval, formatTime } from "./format.js";
 import { renderTrendPlot } from "./plots.js";
@@ -20,7 +21,7 @@ const TREND_SIZE = 200;
 const DAY_MS = 86400000;
 
 function renderEstimate(run) {
-  if (!run.interval) return MISSING;
+  if (!run.interval) return run.state === "sealed" ? "No estimate" : MISSING;
   return [createElement("strong", {}, formatEstimate(run)), ` ${formatInterval(run.interval)}`];
 }
 
@@ -168,13 +169,13 @@ export function createRunListView(parameters, restartPolling) {
 }
 
 export function createTrendView(parameters, restartPolling) {
-  const fetchPage = (signal) =>
-    fetchRuns(parameters, { limit: TREND_SIZE, state: "sealed" }, signal);
+  const fetchPage = (signal) => fetchRuns(parameters, { limit: TREND_SIZE }, signal);
   function renderTrend(title, runs) {
     // Without a filter, neighbours in time need have nothing in common.
     const isFiltered = parameters.has("label") || parameters.get("prefix");
     function renderComparisonLink(run) {
-      const isAnotherEvaluation = (other) => other.originalId !== run.originalId;
+      if (!run.interval) return null;
+      const isAnotherEvaluation = (other) => other.interval && other.originalId !== run.originalId;
       const previous = isFiltered && runs.slice(runs.indexOf(run)).find(isAnotherEvaluation)?.run_id;
       const href = getComparisonLink(run.run_id, previous);
       return createElement("a", { href }, previous ? "Compare with previous" : "Compare");
@@ -182,19 +183,24 @@ export function createTrendView(parameters, restartPolling) {
     const note = [
       isFiltered
         ? "Runs that share tests can differ although their intervals overlap. Compare them to decide."
-        : "These are all sealed runs. Choose labels to follow one model on one benchmark.",
+        : "These are all runs. Choose labels to follow one model on one benchmark.",
       runs.some((run) => run.is_incomplete) && " An incomplete run has a dashed line.",
+      runs.some((run) => run.has_earlier_method) &&
+        " A hollow point was sealed by an earlier method, whose interval can differ for equal records.",
+      runs.some((run) => !run.interval) && " A cross marks a run without a sealed estimate.",
     ];
+    const [newest] = runs;
+    const cause = newest.state === "sealed" ? "was sealed without an estimate" : "is not sealed";
     return createCard(
       `Trend of ${title}`,
       note,
-      renderTrendPlot(runs),
+      !newest.interval && createWarning(`The newest run, ${newest.run_id}, ${cause}.`),
+      runs.some((run) => run.interval) && renderTrendPlot(runs),
       renderRuns(runs, "trend", parameters, renderComparisonLink),
     );
   }
-  function render(sealedRuns) {
-    const runs = sealedRuns.filter((run) => run.interval);
-    if (runs.length === 0) return createNote("No sealed run matches.");
+  function render(runs) {
+    if (runs.length === 0) return createNote("No run matches.");
     return listSeries(runs).map((entry) => renderTrend(...entry));
   }
   return createFilteredView("Trend", "trend", parameters, restartPolling, fetchPage, render);

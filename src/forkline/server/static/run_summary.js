@@ -3,7 +3,7 @@
 import { createBadge, createBar, createElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { formatAssignment, getLink } from "./routes.js";
-import { describeMissingScores, describeWarning } from "./warnings.js";
+import { describeMissingScores, describeWarning, listWarningNames } from "./warnings.js";
 
 // Stands for the metric of records that are pooled as means, unless their run declares one.
 export const UNNAMED_METRIC = "reported means";
@@ -24,6 +24,7 @@ export function renderStates(run) {
     run.is_incomplete && "incomplete",
     run.has_late_records && "late_records",
     run.lost_disks.length > 0 && "lost_disks",
+    run.has_earlier_method && "earlier_method",
     run.is_restoring && "restoring",
     run.is_pinned && "pinned",
   ];
@@ -35,7 +36,7 @@ export function renderWarningBadges({ warnings, missing_scores }) {
   return [
     missing_scores?.count > 0 &&
       createBadge("missing_scores", describeMissingScores(missing_scores)),
-    warnings.map((name) => createBadge(name, describeWarning(name))),
+    listWarningNames({ warnings, missing_scores }).map((name) => createBadge(name, describeWarning(name))),
   ];
 }
 

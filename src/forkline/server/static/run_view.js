@@ -38,11 +38,15 @@ const DEFAULT_METRIC = "score";
 const hasMetrics = (value) => value && typeof value === "object" && !Array.isArray(value);
 const computeMean = (values) => values.reduce((sum, value) => sum + value, 0) / values.length;
 
-/** Returns the mean of `record` in `metric`, or null, and the number of samples that it is over. */
-function summarizeRecord({ scores, estimate, sample_count }, metric) {
+/**
+ * Returns the mean of a record in `metric`, or null, and the number of samples that it is over.
+ * Only tests with all of the [tag, value] pairs in `where` count.
+ */
+function summarizeRecord({ scores, estimate, sample_count, tags }, metric, where) {
   if (!scores) return { mean: estimate, count: sample_count };
-  const testMeans = Object.values(scores)
-    .map((value) => (hasMetrics(value) ? value : { [DEFAULT_METRIC]: value }))
+  const testMeans = Object.entries(scores)
+    .filter(([testId]) => where.every(([tag, value]) => tags?.[testId]?.[tag] === value))
+    .map(([, value]) => (hasMetrics(value) ? value : { [DEFAULT_METRIC]: value }))
     .map((byMetric) => (Object.hasOwn(byMetric, metric) ? [byMetric[metric]].flat() : []))
     .map((repeats) => repeats.filter((score) => score !== null))
     .filter((repeats) => repeats.length > 0)
@@ -116,8 +120,8 @@ function renderRoster(roster) {
   ];
 }
 
-function renderLateRecords(totalCount, records, metric, meansMetric) {
-  const rows = records.map((record) => ({ ...record, ...summarizeRecord(record, metric) }));
+function renderLateRecords(totalCount, records, metric, meansMetric, where) {
+  const rows = records.map((record) => ({ ...record, ...summarizeRecord(record, metric, where) }));
   const columns = [
     ["Worker", (row) => createIdentifier(row.worker_id)],
     ["Lineage", (row) => createIdentifier((row.lineage ?? []).join(" / "))],
@@ -148,6 +152,7 @@ export function createRunView(runId, parameters, restartPolling) {
   const limits = { workers: INITIAL_LIST_LENGTH, lateRecords: INITIAL_LIST_LENGTH };
   let isExplained = false;
   let metric = DEFAULT_METRIC;
+  let where = [];
   let nextExplanationTime = 0;
   let nextLateRecordsTime = 0;
 
@@ -158,6 +163,7 @@ export function createRunView(runId, parameters, restartPolling) {
     const query = formatQuery(selection.entries);
     const data = await fetchExplanation(`${path}/explanation${query}`, version, signal);
     metric = data.result.metric ?? parameters.get("metric") ?? run.metric ?? DEFAULT_METRIC;
+    where = Object.entries(data.result.where ?? {});
     explanation.update(run, data);
     isExplained = true;
     const delay = EXPLANATION_DELAY_FACTOR * (performance.now() - startTime);
@@ -175,7 +181,7 @@ export function createRunView(runId, parameters, restartPolling) {
     if (run.has_late_records && performance.now() >= nextLateRecordsTime) {
       const records = await fetchFirstLines(`${path}/late_records`, limits.lateRecords, signal);
       const recordCount = await fetchLateRecordCount(runId, signal);
-      lateRecords.update(recordCount, records, metric, run.metric ?? UNNAMED_METRIC);
+      lateRecords.update(recordCount, records, metric, run.metric ?? UNNAMED_METRIC, where);
       nextLateRecordsTime = performance.now() + LATE_RECORDS_POLL_MS;
     }
   }

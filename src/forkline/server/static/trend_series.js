@@ -1,4 +1,4 @@
-// Divides sealed runs into series, within which one run can be compared with the one before it.
+// Divides runs into series, within which one run can be compared with the one before it.
 
 import { UNNAMED_METRIC } from "./run_summary.js";
 
@@ -40,22 +40,29 @@ function listSubjectLabels(runs) {
 
 /**
  * Returns a [title, runs] pair for each series, with the newest run first. An amended copy has the
- * `created_at` of its original, and every run has the `originalId`.
+ * `created_at` of its original, and every run has the `originalId`. A run without an estimate may
+ * not show its metric, so unless it declares one, it is in every series that has its labels.
  */
-export function listSeries(sealedRuns) {
-  const runsById = new Map(sealedRuns.map((run) => [run.run_id, run]));
-  const runs = sealedRuns
+export function listSeries(matchingRuns) {
+  const runsById = new Map(matchingRuns.map((run) => [run.run_id, run]));
+  const runs = matchingRuns
     .map((run) => {
       const original = findOriginal(run, runsById);
       return { ...run, created_at: (original ?? run).created_at, originalId: original?.run_id };
     })
     .sort((a, b) => b.created_at - a.created_at);
   const names = listSubjectLabels(runs.filter((run) => run.originalId));
-  const listTitleParts = (run) => [
-    getMetric(run),
+  const listSubjectParts = (run) => [
     ...names.map((name) => `${name}=${getLabel(run, name) ?? ""}`),
     ...(run.originalId ? [] : [`amended from ${run.labels.amended_from}`]),
   ];
-  const series = Map.groupBy(runs, (run) => JSON.stringify(listTitleParts(run))).values();
-  return [...series].map((members) => [listTitleParts(members[0]).join(", "), members]);
+  const subjects = Map.groupBy(runs, (run) => JSON.stringify(listSubjectParts(run))).values();
+  return [...subjects].flatMap((members) => {
+    const findMetric = (run) => (run.interval ? getMetric(run) : run.metric);
+    const metrics = new Set(members.map(findMetric).filter(Boolean));
+    return (metrics.size > 0 ? [...metrics] : ["runs without an estimate"]).map((metric) => [
+      [metric, ...listSubjectParts(members[0])].join(", "),
+      members.filter((run) => (findMetric(run) ?? metric) === metric),
+    ]);
+  });
 }

@@ -31,6 +31,10 @@ const WARNINGS = new Map(
 /** Returns the text of a result's warning, or its name if this page has no text for it. */
 export const describeWarning = (name) => WARNINGS.get(name) ?? `Warning: ${name}`;
 
+/** Returns the warnings of a result. One whose scores are all null does not lack its metric. */
+export const listWarningNames = ({ warnings = [], missing_scores }) =>
+  warnings.filter((name) => !(name === "missing_metric" && missing_scores?.count > 0));
+
 export function describeMissingScores({ count, test_count }) {
   const tests = test_count > 0 ? ` Tests without any score: ${formatCount(test_count)}.` : "";
   return `Missing scores: ${formatCount(count)}.${tests} The estimate omits them, which can bias it.`;
@@ -52,7 +56,7 @@ export function listWarnings(run, result) {
       `An operator accepted the loss of the disks of ${result.lost_disks.join(", ")}. Acknowledged records may be missing.`,
     result.tag_conflict_count > 0 &&
       `The records disagree on ${formatCount(result.tag_conflict_count)} tags.`,
-    ...(result.warnings ?? []).map((name) =>
+    ...listWarningNames(result).map((name) =>
       name === "missing_cluster_tag" && result.undeclared_cluster_tag
         ? `The tag ${result.undeclared_cluster_tag} may mark clusters, and widens the interval. If its values are fixed or describe outcomes, declare cluster_by=none.`
         : describeWarning(name),
