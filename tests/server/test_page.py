@@ -13,6 +13,8 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from forkline.cli import main
+from forkline.gates.gate_schema import GateOptions
+from forkline.server.query_parameters import PoolingQuery
 from forkline.tokens import create_token
 from tests.server.harness import make_record
 
@@ -318,7 +320,10 @@ def test_several_metrics_are_named_and_none_is_called_better(cluster, page, run_
     expect(summary).to_contain_text("A minus B in resolved-0.1100")
     output = run_command("compare", f"{run_id}-a", f"{run_id}-b", "--metric", "resolved")
     expect(summary).to_contain_text(find_interval(output, "A - B"))
-    for name, verdict in ("half==0", "No significant difference"), ("half==1", "B is higher"):
+    for name, verdict in (
+        ("half==0", "Inconclusivethe interval includes 0"),
+        ("half==1", "B is higher"),
+    ):
         row = page.locator(".plot-row", has_text=name)
         expect(row).to_contain_text(find_interval(output, name) + verdict)
     page.get_by_role("link", name="half==1").click()
@@ -568,6 +573,23 @@ def test_comparison_names_no_winner_if_failures_are_null(cluster, page, run_id):
     summary = open_comparison(cluster, page, run_id)
     expect(summary).to_contain_text("InconclusivePaired on 610 testsA lacks 390 scores")
     expect(page.locator("main")).not_to_contain_text("is higher")
+    expect(page.locator(".plot-row.honest")).to_contain_text("InconclusiveA lacks 390 scores")
+    page.get_by_label("Value").fill("0")
+    page.get_by_role("button", name="Set").click()
+    expect(summary).to_contain_text("B is higherPaired on 1,000 tests")
+
+
+def test_reason_names_an_option_that_the_page_has(cluster, page, run_id):
+    for side, pass_count in ("a", 90), ("b", 10):
+        record = {"worker_id": "w", "scores": {f"t{n}": n < pass_count for n in range(100)}}
+        seal_run(cluster, f"{run_id}-{side}", record, labels={"incomplete_import": "cut"})
+    summary = open_comparison(cluster, page, run_id)
+    expect(summary).to_contain_text("set the option allow_incomplete")
+    names = {*PoolingQuery.__struct_fields__, *GateOptions.__struct_fields__}
+    assert set(page.locator("select option").all_inner_texts()) == names - {"at_least", "at_most"}
+    page.get_by_label("Option").select_option("allow_incomplete")
+    page.get_by_role("button", name="Set").click()
+    expect(summary).to_contain_text("A is higher")
 
 
 def test_metric_with_missing_scores_is_inconclusive(cluster, page, run_id):
@@ -659,7 +681,8 @@ def test_page_gives_the_true_reason_for_what_it_cannot_show(cluster, page, run_i
         seal_run(cluster, f"{run_id}-{side}", make_mean_record(estimate, range(400)))
     summary = open_comparison(cluster, page, run_id, "&metric=cost")
     expect(summary).to_contain_text("none names the metric 'cost'")
-    expect(page.locator("main")).not_to_contain_text(re.compile("Only|is higher"))
+    expect(page.locator("main")).not_to_contain_text("is higher")
+    expect(page.locator(".ignored")).to_contain_text("metric: cost")
 
     seal_run(cluster, f"{run_id}-c", {"worker_id": "w", "scores": {"t0": 1}})
     page.goto(f"{cluster.urls[0]}/#/compare?a={run_id}-c&b={run_id}-b&where=repo=x")

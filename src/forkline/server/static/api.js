@@ -1,5 +1,7 @@
 // Requests to the node that served the page. The page only reads.
 
+import { convertFlags } from "./options.js";
+
 const TOKEN_KEY = "forkline.token";
 const REQUEST_TIMEOUT_MS = 15000;
 export const REDUCE_TIMEOUT_MS = 130000;
@@ -36,7 +38,7 @@ async function fetchResponse(path, signal, timeoutMs) {
   const response = await fetch(path, { headers, signal });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: `HTTP ${response.status}` }));
-  throw new ApiError(response.status, problem.detail);
+  throw new ApiError(response.status, convertFlags(problem.detail ?? ""));
 }
 
 export async function fetchJson(path, signal, timeoutMs = REQUEST_TIMEOUT_MS) {

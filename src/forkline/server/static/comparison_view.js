@@ -29,11 +29,12 @@ import {
   formatSigned,
   formatSignificant,
 } from "./format.js";
+import { GATE_OPTIONS, METHOD_OPTIONS, convertFlags } from "./options.js";
 import { renderIntervalPlot } from "./plots.js";
 import { formatQuery, getComparisonLink, getRunLink } from "./routes.js";
 import { renderLabels } from "./run_summary.js";
 import { createSelection } from "./scores.js";
-import { listWarnings } from "./warnings.js";
+import { describeFixedTags, listWarnings } from "./warnings.js";
 
 const SUGGESTION_COUNT = 50;
 const FIRST_TEST_PAGE = { offset: 0, limit: 20 };
@@ -42,12 +43,16 @@ const TEST_PAGE_SIZE = 500;
 const VERDICTS = {
   a_higher: "A is higher",
   b_higher: "B is higher",
-  inconclusive: "No significant difference",
+  inconclusive: "Inconclusive",
 };
 
-function describeVerdict({ verdict, interval, verdict_reason }) {
-  const isWithheld = verdict_reason || interval.lower > 0 || interval.upper < 0;
-  return verdict === "inconclusive" && isWithheld ? "Inconclusive" : VERDICTS[verdict];
+/** Returns why a difference is inconclusive, or false if it is not. */
+const describeReason = ({ verdict, verdict_reason }) =>
+  verdict === "inconclusive" && convertFlags(verdict_reason ?? "the interval includes 0");
+
+function renderVerdict(difference) {
+  const reason = describeReason(difference);
+  return [VERDICTS[difference.verdict], reason && createElement("small", { class: "reason" }, reason)];
 }
 
 const formatDifference = ({ difference, interval }) =>
@@ -90,7 +95,8 @@ function describeBasis(comparison) {
 }
 
 function renderSummary(runs, comparison, selection) {
-  const { a, b, interval, verdict_reason: reason } = comparison;
+  const { a, b, interval } = comparison;
+  const reason = describeReason(comparison);
   const describeRun = (name, run, result) => [
     [
       `${name}: `,
@@ -107,7 +113,7 @@ function renderSummary(runs, comparison, selection) {
     ],
     [
       "Verdict",
-      describeVerdict(comparison),
+      VERDICTS[comparison.verdict],
       [describeBasis(comparison), reason && createElement("div", {}, reason)],
     ],
     describeRun("A", runs[0], a),
@@ -115,12 +121,13 @@ function renderSummary(runs, comparison, selection) {
   );
 }
 
-function createRow(label, { difference, interval, verdict, test_count }, className = "thin") {
+function createRow(label, item, className = "thin") {
+  const { difference, interval, verdict, test_count } = item;
   return {
     label,
     estimate: difference,
     interval,
-    notes: [describeVerdict({ verdict, interval }), formatCount(test_count)],
+    notes: [renderVerdict(item), formatCount(test_count)],
     className: `${className} ${verdict}`,
   };
 }
@@ -136,6 +143,7 @@ function renderDifferences(comparison, selection) {
     : [createRow("Overall", comparison, "honest")];
   const note = [
     "The runs' own intervals can overlap although their difference excludes 0.",
+    describeFixedTags(comparison),
     slices.length > 0 && "The intervals of the slices hold simultaneously.",
     slice_count > slices.length &&
       `Of ${formatCount(slice_count)} slices, these ${slices.length} are the largest or changed most.`,
@@ -147,18 +155,14 @@ function renderDifferences(comparison, selection) {
   );
 }
 
-function renderMetrics({ metrics = {}, incomplete_metrics = [] }, selection) {
-  const rows = Object.entries(metrics).map(([name, difference]) => ({
-    name,
-    ...difference,
-    verdict_reason: incomplete_metrics.includes(name),
-  }));
+function renderMetrics({ metrics = {} }, selection) {
+  const rows = Object.entries(metrics).map(([name, difference]) => ({ name, ...difference }));
   if (rows.length < 2) return null;
   const columns = [
     ["Metric", (row) => selection.createMetricLink(row.name)],
     ["A minus B", formatDifference, "number"],
     ["Interval", (row) => formatInterval(row.interval), "number"],
-    ["Verdict", describeVerdict, "number"],
+    ["Verdict", renderVerdict, "number"],
     ["Tests", (row) => formatCount(row.test_count), "number"],
   ];
   return createCard(
@@ -256,7 +260,10 @@ async function fetchVerdictVersion(run, signal) {
 
 export function createComparisonView(parameters, restartPolling) {
   const [a, b] = [parameters.get("a"), parameters.get("b")];
-  const selection = createSelection(parameters, (entries) => getComparisonLink(a, b, entries));
+  const getPageLink = (entries) => getComparisonLink(a, b, entries);
+  const selection = createSelection(parameters, getPageLink, [...METHOD_OPTIONS, ...GATE_OPTIONS]);
+  // Only the gate's route takes the gate's options. Its report holds the comparison.
+  const isGated = selection.entries.some(([name]) => GATE_OPTIONS.includes(name));
   const region = createRegion(
     (runs, comparison, page) =>
       comparison
@@ -285,12 +292,15 @@ export function createComparisonView(parameters, restartPolling) {
     const page = requestedPage;
     const query = formatQuery([
       ...selection.entries,
+      ["at_least", isGated && "0"],
       ["changed_test_offset", page.offset],
       ["changed_test_limit", page.limit],
     ]);
-    const path = `${getRunPath(a)}/comparison/${encodeURIComponent(b)}${query}`;
+    const route = isGated ? "gate" : "comparison";
+    const path = `${getRunPath(a)}/${route}/${encodeURIComponent(b)}${query}`;
     const versions = await Promise.all(runs.map((run) => fetchVerdictVersion(run, signal)));
-    region.update(runs, await fetchComparison(path, JSON.stringify(versions), signal), page);
+    const reply = await fetchComparison(path, JSON.stringify(versions), signal);
+    region.update(runs, isGated ? reply.comparison : reply, page);
     shownPage = page;
   }
 

@@ -24,7 +24,7 @@ import {
 } from "./format.js";
 import { renderIntervalPlot } from "./plots.js";
 import { renderMetrics, renderPassRates, renderSlices } from "./scores.js";
-import { listWarnings } from "./warnings.js";
+import { describeFixedTags, listWarnings } from "./warnings.js";
 
 const MAX_PLOTTED_BRANCHES = 30;
 const MAX_TABLE_ROWS = 8;
@@ -85,6 +85,11 @@ function renderIntervals(result, references, isSuperseded) {
     ),
     createWiderRow("With worker effects", "Gates use this one", result.worker_effects_interval),
     createWiderRow(
+      "Distribution-free",
+      "If a fork may rarely fail whole",
+      result.distribution_free_interval,
+    ),
+    createWiderRow(
       "Sensitivity",
       "With undeclared sharing that the data allow",
       result.sensitivity?.interval,
@@ -100,7 +105,7 @@ function renderIntervals(result, references, isSuperseded) {
   const resolution = Math.min(...rows.map((row) => getResolution(row.interval)));
   return createCard(
     `${formatConfidence(interval.confidence)} intervals`,
-    null,
+    describeFixedTags(result),
     renderIntervalPlot(rows, estimate, ["Estimate", "Too narrow by"], resolution),
   );
 }

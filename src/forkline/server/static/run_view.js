@@ -61,6 +61,10 @@ function renderHeading(run, selection) {
     run.sealed_at !== null && `Sealed ${formatTime(run.sealed_at)}`,
     run.fixed_kinds.length > 0 && `Fixed kinds: ${run.fixed_kinds.join(", ")}`,
     run.cluster_by && `Clustered by ${run.cluster_by}`,
+    run.stratify_by && `Stratified by ${run.stratify_by}`,
+    run.weight_by && `Weighted by ${run.weight_by}`,
+    run.missing_score !== null && `Missing scores: ${JSON.stringify(run.missing_score)}`,
+    run.repeats && `Repeats: ${run.repeats}`,
     Object.keys(run.labels).length > 0 && renderLabels(run.labels),
   ];
   const comparisonLink = createElement(

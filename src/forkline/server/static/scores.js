@@ -2,34 +2,38 @@
 
 import { createCard, createElement, createIdentifier, createTable } from "./dom.js";
 import { formatCount, formatEstimate, formatInterval } from "./format.js";
+import { METHOD_OPTIONS, createOptionForm } from "./options.js";
 import { renderIntervalPlot } from "./plots.js";
 import { formatAssignment } from "./routes.js";
 import { UNNAMED_METRIC } from "./run_summary.js";
 
 /**
- * Returns the metric and the slice that `parameters` select: their query `entries`, an `element`
- * that shows them, and links to others. `getPageLink` turns entries into a link.
+ * Returns the metric, slice and other options that `parameters` select: their query `entries`, an
+ * `element` that shows and edits them, and links to others. `getPageLink` turns entries into a link.
  */
-export function createSelection(parameters, getPageLink) {
-  const entries = [...parameters].filter(([name]) => ["metric", "where"].includes(name));
+export function createSelection(parameters, getPageLink, names = METHOD_OPTIONS) {
+  const entries = [...parameters].filter(([name]) => names.includes(name));
   const createLink = (text, linkEntries) =>
     createElement("a", { href: getPageLink(linkEntries) }, createIdentifier(text));
   const removals = entries.map((entry) => {
     const href = getPageLink(entries.filter((other) => other !== entry));
     return createElement("a", { class: "label", href }, `${entry.join(": ")} ×`);
   });
-  const element = entries.length > 0 && createElement("div", { class: "toolbar" }, "Only", removals);
+  const form = createOptionForm(names, (name, value) =>
+    getPageLink([...entries.filter(([other]) => other !== name || name === "where"), [name, value]]),
+  );
+  const chosen = entries.length > 0 && createElement("div", { class: "toolbar" }, "With", removals);
   return {
     entries,
-    element,
+    element: [form, chosen],
     /** Names what `results` of `runs` are of if they are pooled as means, and so name nothing. */
     getMeansMetric(runs, results) {
       // The node ignores a selected metric for records without scores.
       const hasScores = results.some((item) => item.unscored_record_count !== item.record_count);
       const declared = runs.find((run) => run.metric)?.metric;
       const metric = (hasScores && parameters.get("metric")) || declared || UNNAMED_METRIC;
-      // The node refuses a slice of means, so `element` shows only the metric.
-      if (element) element.firstChild.data = metric === parameters.get("metric") ? "Only" : "Ignored";
+      const removal = removals[entries.findIndex(([name]) => name === "metric")];
+      if (removal && metric !== parameters.get("metric")) removal.classList.add("ignored");
       return metric;
     },
     createMetricLink: (metric) =>

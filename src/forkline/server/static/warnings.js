@@ -1,6 +1,6 @@
 // What a reader must know before relying on a run's result. Every view takes its text from here.
 
-import { formatCount } from "./format.js";
+import { formatCount, formatInterval } from "./format.js";
 
 const GAP_LABEL = "incomplete_import";
 
@@ -38,6 +38,13 @@ export const listWarningNames = ({ warnings = [], missing_scores }) =>
 export function describeMissingScores({ count, test_count }) {
   const tests = test_count > 0 ? ` Tests without any score: ${formatCount(test_count)}.` : "";
   return `Missing scores: ${formatCount(count)}.${tests} The estimate omits them, which can bias it.`;
+}
+
+/** Returns the tag values that the interval of a result or a comparison is for, or false. */
+export function describeFixedTags({ fixed_tags = {}, new_values_interval: interval }) {
+  const scopes = Object.entries(fixed_tags).map(([tag, count]) => `these ${count} values of ${tag}`);
+  const alternative = interval ? ` For new values it is ${formatInterval(interval)}.` : "";
+  return scopes.length > 0 && `The interval is for ${scopes.join(" and ")}.${alternative}`;
 }
 
 /** Returns the warnings about `result`, which is of the run with the description `run`. */
