@@ -253,10 +253,12 @@ class RunInfo(
     reported_worker_count: int | None = None  # of `expected_workers`; without it, `worker_count`
     # Sealed without expected workers, or sealed and has `lost_disks`, or has the label GAP_LABEL.
     is_incomplete: bool = False
-    # This and the next four are of the sealed result.
+    # This and the next six are of the sealed result.
     estimate: float | None = None
     interval: Interval | None = None
     result_metric: str | None = None  # `metric` if the records are pooled as means
+    result_method: str | None = None
+    has_earlier_method: bool = False  # pooling the records again may give another result
     warnings: tuple[str, ...] = ()
     missing_scores: MissingScores | None = None
     has_late_records: bool

@@ -741,3 +741,14 @@ def test_late_records_follow_the_slice_and_keep_integer_digits(cluster, page, ru
     page.goto(f"{cluster.urls[0]}/#/runs/{run_id}?where=repo=x")
     cells = get_card(page, "Late records").locator("td")
     expect(cells).to_have_text(["late", "", "score", "5,117,284", "1"])
+
+
+def test_unreported_scores_of_a_roster_are_listed(cluster, page, run_id):
+    roster = [{"trial": trial, "tests": ["a", "b"]} for trial in ("0", MARKUP)]
+    record = {"worker_id": "w", "trial": "0", "scores": {"a": 1, "b": 0}}
+    seal_run(cluster, run_id, record, roster=roster, missing_score="random")
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    cells = get_card(page, "Unreported scores (2)").locator("td")
+    expect(cells).to_have_text([f"trial {MARKUP}", "2"])
+    expect(page.locator(".facts")).to_contain_text('Missing scores: "random"')
+    expect(page.locator("main")).not_to_contain_text("expected workers")

@@ -116,6 +116,7 @@ def _describe_state(run: RunInfo) -> str:
     flags = {
         "incomplete": run.is_incomplete,
         "late records": run.has_late_records,
+        "earlier method": run.has_earlier_method,
         "restoring": run.is_restoring,
     }
     return ", ".join([run.state, *(name for name, is_set in flags.items() if is_set)])

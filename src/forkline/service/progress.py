@@ -15,7 +15,7 @@ from forkline.records.set_digest import compute_record_set_digest
 from forkline.replication.quorum_reader import select_final, unite_parts
 from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
 from forkline.replication.replica_messages import ListStreams, StreamListing, StreamListings
-from forkline.results import Interval, MissingScores
+from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Interval, MissingScores
 from forkline.rpc.transport import Endpoint
 from forkline.schema import GAP_LABEL, RunConfig, RunInfo
 from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
@@ -30,6 +30,7 @@ class _SealedSummary(msgspec.Struct):
     estimate: float | None = None
     interval: msgspec.Raw = msgspec.Raw(b"null")
     metric: str | None = None
+    method: str | None = None
     is_incomplete: bool = False
     lost_disks: tuple[str, ...] = ()
     warnings: tuple[str, ...] = ()
@@ -127,6 +128,8 @@ def _describe_run(
         estimate=sealed.estimate,
         interval=_decode_interval(sealed.interval),
         result_metric=sealed.metric or run.config.metric if run.result else None,
+        result_method=sealed.method,
+        has_earlier_method=sealed.method not in (None, METHOD_VERSION, SCORE_METHOD_VERSION),
         warnings=sealed.warnings,
         missing_scores=sealed.missing_scores,
         is_pinned=run.is_pinned and not run.is_deleted,

@@ -256,7 +256,8 @@ function listExplanationWarnings(run, { result, sealed_result }) {
   ];
 }
 
-function describeAbsentEstimate({ metric, missing_scores, unscored_record_count }) {
+function describeAbsentEstimate({ metric, missing_scores, unscored_record_count, weight_error }) {
+  if (weight_error) return weight_error;
   if (unscored_record_count > 0)
     return "Some records have only a mean, so each of the others needs a score in one chosen metric.";
   if (missing_scores?.count > 0) return `Every score of the metric ${metric} is null.`;

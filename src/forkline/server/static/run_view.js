@@ -107,6 +107,25 @@ function renderWorkers(title, note, totalCount, workerIds) {
   );
 }
 
+function renderMissingCells(roster) {
+  const listRows = (kind, counts = {}) => Object.entries(counts).map((entry) => [kind, ...entry]);
+  const columns = [
+    ["Roster entry", ([kind, name]) => [`${kind} `, createIdentifier(name)]],
+    ["Missing scores", ([, , count]) => formatCount(count), "number"],
+  ];
+  const rows = [
+    ...listRows("worker", roster.missing_cells_by_worker_id),
+    ...listRows("trial", roster.missing_cells_by_trial),
+  ];
+  const shownCount = rows.reduce((sum, [, , count]) => sum + count, 0);
+  return createCard(
+    `Unreported scores (${formatCount(roster.missing_cell_count)})`,
+    null,
+    createTable(columns, rows),
+    renderMoreButton("workers", shownCount, roster.missing_cell_count),
+  );
+}
+
 function renderRoster(roster) {
   return [
     renderWorkers(
@@ -121,6 +140,7 @@ function renderRoster(roster) {
       roster.unexpected_worker_count,
       roster.unexpected_worker_ids,
     ),
+    roster.missing_cell_count > 0 && renderMissingCells(roster),
   ];
 }
 

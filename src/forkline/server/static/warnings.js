@@ -53,7 +53,10 @@ export function listWarnings(run, result) {
   return [
     run.state === "sealed" &&
       result.is_incomplete &&
+      run.missing_worker_count > 0 &&
       `Sealed with ${reported} of ${expected} expected workers. Missing workers can bias the estimate.`,
+    result.missing_cell_count > 0 &&
+      `Planned scores that no record has reported: ${formatCount(result.missing_cell_count)}.`,
     run.labels[GAP_LABEL] && `Marked as partial: ${run.labels[GAP_LABEL]}`,
     result.missing_scores?.count > 0 && describeMissingScores(result.missing_scores),
     result.unscored_record_count > 0 &&
