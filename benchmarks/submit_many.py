@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import forkline
+from forkline.node.local_cluster import LocalCluster
 
 
 class Shape(NamedTuple):
@@ -57,7 +58,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory())
-        cluster = forkline.LocalCluster(directory, base_port=arguments.base_port, processes=1)
+        cluster = LocalCluster(directory, base_port=arguments.base_port, processes=1)
         client = stack.enter_context(forkline.Client(stack.enter_context(cluster).urls))
         for name, shape in SHAPES.items():
             for auto_seal in False, True:

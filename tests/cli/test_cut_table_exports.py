@@ -1,4 +1,4 @@
-"""A CSV or TSV export that was cut at any byte passes no gate. A rewritten one is a new table."""
+"""A CSV or TSV export that was cut at any byte passes no gate, even if it is saved again."""
 
 import csv
 import io
@@ -44,7 +44,7 @@ def test_export_that_was_cut_at_any_byte_is_invalid_or_has_a_gap(path, name):
             is_whole = not list_gaps(path)
         except InvalidRecordError:
             is_whole = False
-        assert is_whole == (size >= len(content) - 1), content[:size]
+        assert is_whole == (size >= len(content) - len("\r\n")), content[:size]
 
 
 def test_cut_export_passes_no_gate_and_wins_no_comparison(path, run_command):
@@ -53,16 +53,16 @@ def test_cut_export_passes_no_gate_and_wins_no_comparison(path, run_command):
     run_command(*gate)
     path.write_bytes(b"".join(lines[:31]))
 
-    assert "no file has its last" in run_command(*gate, exit_code=4).stderr
+    assert "30 of the 40 rows" in run_command(*gate, exit_code=4).stderr
     run_command(*gate, "--allow-incomplete")
     records = read_records(path, on_notice=lambda _: None)
-    assert "no file has its last" in compare(records, baseline).verdict_reason
+    assert "30 of the 40 rows" in compare(records, baseline).verdict_reason
 
 
 def test_cut_export_without_selected_rows_is_not_skipped(path, run_command):
-    write_export(Path("whole.csv"))
+    write_export(Path("whole.csv"), RECORDS[5:])
     path.write_bytes(b"".join(write_export(path)[:3]))
-    run_command("check", path, "whole.csv", "--where=worker_id=w9", "--at-least=0", exit_code=2)
+    run_command("check", path, "whole.csv", "--where=worker_id=w9", "--at-least=0", exit_code=4)
 
 
 def test_reordered_concatenated_or_split_export_is_whole(path):
@@ -76,14 +76,23 @@ def test_reordered_concatenated_or_split_export_is_whole(path):
 
 
 @pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_NONNUMERIC, csv.QUOTE_ALL])
-def test_export_that_was_filtered_in_a_data_frame_has_no_gap(path, quoting):
+def test_export_that_a_data_frame_saved_again_has_a_gap_if_it_lacks_a_row(path, quoting):
     write_export(path)
     separator = "," if path.suffix == ".csv" else "\t"
     frame = pd.read_csv(path, sep=separator)
     assert frame["execution"].tolist() == frame["repeat"].tolist() == [0] * 40
 
-    frame[:10].astype({"execution": str}).to_csv(path, sep=separator, index=False, quoting=quoting)
+    for row_count in 40, 39:
+        frame[:row_count].to_csv(path, sep=separator, index=False, quoting=quoting)
+        assert bool(list_gaps(path)) == (row_count < 40)
+        frame[:row_count].drop(columns=["execution", "repeat"]).to_csv(path, index=False)
+        assert bool(list_gaps(path)) == (row_count < 40)
 
+
+def test_table_of_an_earlier_release_counts_as_whole(path):
+    write_export(path)
+    frame = pd.read_csv(path, sep=None, engine="python")
+    frame[:10].drop(columns="forkline_export").to_csv(path, index=False)
     assert not list_gaps(path)
 
 

@@ -5,8 +5,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import pytest
 
+from forkline.schema import RunInfo
 from tests.client.scripted_node import (
     ScriptedNode,
     build_run_document,
@@ -15,6 +17,7 @@ from tests.client.scripted_node import (
     reply_with_stream,
 )
 from tests.cluster.helpers import encode_ndjson, generate_records, wait_until
+from tests.server.harness import run_server
 
 LINES = encode_ndjson(generate_records(3)).splitlines(keepends=True)
 SEALED_RUN = reply_with(encode_reply(200, build_run_document(state="sealed", received_count=3)))
@@ -62,9 +65,13 @@ def test_export_to_a_file_restarts_after_a_broken_stream(run_command):
 
 
 def test_export_of_a_run_with_lost_disks_does_not_pass(run_command):
+    async def get_run(run_id):
+        return msgspec.convert(document, RunInfo)
+
     document = build_run_document(state="sealed", received_count=3, lost_disks=["node-1"])
-    with ScriptedNode(reply_with(encode_reply(200, document)), reply_with_stream(*LINES)) as node:
-        run_command("runs", "export", "r1", "-o", "out.jsonl", "--url", node.url)
+    with run_server() as server:
+        server.services.get_run, server.services.export_chunks = get_run, LINES
+        run_command("runs", "export", "r1", "-o", "out.jsonl", "--url", server.url)
     gate = ["check", "out.jsonl", "--at-least", -1000]
     assert "lost disks of node-1" in run_command(*gate, exit_code=4).stderr
     run_command(*gate, "--allow-incomplete")

@@ -66,7 +66,7 @@ def test_list_follows_pages_and_says_when_it_stops(run_on_cluster, client, run_i
 
 
 def test_invalid_file_submits_nothing(run_on_cluster, write_records, client, run_id, monkeypatch):
-    monkeypatch.setattr("forkline.cli.spool.MAX_BATCH_BYTES", 1)
+    monkeypatch.setattr("forkline.client.batches.MAX_BATCH_BYTES", 1)
     client.create_run(run_id)
     invalid_path = write_records([RECORDS[0] | {"estimate": "high"}], "invalid.jsonl")
     run_on_cluster("runs", "submit", run_id, write_records(RECORDS), invalid_path, exit_code=2)

@@ -178,7 +178,9 @@ def test_export_reimports_to_the_same_result(nodes: Nodes, run_path: str, is_sea
     export = send_request(nodes[2], "GET", run_path + "/records").content
     raw = send_request(nodes[2], "GET", run_path + "/records?raw=true").content
     assert [line["metadata"] for line in decode_ndjson(raw)] == [{"attempt": 1}] * 50
-    expected_keys = {"attempt"} if is_sealed else {"attempt", "forkline_incomplete"}
+    expected_keys = {"attempt", "forkline_export"} | (
+        set() if is_sealed else {"forkline_incomplete"}
+    )
     assert [set(line["metadata"]) for line in decode_ndjson(export)] == [expected_keys] * 50
 
     copy_path = run_path + "-copy"

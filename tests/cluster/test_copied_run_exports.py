@@ -20,7 +20,8 @@ def test_export_of_a_copy_omits_the_options_of_its_source(cluster, run_id, is_se
             client.seal(copy_id)
         [copied] = client.export_records(copy_id)
     assert "forkline_options" in exported.metadata
-    assert set(copied.metadata) == {"note"} | (set() if is_sealed else {"forkline_incomplete"})
+    expected_keys = {"note", "forkline_export"} | (set() if is_sealed else {"forkline_incomplete"})
+    assert set(copied.metadata) == expected_keys
 
 
 @pytest.mark.parametrize(

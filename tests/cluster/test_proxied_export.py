@@ -4,7 +4,7 @@ import json
 import shutil
 import socket
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import httpx
 import pytest
@@ -69,7 +69,9 @@ def test_an_export_is_whole_or_fails(start_cluster, tmp_path):
         with http.stream("GET", "/v1/runs/run/records") as response:
             assert response.status_code == 200
             node.kill()
-            with pytest.raises(httpx.RemoteProtocolError):
-                response.read()
+            # nginx cannot tell the node's death from the end of the body, but the count does.
+            assert response.headers["Forkline-Record-Count"] == str(RECORD_COUNT)
+            with suppress(httpx.RemoteProtocolError):
+                assert response.read().count(b"\n") < RECORD_COUNT
         with pytest.raises(forkline.UnavailableError, match="incomplete"):
             list(chunks)

@@ -74,7 +74,7 @@ class ScriptedServices:
         self.score_policy = ScorePolicy()
         self.result = b"{}"
         self.export_chunks = None  # a list makes the run exist; an exception in it is raised
-        self.earlier_exports = []  # lists of chunks, each used once before `export_chunks`
+        self.export_record_count = 2
         self.exported_count = 0
         self.open_export_count = 0
 
@@ -129,10 +129,13 @@ class ScriptedServices:
     async def select_export(self, run_id, late):
         return []
 
+    async def count_export(self, selections):
+        return self.export_record_count, "0" * 64
+
     async def export_records(self, selections):
         self.open_export_count += 1
         try:
-            for chunk in self.earlier_exports.pop() if self.earlier_exports else self.export_chunks:
+            for chunk in self.export_chunks:
                 if isinstance(chunk, Exception):
                     raise chunk
                 self.exported_count += 1

@@ -1,14 +1,16 @@
 """The body of an export shows if it is cut, and its chunks are bounded."""
 
 import asyncio
+import contextlib
 import http.client
-import itertools
 import json
 import threading
 
 import pytest
 
+import forkline
 from forkline.errors import UnavailableError
+from forkline.records.record_limits import MAX_RECORD_SIZE
 from forkline.server import export_stream
 from forkline.settings import MIB
 from tests.server.harness import encode_get, run_server
@@ -19,22 +21,19 @@ LINES = b'{"a":1}\n' * 100_000
 
 @pytest.mark.parametrize("has_tls", [False, True])
 @pytest.mark.parametrize("is_cut", [False, True])
-def test_slow_export_over_http_10_declares_its_whole_size(has_tls, is_cut):
-    """A proxy can take a reset for the end of the body, so only the size shows a cut."""
+def test_export_over_http_10_starts_before_its_last_page_and_states_its_count(has_tls, is_cut):
+    """A proxy can take a reset for the end of the body, so only the count shows a cut."""
 
     async def export_records(selections):
-        is_measuring = next(call_indexes) == 0
         yield LINES
-        if is_measuring:
-            await asyncio.sleep(1.5)
-        else:
-            await asyncio.to_thread(has_read_head.wait, 60)
-            if is_cut:
-                raise UnavailableError("replica lost")
+        await asyncio.to_thread(has_read_head.wait, 60)
+        if is_cut:
+            raise UnavailableError("replica lost")
         yield LINES
 
-    call_indexes, has_read_head = itertools.count(), threading.Event()
+    has_read_head = threading.Event()
     with run_server(tls_context=SERVER_CONTEXT if has_tls else None) as server:
+        server.services.export_record_count = 200_000
         server.services.export_chunks, server.services.export_records = [], export_records
         client = server.connect()
         if has_tls:
@@ -44,12 +43,22 @@ def test_slow_export_over_http_10_declares_its_whole_size(has_tls, is_cut):
         with http.client.HTTPResponse(client.socket) as response:
             response.begin()
             has_read_head.set()
-            assert response.length == 2 * len(LINES)
-            if is_cut:
-                with pytest.raises((ConnectionResetError, http.client.IncompleteRead)):
-                    response.read()
-            else:
-                assert response.read() == LINES * 2
+            assert response.headers["Forkline-Record-Count"] == "200000"
+            line = b'{"a":1,"metadata":{"forkline_export":"v1-200000-0000000000000000"}}\n'
+            if not is_cut:
+                assert response.read() == line * 200_000
+            with contextlib.suppress(ConnectionResetError):
+                assert response.read().count(line) < 200_000
+
+
+@pytest.mark.parametrize("raw", [False, True])
+def test_client_refuses_a_well_framed_export_that_lacks_a_record(raw):
+    with run_server() as server, forkline.Client(server.url, use_run_nodes=False) as client:
+        server.services.export_chunks = [b'{"a":1}\n'] * 2
+        assert b"".join(client.export_ndjson("r1", raw=raw)).count(b"\n") == 2
+        server.services.export_record_count = 3
+        with pytest.raises(UnavailableError, match="lacks 1 of its records"):
+            list(client.export_ndjson("r1", raw=raw))
 
 
 def collect_chunks(pages, marks):
@@ -58,7 +67,7 @@ def collect_chunks(pages, marks):
             yield page
 
     async def collect():
-        chunks = export_stream.iterate_export_chunks(iterate_pages(), marks, None)
+        chunks = export_stream.iterate_export_chunks(iterate_pages(), marks)
         return [chunk async for chunk in chunks]
 
     return asyncio.run(collect())
@@ -84,3 +93,8 @@ def test_long_marks_do_not_multiply_a_page(monkeypatch):
     lines = b"".join(collect_chunks([b'{"a":1,"estimate":1}\n' * 500], marks)).splitlines()
     assert list(map(json.loads, lines)) == [{"a": 1, "estimate": 1, "metadata": marks}] * 500
     assert max(sizes) <= 2 * MIB
+
+
+def test_export_id_makes_no_record_too_large_to_submit():
+    line = b'{"a":"%b"}\n' % (b"x" * (MAX_RECORD_SIZE - 10))
+    assert b"".join(collect_chunks([line], {"forkline_export": "v1-1-0"})) == line

@@ -223,20 +223,9 @@ def test_export_failure_before_the_first_chunk_has_its_status(server):
 
 @pytest.mark.parametrize("version", [b"1.0", b"1.1"])
 def test_export_failure_after_the_first_chunk_never_looks_complete(server, version):
-    server.services.earlier_exports = [[b"a\n", b"b\n"]] * (version == b"1.0")  # for its size
     server.services.export_chunks = [b"a\n", UnavailableError("replica lost")]
     client = server.connect()
     client.send(encode_get(b"/v1/runs/r1/records").replace(b"1.1", version))
-    with pytest.raises((ConnectionResetError, h11.RemoteProtocolError)):
-        client.read_response()
-
-
-@pytest.mark.parametrize("chunks", [[b"{}\n"], [b"{}\n"] * 3])
-def test_export_that_differs_from_its_declared_size_never_looks_complete(server, chunks):
-    server.services.earlier_exports = [[b"{}\n"] * 2]
-    server.services.export_chunks = chunks
-    client = server.connect()
-    client.send(encode_get(b"/v1/runs/r1/records").replace(b"1.1", b"1.0"))
     with pytest.raises((ConnectionResetError, h11.RemoteProtocolError)):
         client.read_response()
 

@@ -1,5 +1,6 @@
 """`forkline runs amend`: a sealed run's records in a new run, with additions and exclusions."""
 
+import functools
 import hashlib
 import unicodedata
 from collections.abc import Iterator
@@ -145,8 +146,27 @@ class Amendment:
         return sorted({str(gap) for item in marks if (gap := item.get(INCOMPLETE_EXPORT_FIELD))})
 
     def _iterate_lines(self) -> Iterator[bytes]:
-        yield from self._download_lines(late=False)
+        from forkline.records.export_mark import ID_EXPORT_FIELD, add_export_marks
+
+        for line in self._download_lines(late=False):
+            # An exclusion is deliberate, and must not look like a cut in a whole export.
+            if (
+                self._excluded_workers
+                and ID_EXPORT_FIELD.encode() in line
+                and self._has_whole_exports
+            ):
+                yield add_export_marks(line + b"\n", {ID_EXPORT_FIELD: ""}).removesuffix(b"\n")
+            else:
+                yield line
         yield from self._late_lines
+
+    @functools.cached_property
+    def _has_whole_exports(self) -> bool:
+        """Whether the source has all records of each export from which it was filled."""
+        from forkline.records.export_mark import ID_EXPORT_FIELD
+
+        sentences = self._client.get_survey(self._source.run_id).marked_gaps
+        return not any(ID_EXPORT_FIELD in sentence for sentence in sentences)
 
     def _download_lines(self, *, late: bool) -> Iterator[bytes]:
         from forkline.cli.sources import download_ndjson

@@ -15,10 +15,15 @@ from forkline.client import AsyncClient
 from forkline.client.batches import RequestBatch, encode_json
 from forkline.errors import InvalidRecordError, LimitExceededError, RunIncompleteError
 from forkline.records import Record, validation
-from forkline.records.export_delimiters import DelimiterCounter
+from forkline.records.export_ids import ExportCounter
 from forkline.records.export_mark import is_late_gap
 from forkline.records.json_record import iterate_json_records
-from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD, MAX_BODY_SIZE, MAX_RETRY
+from forkline.records.record_limits import (
+    ID_EXPORT_FIELD,
+    INCOMPLETE_EXPORT_FIELD,
+    MAX_BODY_SIZE,
+    MAX_RETRY,
+)
 
 
 def main(arguments: list[str] | None = None) -> None:
@@ -53,18 +58,19 @@ def _build_parser() -> argparse.ArgumentParser:
 
 async def _submit_file(arguments: argparse.Namespace) -> None:
     body = _read_body(arguments.file)
-    # Within a JSON string, the quotes would be escaped.
-    gaps = re.findall(rb'"%b"\s*:\s*"([^"]*)' % INCOMPLETE_EXPORT_FIELD.encode(), body)
     # The stored records keep a late gap, and a gate checks whether the run has those records too.
-    if not all(is_late_gap(gap.decode(errors="replace")) for gap in set(gaps)):
+    if not all(map(is_late_gap, set(_find_marks(body, INCOMPLETE_EXPORT_FIELD)))):
         raise RunIncompleteError(
             f"{arguments.file} is marked with {INCOMPLETE_EXPORT_FIELD}; submit it with "
             "`forkline runs submit --allow-incomplete`, which marks the run too"
         )
-    delimiters = DelimiterCounter()
-    [body] = delimiters.scan_chunks([body])
-    if delimiters.open_export_count > 0:
-        raise RunIncompleteError(f"{arguments.file} has an export's first record, and not its last")
+    exports = ExportCounter()
+    for index, mark in enumerate(_find_marks(body, ID_EXPORT_FIELD)):
+        exports.add_item(mark, index)
+    for sentence in exports.describe_partial_exports():
+        raise RunIncompleteError(
+            f"{arguments.file}: {sentence}; pass all of its files to `forkline runs submit`"
+        )
     if declaration := _validate_declaration(arguments):
         body = _add_declaration(body, declaration, arguments.file)
     batch = RequestBatch(body, record_count=None)
@@ -82,6 +88,13 @@ async def _submit_file(arguments: argparse.Namespace) -> None:
     else:
         count = format_count(len(record_ids), "distinct record")
         print(f"Submitted {count} to {arguments.run_id}.")
+
+
+def _find_marks(body: bytes, field: str) -> list[str]:
+    """Return the export mark `field` of each record that has it."""
+    # Within a JSON string, the quotes would be escaped.
+    marks = re.findall(rb'"%b"\s*:\s*"([^"]*)' % field.encode(), body)
+    return [mark.decode(errors="replace") for mark in marks]
 
 
 def _validate_declaration(arguments: argparse.Namespace) -> dict[str, Any]:

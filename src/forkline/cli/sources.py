@@ -84,13 +84,13 @@ def is_file_argument(argument: str) -> bool:
 
 
 def download_ndjson(
-    client: Client, run: RunInfo, *, late: bool = False, for_gate: bool = False
+    client: Client, run: RunInfo, *, late: bool = False, raw: bool = True, for_gate: bool = False
 ) -> Iterator[list[bytes]]:
-    """Yield the raw export of `run` as lists of lines, then verify a sealed run's record count."""
+    """Yield the export of `run` as lists of lines, then verify a sealed run's record count."""
     expected_count = run.received_count if run.state == "sealed" and not late else None
     count = 0
     with show_progress(f"Reading {run.run_id}", expected_count) as set_progress:
-        for chunk in client.export_ndjson(run.run_id, late=late, raw=True, for_gate=for_gate):
+        for chunk in client.export_ndjson(run.run_id, late=late, raw=raw, for_gate=for_gate):
             # readlines searches with memchr, which is several times faster than bytes.split.
             lines = io.BytesIO(chunk).readlines()
             count += len(lines)

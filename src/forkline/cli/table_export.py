@@ -1,6 +1,8 @@
 """The scores of exported records as a table, with one row for each score."""
 
+import csv
 import gzip
+import hashlib
 import io
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -15,10 +17,11 @@ from forkline.importers.import_options import ImportOptions
 from forkline.importers.score_definition import ImportedRecords, read_import_description
 from forkline.importers.tables.cells import FORMULA_PATTERN
 from forkline.importers.tables.columns import EXPORT_COLUMNS, has_conventional_role
-from forkline.importers.tables.delimiters import write_delimited_rows
 from forkline.importers.tables.export_details import DETAILS_COLUMN, ExportDetails
+from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import (
     EXPORT_FIELDS,
+    ID_EXPORT_FIELD,
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
@@ -58,6 +61,18 @@ def _list_other_evidence(record: _ScoredFields) -> dict[str, list[str]] | list[s
     return {kind: ids for kind, ids in record.evidence.items() if kind != "test_case"}
 
 
+def _iterate_repeats(record: _ScoredFields) -> Iterator[tuple[str, str, list[Any]]]:
+    """Yield each test ID and metric of a record that has scores, with the score of each row."""
+    # A test that is only evidence has a missing score, in any metric of its record.
+    first = next(iter(record.scores.values()))
+    missing = {min(first): None} if isinstance(first, dict) else None
+    named = record.evidence.get("test_case", []) if isinstance(record.evidence, dict) else []
+    unscored = {test_id: missing for test_id in named if test_id not in record.scores}
+    for test_id, value in (record.scores | unscored).items():
+        for metric, item in (value if isinstance(value, dict) else {DEFAULT_METRIC: value}).items():
+            yield test_id, metric, item if isinstance(item, list) else [item]
+
+
 def _iterate_rows(
     lines: Iterable[bytes],
     has_declarations: bool,
@@ -81,20 +96,12 @@ def _iterate_rows(
             description = read_import_description(record.metadata, record.scores)
             fields = ExportDetails(_list_other_evidence(record), declared_tags, description)
             details = [msgspec.json.encode(fields).decode()]
-        # A test that is only evidence has a missing score, in any metric of its record.
-        first = next(iter(record.scores.values()))
-        missing = {min(first): None} if isinstance(first, dict) else None
-        named = record.evidence.get("test_case", []) if isinstance(record.evidence, dict) else []
-        unscored = {test_id: missing for test_id in named if test_id not in record.scores}
-        for test_id, value in (record.scores | unscored).items():
+        for test_id, metric, scores in _iterate_repeats(record):
             tags = list(map(record.tags.get(test_id, {}).get, tag_names))
-            for metric, item in (
-                value if isinstance(value, dict) else {DEFAULT_METRIC: value}
-            ).items():
-                for repeat, score in enumerate(item if isinstance(item, list) else [item]):
-                    cell = None if score is None else float(score)
-                    yield *worker, test_id, metric, repeat, cell, *declaration, *tags, *details
-                    details = [None] * len(details)
+            for repeat, score in enumerate(scores):
+                cell = None if score is None else float(score)
+                yield *worker, test_id, metric, repeat, cell, *declaration, *tags, *details
+                details = [None] * len(details)
 
 
 def _guard_formula(cell: object) -> object:
@@ -103,7 +110,7 @@ def _guard_formula(cell: object) -> object:
 
 def _write_text(rows: Iterable[Iterable[object]], stream: Any, delimiter: str) -> None:
     text = io.TextIOWrapper(stream, "utf-8", newline="")
-    write_delimited_rows((list(map(_guard_formula, row)) for row in rows), text, delimiter)
+    csv.writer(text, delimiter=delimiter).writerows(map(_guard_formula, row) for row in rows)
     text.detach()
 
 
@@ -133,12 +140,21 @@ class _ExportSummary:
         self.has_declarations = self.has_other_evidence = self._has_altered_text = False
         self.imports = ImportedRecords("the run")
         self._late_run_ids: set[str | None] = set()  # None: of a record that is not late
-        self.gaps = list_marked_gaps(map(self._add_record, map(_DECODER.decode, lines)))
+        self._exports, self._row_count = ExportCounter(), 0
+        self._hash = hashlib.sha256()  # of the lines, whose order decides each `execution`
+        marked_gaps = list_marked_gaps(map(self._add_record, lines))
+        self.gaps = self._exports.describe_partial_exports() + marked_gaps
         if len(self._late_run_ids) == 1 and (run_id := self._late_run_ids.pop()):
             self.marks[LATE_EXPORT_FIELD] = run_id
+        # It is the last column, so that a row which is cut at any byte does not count.
+        self.marks[ID_EXPORT_FIELD] = format_export_id(self._row_count, self._hash.hexdigest())
 
-    def _add_record(self, record: _ScoredFields) -> dict[str, str]:
-        """Return the export marks of `record`."""
+    def _add_record(self, line: bytes) -> dict[str, str]:
+        """Return the export marks of the record in `line`."""
+        record = _DECODER.decode(line)
+        self._hash.update(line)
+        if record.scores:
+            self._row_count += sum(len(scores) for _, _, scores in _iterate_repeats(record))
         metadata, texts = record.metadata, [record.worker_id, *record.scores]
         texts += filter(None, [record.trial])
         self.has_declarations |= bool(record.trial or record.retry)
@@ -149,6 +165,7 @@ class _ExportSummary:
                     self.conflicting_tags.add(name)
         self.counts[bool(record.scores)] += 1
         marks = {name: str(mark) for name in EXPORT_FIELDS if (mark := metadata.get(name))}
+        self._exports.add_item(marks.get(ID_EXPORT_FIELD, ""), self.counts.total())
         self._late_run_ids.add(marks.get(LATE_EXPORT_FIELD))
         if OPTIONS_EXPORT_FIELD in marks:
             self.marks[OPTIONS_EXPORT_FIELD] = marks[OPTIONS_EXPORT_FIELD]

@@ -30,13 +30,11 @@ from forkline.cli.text import format_count, print_diagnostic
 from forkline.errors import (
     ConflictError,
     ForbiddenError,
-    ForklineError,
     InvalidRequestError,
     RunExistsError,
     RunNotFoundError,
     UnavailableError,
 )
-from forkline.records.export_delimiters import ExportDelimiters
 from forkline.records.record_layout import DEFAULT_METRIC
 
 if TYPE_CHECKING:
@@ -77,6 +75,7 @@ def submit_files(
     from forkline.cli.sources import FileSource, resolve_arguments
     from forkline.cli.spool import spool_records
     from forkline.gates.exports import get_run_arguments
+    from forkline.records.export_mark import remove_export_ids
 
     given, run_labels = method.build_arguments(), parse_assignments("--label", labels)
     if run_labels and not create:
@@ -98,6 +97,10 @@ def submit_files(
             _adapt_to_run(source, run, given, arguments, options)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         records = source.iterate_records(allow_empty=is_existing_run and allow_incomplete)
+        if not allow_incomplete:
+            # Only whole exports pass the check below. A run keeps one copy of each record, so the
+            # IDs of overlapping exports would make it seem to hold a part of one.
+            records = map(remove_export_ids, records)
         record_count, batches = stack.enter_context(spool_records(records))
         source.files.allows_late_gaps = True  # The stored records keep that mark.
         source.files.allows_absent_logs = not seal
@@ -292,38 +295,28 @@ def export_run(
 
 
 def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[list[bytes]]:
-    """Yield lists of lines. Each record has the gap and the options of `run`, for gates."""
+    """Return lists of lines, whose records have the marks that gates need."""
     from forkline.cli.sources import download_ndjson
-    from forkline.gates.exports import build_export_marks
-    from forkline.records.export_mark import add_export_marks
 
-    late_count = None
-    if run.has_late_records and not late:
-        with contextlib.suppress(ForklineError):  # The export needs neither etcd nor late records.
-            late_count = client.count_late_records(run.run_id)
-    marks = build_export_marks(run, late, late_count)
-    for lines in download_ndjson(client, run, late=late):
-        yield [add_export_marks(line, marks) for line in lines]
+    return download_ndjson(client, run, late=late, raw=False)
 
 
 def _write_stream(chunks: Iterable[list[bytes]], stream: BinaryIO) -> int:
     """Return the number of records written. A failure leaves `INCOMPLETE_MARKER` at the end."""
     record_count, is_terminal, withheld = 0, stream.isatty(), b""
-    delimiters = ExportDelimiters()
     try:
         for lines in chunks:
             record_count += len(lines)
             *first_lines, last_line = map(_escape_line, lines) if is_terminal else lines
             # The closing brace waits for the next write, so even SIGKILL leaves invalid JSON.
-            text = b"".join((withheld, *first_lines, last_line[:-2]))
-            stream.write(text if is_terminal else delimiters.add_start(text))
+            stream.write(b"".join((withheld, *first_lines, last_line[:-2])))
             withheld = last_line[-2:]
     except BaseException:
         with contextlib.suppress(OSError):
             stream.write(INCOMPLETE_MARKER)
             stream.flush()
         raise
-    stream.write(delimiters.add_end(withheld))
+    stream.write(withheld)
     stream.flush()
     return record_count
 

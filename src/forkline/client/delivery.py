@@ -22,7 +22,7 @@ from forkline.errors import (
     UnavailableError,
     UnreachableError,
 )
-from forkline.schema import RequestId
+from forkline.schema import RECORD_COUNT_HEADER, RequestId
 
 logger = logging.getLogger(__name__)
 
@@ -142,8 +142,12 @@ class ClientSession:
         """
         assert reply.stream is not None
         chunk, pending = reply.body, list[bytes]()
+        # A proxy that speaks HTTP/1.0 to the node can end a cut body as if it were whole.
+        count_text = reply.stream.headers.get(RECORD_COUNT_HEADER.lower().encode(), b"").strip()
+        missing_line_count = int(count_text) if count_text.isdigit() else 0
         try:
             while chunk:
+                missing_line_count -= chunk.count(b"\n")
                 if end := chunk.rfind(b"\n") + 1:
                     yield b"".join((*pending, memoryview(chunk)[:end]))
                     pending.clear()
@@ -151,6 +155,8 @@ class ClientSession:
                 chunk = await self._read_stream(reply.url, reply.stream)
             if any(pending):
                 raise ConnectionError("it ends within a line")
+            if missing_line_count > 0:
+                raise ConnectionError(f"it lacks {missing_line_count} of its records")
         except OSError as error:
             raise UnavailableError(f"the reply from {reply.url} is incomplete: {error}") from None
         finally:

@@ -26,7 +26,6 @@ from forkline.importers.tables.cells import (
 )
 from forkline.importers.tables.columns import count_known_columns
 from forkline.records import record_files
-from forkline.records.export_delimiters import DelimiterCounter
 from forkline.records.formats.partial_format import PARTIAL_MAGIC
 from forkline.records.record_layout import ARCHIVE_MAGIC
 from forkline.records.validation import FIELDS
@@ -53,17 +52,6 @@ class ArchiveRecords(Iterator[bytes]):
 
     def __init__(self, path: Path, chunks: Iterator[bytes]) -> None:
         self.path, self._records = path, _defer_parsing(chunks)
-
-    def __next__(self) -> bytes:
-        return next(self._records)
-
-
-class JsonRecords(Iterator[bytes]):
-    """The stored records of a JSON file. `delimiters` is complete once they have been read."""
-
-    def __init__(self, chunks: Iterator[bytes]) -> None:
-        self.delimiters = DelimiterCounter()
-        self._records = record_files.parse_record_chunks(self.delimiters.scan_chunks(chunks))
 
     def __next__(self) -> bytes:
         return next(self._records)
@@ -123,7 +111,7 @@ def _read_text(
         if _LM_EVAL_KEY.search(head):
             options.check_score_options("harness samples file")
             return import_samples(_iterate_lines(chunks), find_task_results(path), options)
-    return JsonRecords(chunks)
+    return record_files.parse_record_chunks(chunks)
 
 
 def _read_stream(

@@ -20,7 +20,6 @@ from forkline.importers.directories import expand_directory, is_log
 from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.file_reader import (
     ArchiveRecords,
-    JsonRecords,
     ResultsFileError,
     get_file_name,
     open_file,
@@ -47,7 +46,9 @@ from forkline.importers.tables.path_columns import add_path_columns
 from forkline.importers.tables.score_table import import_tables
 from forkline.importers.tag_selection import assign_tags
 from forkline.importers.trial_counts import remove_possible_reruns
+from forkline.records.export_ids import ExportCounter
 from forkline.records.export_mark import (
+    ID_EXPORT_FIELD,
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
@@ -102,7 +103,7 @@ class FileSet:
         self._marks: dict[tuple[object, ...], dict[str, str]] = {}
         # Set if the records go to a run, on which a gate finds these gaps until they are closed.
         self.allows_late_gaps = self.allows_absent_logs = False
-        self._open_export_counts: dict[str, int] = {}  # by file name
+        self._exports = ExportCounter()  # of the records that `iterate_records` has read
         self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
         # Of the record files; known once `iterate_records` has ended.
         self.imported_records = ImportedRecords(format_names(self.paths))
@@ -153,10 +154,7 @@ class FileSet:
         gaps += self.archived_runs.gaps
         marked = list_marked_gaps(self._marks.values())
         gaps += [gap for gap in marked if not (self.allows_late_gaps and is_late_gap(gap))]
-        if sum((counts := self._open_export_counts).values()) > 0:
-            name = max(counts, key=counts.__getitem__)
-            gaps.append(f"{name} has the first record of an export, and no file has its last")
-        return gaps
+        return gaps + self._exports.describe_partial_exports()
 
     def describe_absent_logs(self) -> list[str]:
         """Return a sentence on the logs that an Inspect AI manifest lists and the files lack."""
@@ -243,13 +241,12 @@ class FileSet:
                         if marks := read_export_marks(stored):
                             record_id = LATE_EXPORT_FIELD in marks and stored[:RECORD_ID_SIZE]
                             self._marks[record_id, *marks.items()] = marks
+                            export_ids = marks.get(ID_EXPORT_FIELD, "")
+                            self._exports.add_item(export_ids, stored[:RECORD_ID_SIZE])
                         yield stored
                 elif len(self.paths) > 1 and not _is_part_of_run(content):
                     self.empty_file_names.append(get_file_name(path))
                     self._on_notice(f"{get_file_name(path)} has no records")
-                if isinstance(content, JsonRecords):
-                    count = content.delimiters.open_export_count
-                    self._open_export_counts[get_file_name(path)] = count
 
     def _add_file(self, path: str | Path, label: str) -> None:
         # `DIRECTORY/*` includes the manifests, which `add_absent_logs` reads.
@@ -322,7 +319,6 @@ class FileSet:
                 gaps = "; ".join(log.gaps)
                 raise ConflictError(f"{log.file_name}: {gaps}, and cannot be used: {log.error}")
         self._remove_supplied_late_gaps()
-        self._find_truncated_tables()
         add_missing_samples(self.logs, self._options)
         assign_tags(self.logs)
         impute_missing_scores(self.logs, self._options)
@@ -389,12 +385,6 @@ class FileSet:
             remaining_gaps = set(list_marked_gaps(marks))
             for log in self.logs:
                 log.gaps = [gap for gap in log.gaps if gap in remaining_gaps]
-
-    def _find_truncated_tables(self) -> None:
-        """Add a gap if more table exports start than end. It is first, so that records mark it."""
-        if sum(log.open_export_count for log in self.logs) > 0:
-            log = max(self.logs, key=lambda item: item.open_export_count)
-            log.gaps.insert(0, "the table has the first row of an export, and no file has its last")
 
     def _check_groups(self) -> None:
         """Check the logs against the score of a harness group whose tasks they are."""

@@ -92,7 +92,6 @@ class ImportedLog:
     cluster_by: str | None = None
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
     gaps: list[str] = field(default_factory=list)  # why the file is incomplete
-    open_export_count: int = 0  # that of its `Table`, in the table's first log
     execution: str | None = None  # in a table export: which of the worker's records this is
     late_run_id: str | None = None  # in a table export: the run whose seal that record missed
     exported_description: ImportDescription | None = None  # of that record

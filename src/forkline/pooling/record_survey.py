@@ -18,7 +18,8 @@ from forkline.importers.import_options import ImportOptions
 from forkline.importers.score_definition import ImportedRecords, may_be_imported
 from forkline.records import canonical
 from forkline.records.encoding import rank_metadata
-from forkline.records.export_mark import list_marked_gaps, read_export_marks
+from forkline.records.export_ids import ExportCounter
+from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, read_export_marks
 from forkline.records.record_layout import KEY_SIZE, RECORD_ID_SIZE, TEST_CASE_MASK
 from forkline.records.record_limits import MAX_IDS_PER_RECORD
 from forkline.results import SurveySummary
@@ -55,7 +56,9 @@ class _Row(NamedTuple):
 class RecordSurvey:
     """Reads stored records once. Of the copies of a record, it keeps the one that a run exports."""
 
-    def __init__(self, records: Iterable[bytes] = ()) -> None:
+    def __init__(self, records: Iterable[bytes] = (), *, is_stored_run: bool = False) -> None:
+        self._is_stored_run = is_stored_run
+        self._exports = ExportCounter()  # of all copies
         self._rows: dict[bytes, _Row] = {}
         self._estimates: dict[bytes, float] = {}  # of each worker's first record, in that order
         self._first_keys, self._has_equal_tests = b"", True
@@ -67,6 +70,8 @@ class RecordSurvey:
         """Add a stored record."""
         sections, record_id = canonical.split_sections(stored), stored[:RECORD_ID_SIZE]
         marks, is_imported = read_export_marks(stored), may_be_imported(sections.metadata)
+        if ID_EXPORT_FIELD in marks:
+            self._exports.add_item(marks[ID_EXPORT_FIELD], record_id)
         size, text = rank_metadata(sections.metadata)
         rank = size, text if marks or is_imported else b""
         self._estimates.setdefault(sections.path, sections.estimate)
@@ -98,7 +103,8 @@ class RecordSurvey:
             count = min(row.sample_count, row.test_count)
             sample_counts[row.path] = max(sample_counts.get(row.path, 0), count)
         return SurveySummary(
-            marked_gaps=list_marked_gaps(dict(row.marks) for row in rows if row.marks),
+            marked_gaps=self._describe_partial_exports()
+            + list_marked_gaps(dict(row.marks) for row in rows if row.marks),
             has_imports=any(row.imported_record for row in rows),
             min_worker_test_count=min(sizes.values(), default=0),
             total_test_count=totals.total(),
@@ -111,6 +117,17 @@ class RecordSurvey:
             worker_counts_by_size=self._count_workers_by_size(),
             order_z_score=self._compute_order_z_score(),
         )
+
+    def _describe_partial_exports(self) -> list[str]:
+        exports = self._exports
+        if self._is_stored_run:
+            # An archive has only the kept copies, and archiving must not change a gate's decision.
+            exports = ExportCounter()
+            for record_id, row in self._rows.items():
+                if row.marks:
+                    exports.add_item(dict(row.marks).get(ID_EXPORT_FIELD, ""), record_id)
+        exports.accept_record_set(self._rows)
+        return exports.describe_partial_exports()
 
     def _count_workers_by_size(self) -> dict[int, int]:
         rows, sizes, totals = self._rows.values(), Counter[tuple[bytes, int]](), Counter[bytes]()

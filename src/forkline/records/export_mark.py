@@ -11,10 +11,13 @@ from collections.abc import Iterable, Mapping
 import msgspec
 
 from forkline.records import canonical
-from forkline.records.record_layout import ENVELOPE
+from forkline.records.encoding import get_metadata
+from forkline.records.export_ids import join_export_ids
 from forkline.records.record_limits import EXPORT_FIELDS as EXPORT_FIELDS
+from forkline.records.record_limits import ID_EXPORT_FIELD as ID_EXPORT_FIELD
 from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD as INCOMPLETE_EXPORT_FIELD
 from forkline.records.record_limits import LATE_EXPORT_FIELD as LATE_EXPORT_FIELD
+from forkline.records.record_limits import MAX_RECORD_SIZE
 from forkline.records.record_limits import OPTIONS_EXPORT_FIELD as OPTIONS_EXPORT_FIELD
 from forkline.records.record_limits import SURPLUS_EXPORT_FIELD as SURPLUS_EXPORT_FIELD
 
@@ -76,6 +79,10 @@ def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
     keys = [f'"{name}"'.encode() for name in marks] + [_UNNAMED_WORKER_KEY] * bool(all_marks)
     if not common_marks and not any(key in ndjson for key in keys):
         return ndjson
+    if common_marks and b'"metadata":' not in ndjson and len(ndjson) < MAX_RECORD_SIZE // 2:
+        # Only a record ends with a brace before a raw line break.
+        suffix = b',"metadata":%b}\n' % msgspec.json.encode(common_marks)
+        return ndjson.replace(b"}\n", canonical.escape_line_breaks(suffix))
     lines = []
     for fields in _FIELDS_DECODER.decode_lines(ndjson):
         encoded = bytes(fields.get("metadata", b"{}"))
@@ -86,17 +93,37 @@ def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
         if gap and stored_gap is not None and can_cancel_gap(gap):
             # Late records or a roster must not cancel the stored mark, which `gap` replaces.
             added = added | {INCOMPLETE_EXPORT_FIELD: f"a record is marked as incomplete; {gap}"}
-        record = fields | {"metadata": kept | added}
-        if not (kept or added):
-            del record["metadata"]
-        lines.append(msgspec.json.encode(record) + b"\n")
-    return canonical.escape_line_breaks(b"".join(lines))
+        if ID_EXPORT_FIELD in metadata and (export_id := added.get(ID_EXPORT_FIELD)):
+            stored_mark = str(msgspec.json.decode(metadata[ID_EXPORT_FIELD]) or "")
+            added = added | {ID_EXPORT_FIELD: join_export_ids(stored_mark, export_id)}
+        if len(line := _encode_line(fields, kept | added)) > MAX_RECORD_SIZE:
+            # The ID must not make an accepted record too large to be read again.
+            added = {name: text for name, text in added.items() if name != ID_EXPORT_FIELD}
+            line = _encode_line(fields, kept | added)
+        lines.append(line)
+    return b"".join(lines)
+
+
+def _encode_line(fields: Mapping[str, object], metadata: Mapping[str, object]) -> bytes:
+    record = {**fields, "metadata": metadata}
+    if not metadata:
+        del record["metadata"]
+    return canonical.escape_line_breaks(msgspec.json.encode(record)) + b"\n"
 
 
 def read_export_marks(stored: bytes) -> dict[str, str]:
     """Return the marks that `add_export_marks` gave a stored record."""
-    has_metadata = ENVELOPE.unpack_from(stored)[2] > 0
-    if not (has_metadata and _ENCODED_PREFIX in stored):
+    if _ENCODED_PREFIX not in (encoded := get_metadata(stored)):
         return {}
-    metadata = msgspec.json.decode(canonical.split_sections(stored).metadata)
+    metadata = msgspec.json.decode(encoded)
     return {name: str(metadata[name]) for name in EXPORT_FIELDS if metadata.get(name) is not None}
+
+
+def remove_export_ids(stored: bytes) -> bytes:
+    """Return a stored record without `ID_EXPORT_FIELD`, for a caller that has checked the count."""
+    if ID_EXPORT_FIELD.encode() not in (encoded := get_metadata(stored)):
+        return stored
+    metadata = _FIELDS_DECODER.decode(encoded)
+    metadata.pop(ID_EXPORT_FIELD, None)
+    encoded = msgspec.json.encode(metadata) if metadata else b""
+    return canonical.join_sections(*canonical.split_sections(stored)._replace(metadata=encoded))

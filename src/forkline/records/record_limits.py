@@ -19,7 +19,9 @@ OPTIONS_EXPORT_FIELD = "forkline_options"  # the run's `MethodOptions`, as JSON 
 # The run's workers beyond the expected ones. Only imported records without a worker ID have it.
 SURPLUS_EXPORT_FIELD = "forkline_surplus_workers"
 LATE_EXPORT_FIELD = "forkline_late_records"  # the ID of the run whose seal a record missed
+ID_EXPORT_FIELD = "forkline_export"  # the exports that held the record; see `export_ids`
 EXPORT_FIELDS = (
+    ID_EXPORT_FIELD,
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,

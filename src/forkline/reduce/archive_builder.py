@@ -16,14 +16,18 @@ from forkline.records.export import iterate_ndjson
 from forkline.records.formats import archive
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.local_storage import LocalStorage, StreamFiles, iterate_all_buffers
 from forkline.reduce.reducer_messages import (
     BuildArchive,
+    CountExport,
     ExportPage,
+    ListStoredIds,
     OpenExport,
     ReadExport,
     VerifyArchive,
 )
+from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.storage.disk import LocalDisk
@@ -103,6 +107,16 @@ class ArchiveBuilder:
             error_type = UnavailableError if error.errno in TRANSIENT_ERRNOS else CorruptDataError
             raise error_type(f"cannot read {request.path}: {error}") from None
         return info.record_set_digest
+
+    async def count_export(self, request: CountExport) -> tuple[int, str]:
+        """Read only record IDs, because an export must work if its run's index does not fit."""
+        part_ids = [
+            await self._reader.list_stored_ids(ListStoredIds(part))
+            for selection in request.selections
+            for part in selection.parts
+        ]
+        record_ids = await asyncio.to_thread(unite_ids, part_ids)
+        return len(record_ids) // RECORD_ID_SIZE, hash_sorted_ids(record_ids)
 
     async def open_export(self, request: OpenExport) -> bytes:
         selection, export_id = request.selection, secrets.token_bytes(16)

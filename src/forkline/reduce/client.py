@@ -9,10 +9,12 @@ from typing import Any
 from forkline.concurrency import retry_while_unavailable
 from forkline.context import NodeContext
 from forkline.errors import ForklineError, UnavailableError
+from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.reducer_messages import (
     BuildArchive,
     ComputeDocument,
+    CountExport,
     CountParts,
     CountProgress,
     CountSelection,
@@ -127,6 +129,20 @@ class ReducerClient:
     async def find_missing(self, selection: Selection, record_ids: list[bytes]) -> list[bytes]:
         return await self._call_root(selection, FindMissing(selection, record_ids), list[bytes])
 
+    async def count_export(self, selections: list[Selection]) -> tuple[int, str]:
+        if not selections:
+            return 0, hash_sorted_ids(b"")
+        endpoints = await self._list_archivers(selections[0])
+        _, reply = await self._dispatcher.call_any(
+            selections[0].stream, endpoints, CountExport(selections), tuple[int, str]
+        )
+        return reply
+
+    async def _list_archivers(self, selection: Selection) -> list[Endpoint]:
+        local_node = self._context.settings.name
+        nodes = sorted(selection.stream.replicas, key=lambda name: name != local_node)
+        return await self._dispatcher.list_endpoints(nodes, lambda _: ARCHIVER_ROLE)
+
     async def export_records(
         self, selection: Selection, refresh: SelectionRefresher | None = None
     ) -> AsyncIterator[bytes]:
@@ -145,9 +161,7 @@ class ReducerClient:
         self, selection: Selection, exported_ids: bytearray
     ) -> AsyncIterator[list[bytes]]:
         """Replicas store records in different orders, so a failover resumes by record ID."""
-        local_node = self._context.settings.name
-        nodes = sorted(selection.stream.replicas, key=lambda name: name != local_node)
-        endpoints = await self._dispatcher.list_endpoints(nodes, lambda _: ARCHIVER_ROLE)
+        endpoints = await self._list_archivers(selection)
         failure_count = 0  # since the last page
         while True:
             request = OpenExport(selection, bytes(exported_ids))

@@ -221,6 +221,12 @@ class VerifyArchive(PeerRequest, frozen=True):
     path: str
 
 
+class CountExport(PeerRequest, frozen=True):
+    """Reply: the number and the digest of the distinct records of `selections`."""
+
+    selections: list[Selection]
+
+
 class OpenExport(PeerRequest, frozen=True):
     """Reply: an export ID. The export leaves out `exported_ids`, concatenated record IDs."""
 

@@ -104,6 +104,7 @@ async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
         Ping: storage.answer_ping,
         reducer_messages.BuildArchive: archiver.build_archive,
         reducer_messages.VerifyArchive: archiver.verify_archive,
+        reducer_messages.CountExport: archiver.count_export,
         reducer_messages.OpenExport: archiver.open_export,
         reducer_messages.ReadExport: archiver.read_export,
     }

@@ -115,7 +115,7 @@ class RunGates:
 
 
 def _survey_buffers(buffers: Iterator[memoryview]) -> RecordSurvey:
-    survey = RecordSurvey()
+    survey = RecordSurvey(is_stored_run=True)
     for buffer in buffers:
         pause_for_urgent_work()
         for stored in split_records(buffer):

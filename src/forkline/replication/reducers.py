@@ -176,6 +176,9 @@ class Reducers(Protocol):
     async def find_missing(self, selection: Selection, record_ids: list[bytes]) -> list[bytes]:
         """Return those of `record_ids` that are not in the final `selection`."""
 
+    async def count_export(self, selections: list[Selection]) -> tuple[int, str]:
+        """Return the number and the digest of the distinct records, without an index."""
+
     def export_records(
         self, selection: Selection, refresh: SelectionRefresher | None = None
     ) -> AsyncIterator[bytes]:

@@ -12,10 +12,13 @@ from msgspec import Meta
 from forkline.concurrency import limit_duration
 from forkline.errors import ForklineError, OverloadedError, RunSealedError
 from forkline.gates.exports import build_export_marks
+from forkline.records.export_ids import format_export_id
 from forkline.records.ingest import parse_body
+from forkline.records.record_limits import ID_EXPORT_FIELD
 from forkline.replication.reducers import Selection
 from forkline.schema import (
     NDJSON_TYPE,
+    RECORD_COUNT_HEADER,
     REQUEST_ID_HEADER,
     CommitRequest,
     LossAcceptance,
@@ -26,7 +29,7 @@ from forkline.schema import (
     RunRestoration,
     UnixTime,
 )
-from forkline.server.export_stream import iterate_export_chunks, measure_export
+from forkline.server.export_stream import iterate_export_chunks
 from forkline.server.http.http_context import HttpRequest
 from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS, RESERVED_GATE_EXPORTS
 from forkline.server.http.responses import (
@@ -371,27 +374,29 @@ async def _start_export(backend: Backend, request: HttpRequest, is_late: bool) -
                     late_count = await backend.runs.count_late_records(run.run_id)
         marks = build_export_marks(run, is_late, late_count)
     selections = await backend.runs.select_export(request.resource_id, is_late)
-    size, max_count = None, MAX_CONCURRENT_EXPORTS + RESERVED_GATE_EXPORTS * request.query.for_gate
-    if request.head.is_http_10:
-        # Without chunks, a declared size is the surest way to tell a whole body from a broken one.
-        size = await measure_export(_iterate_export(backend, selections, marks, None, max_count))
-    stream = _iterate_export(backend, selections, marks, size, max_count)
+    _require_export_slot(backend, request)  # A refused request should not cost a count.
+    record_count, digest = await backend.runs.count_export(selections)
+    if marks:
+        marks[ID_EXPORT_FIELD] = format_export_id(record_count, digest)
+    count_header = f"{RECORD_COUNT_HEADER}: {record_count}\r\n".encode()
+    stream = _iterate_export(backend, request, selections, marks)
     # Reading the first chunk now lets an early failure have its own status.
     first_chunk = await anext(stream)
-    return Response(first_chunk, 200, format_content_headers(NDJSON_TYPE), stream, size)
+    return Response(first_chunk, 200, format_content_headers(NDJSON_TYPE) + count_header, stream)
+
+
+def _require_export_slot(backend: Backend, request: HttpRequest) -> None:
+    max_count = MAX_CONCURRENT_EXPORTS + RESERVED_GATE_EXPORTS * request.query.for_gate
+    if backend.export_count >= max_count:
+        raise OverloadedError(f"the process serves its limit of {max_count} exports")
 
 
 async def _iterate_export(
-    backend: Backend,
-    selections: list[Selection],
-    marks: dict[str, str],
-    expected_size: int | None,
-    max_count: int,
+    backend: Backend, request: HttpRequest, selections: list[Selection], marks: dict[str, str]
 ) -> AsyncGenerator[bytes, None]:
-    if backend.export_count >= max_count:
-        raise OverloadedError(f"the process serves its limit of {max_count} exports")
+    _require_export_slot(backend, request)
     backend.export_count += 1
-    chunks = iterate_export_chunks(backend.runs.export_records(selections), marks, expected_size)
+    chunks = iterate_export_chunks(backend.runs.export_records(selections), marks)
     try:
         async with aclosing(chunks):
             async for chunk in chunks:

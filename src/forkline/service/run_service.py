@@ -101,6 +101,7 @@ class RunService:
         self.submit = self._submissions.submit
         transactions = Transactions(context, self._submissions, unpack_records)
         self.stage_part, self.commit_parts = transactions.stage_part, transactions.commit_parts
+        self.count_export = reducers.count_export
         self.has_auto_seal = self._submissions.has_auto_seal
         self.send_appends = self._submissions.send_appends
         self.get_append_delay = self._submissions.get_append_delay

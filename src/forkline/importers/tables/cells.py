@@ -13,7 +13,6 @@ from operator import itemgetter
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import format_tag_value
-from forkline.importers.tables.delimiters import count_opened_exports, has_export_header
 
 PARQUET_MAGIC = b"PAR1"
 MAX_TITLE_ROWS = 100
@@ -35,7 +34,6 @@ class Table:
     read_column: Callable[[int], list[object]]
     # For a row that spans lines, by position: the rows that they are if a quote is plain text.
     unquoted_rows: dict[str, list[list[str]]] = field(default_factory=dict)
-    open_export_count: int = 0  # the exports that start in the file, less those that end in it
     file_name: str = ""  # for messages
 
     def take_rows(self, indexes: Sequence[int]) -> "Table":
@@ -147,7 +145,6 @@ def read_text_table(data: bytes, count_known_columns: Callable[[list[str]], int]
     # Empty cells past the header are padding, unless the last column can be empty in a shorter row.
     # An unquoted delimiter may then have shifted that column's cell there.
     max_length, longest_position, longest_cells = sys.maxsize, "", header
-    is_export, open_export_count = has_export_header(lines[-negated_index], delimiter), 0
     # The error about an unknown header is more useful than one about the rows below it.
     for indexes, cells in _iterate_text_rows(lines, delimiter) if known_count == 2 else ():
         # Concatenated files repeat the header.
@@ -171,12 +168,9 @@ def read_text_table(data: bytes, count_known_columns: Callable[[list[str]], int]
             full_rows = [item for item in split_lines if len(item) == len(cells)]
             if len(full_rows) > max(1, len(split_lines) / 2):
                 table.unquoted_rows[position] = full_rows
-        if is_export:
-            row_text = "".join(lines[indexes.start : indexes.stop])
-            open_export_count += count_opened_exports(row_text, delimiter)
         table.positions.append(position)
         rows.append(cells + [""] * (len(header) - len(cells)))
-    return replace(table, open_export_count=open_export_count)
+    return table
 
 
 @contextlib.contextmanager

@@ -10,10 +10,11 @@ from dataclasses import dataclass
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions, format_names, format_options
 from forkline.importers.tables.cells import Table, normalize_cell, normalize_column_name
-from forkline.importers.tables.delimiters import EXPORT_COLUMNS as EXPORT_COLUMNS
 from forkline.importers.tables.scores import is_score
 from forkline.records.export_mark import EXPORT_FIELDS
 from forkline.records.record_layout import DEFAULT_METRIC
+
+EXPORT_COLUMNS = ("worker_id", "lineage", "execution", "test_id", "metric", "repeat", "score")
 
 FILE_COLUMN = ":file"  # the name by which options refer to the file of a row
 ROW_COLUMN = ":row"  # and to the index of a row among those of its test

@@ -3,7 +3,7 @@
 The tables of one import are read together, because a test's rows may lie in any of them.
 """
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 from itertools import chain
 
 from forkline.importers.definition_checks import check_one_model
@@ -31,11 +31,16 @@ from forkline.importers.tables.row_scores import RowScores
 from forkline.importers.tables.row_selection import has_match, select_rows
 from forkline.importers.tables.table_rows import TableRows
 from forkline.importers.tables.tags import read_identities, read_tag_fields
+from forkline.records.export_ids import ExportCounter
 from forkline.records.export_mark import (
+    ID_EXPORT_FIELD,
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
+    can_cancel_gap,
 )
+
+_EXPORT_KEY_COLUMNS = ("worker_id", "execution", "test_id", "metric", "repeat")
 
 
 def _remove_copies(tables: Sequence[RowScores]) -> list[RowScores]:
@@ -129,8 +134,26 @@ def _read_export_marks(table: Table, name: str) -> list[str]:
 def _add_marks(table: Table, log: ImportedLog) -> None:
     """Give `log` what `table` says about its run, also in the rows that `where` leaves out."""
     log.gaps += _read_export_marks(table, INCOMPLETE_EXPORT_FIELD)
-    log.open_export_count += table.open_export_count
     log.run_options += _read_export_marks(table, OPTIONS_EXPORT_FIELD)
+
+
+def _describe_partial_exports(tables: Sequence[Table]) -> list[str]:
+    """Return a sentence for each export of which `tables` have only some rows."""
+    counter, sentences = ExportCounter("rows"), []
+    for table in tables:
+        header = TableHeader(table.header)
+        for column in header.find_columns([ID_EXPORT_FIELD]):
+            marks = list(map(format_cell, table.read_column(column)))
+            if not any(marks):
+                sentences.append(f"{ID_EXPORT_FIELD} is empty in every row of {table.file_name}")
+            # Without the columns that identify a row, copies of it cannot be recognized.
+            keys: Iterable[Hashable] = ((table.file_name, item) for item in table.positions)
+            if header.is_export:
+                columns = map(table.read_column, map(header.names.index, _EXPORT_KEY_COLUMNS))
+                keys = zip(*(map(format_cell, cells) for cells in columns), strict=True)
+            for mark, key in zip(marks, keys, strict=True):
+                counter.add_item(mark or "", key)
+    return sentences + counter.describe_partial_exports()
 
 
 def _read_record_cells(rows: TableRows, name: str) -> dict[Hashable, str | None]:
@@ -170,8 +193,8 @@ def _import_plain_tables(all_rows: Sequence[TableRows]) -> list[ImportedLog]:
 
 
 def _is_needed(table: Table, selected: TableRows) -> bool:
-    """Return False if `table` is whole and only of other runs. An empty or cut one is refused."""
-    return bool(selected.test_ids) or not table.positions or table.open_export_count > 0
+    """Return False if `table` is only of other runs. An empty one is refused."""
+    return bool(selected.test_ids) or not table.positions
 
 
 def import_tables(
@@ -204,4 +227,8 @@ def import_tables(
     first_logs = {log.file_name: log for log in reversed(logs) if log.scores}
     for table in chain(plain_tables, (export.table for export in exports)):
         _add_marks(table, first_logs.get(table.file_name, logs[0]))
+    if sentences := _describe_partial_exports(tables):
+        # Records mark only the first gap of their log, so one that can be cancelled must follow.
+        log = next(iter(first_logs.values()), logs[0])
+        log.gaps = sorted(log.gaps + sentences, key=can_cancel_gap)
     return logs

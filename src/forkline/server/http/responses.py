@@ -41,7 +41,6 @@ class Response(msgspec.Struct, gc=False):
     status: int = 200
     headers: bytes = _JSON_HEADERS  # complete lines
     stream: AsyncGenerator[bytes, None] | None = None
-    stream_size: int | None = None  # of all chunks; required for HTTP/1.0, which has no framing
 
 
 class Problem(msgspec.Struct, kw_only=True):
@@ -100,12 +99,9 @@ def encode_response(
 async def encode_stream(
     head: RequestHead, response: Response, headers: bytes, is_last: bool
 ) -> AsyncIterator[tuple[bytes, ...]]:
-    """Yield the buffers of a streamed response: chunked, or after its size for HTTP/1.0."""
+    """Yield the buffers of a streamed response: chunked, or ended by a close for HTTP/1.0."""
     assert response.stream is not None
-    if head.is_http_10:
-        assert response.stream_size is not None
-        headers += b"Content-Length: %d\r\n" % response.stream_size
-    else:
+    if not head.is_http_10:
         headers += b"Transfer-Encoding: chunked\r\n"
     encoded_head, chunk = encode_response(head, response, headers, is_last)
     yield (encoded_head,)

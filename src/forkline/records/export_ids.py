@@ -1,0 +1,58 @@
+"""The IDs by which each record or row of an export states how large that export is.
+
+An ID is a format version, a count and a digest of the content, such as `v1-20-3f2a9c0d11e4b7a8`.
+Its last field has a fixed length, so a truncated ID is invalid. A record that is exported again
+keeps its earlier IDs, separated by spaces, so that the export of a partial copy is not whole.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Collection, Hashable
+
+from forkline.records.record_limits import ID_EXPORT_FIELD
+from forkline.records.set_digest import hash_sorted_ids
+
+_DIGEST_LENGTH = 16
+_ID_PATTERN = re.compile(rf"v1-([0-9]{{1,18}})-[0-9a-f]{{{_DIGEST_LENGTH}}}")
+
+
+def format_export_id(count: int, hex_digest: str) -> str:
+    """Return the ID of an export of `count` records or rows."""
+    return f"v1-{count}-{hex_digest[:_DIGEST_LENGTH]}"
+
+
+def join_export_ids(stored_mark: str, export_id: str) -> str:
+    """Return the mark of a record that had `stored_mark`, in the export `export_id`."""
+    return " ".join(dict.fromkeys([*stored_mark.split(), export_id]))
+
+
+class ExportCounter:
+    """Counts the distinct records or rows that are present of each export."""
+
+    def __init__(self, unit: str = "records") -> None:
+        self._unit = unit
+        self._keys: defaultdict[str, set[Hashable]] = defaultdict(set)  # by export ID
+
+    def add_item(self, mark: str, key: Hashable) -> None:
+        """Count an item whose `ID_EXPORT_FIELD` is `mark`. Its copies have the same `key`."""
+        for export_id in mark.split():
+            self._keys[export_id].add(key)
+
+    def accept_record_set(self, record_ids: Collection[bytes]) -> None:
+        """Count the export of exactly these distinct records as whole, whatever their marks."""
+        if self._keys:
+            digest = hash_sorted_ids(b"".join(sorted(record_ids)))
+            self._keys.pop(format_export_id(len(record_ids), digest), None)
+
+    def describe_partial_exports(self) -> list[str]:
+        """Return a sentence, which names `ID_EXPORT_FIELD`, for each export that is not whole."""
+        sentences = []
+        for export_id, keys in sorted(self._keys.items()):
+            if not (match := _ID_PATTERN.fullmatch(export_id)):
+                sentences.append(f"{ID_EXPORT_FIELD} is cut or invalid: {export_id[:100]!r}")
+            elif len(keys) < (count := int(match[1])):
+                sentences.append(
+                    f"only {len(keys):,} of the {count:,} {self._unit} of an export are present "
+                    f"({ID_EXPORT_FIELD} {export_id})"
+                )
+        return sentences
