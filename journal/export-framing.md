@@ -29,3 +29,5 @@ metadata. The node still counts what it sends, and resets the connection if the 
 A transfer that breaks inside a write can end exactly between two lines, with a probability of about 2
 in the length of a line. The HTTP client still reports the error, and [delimiters](bugs/export-cut-between-lines.md) in the saved file
 show it. The node sends nothing while it measures, so [a long export can time out](bugs/export-silent-behind-proxy.md).
+
+[A count in every record](export-ids.md) later replaced `Content-Length` and the delimiters.

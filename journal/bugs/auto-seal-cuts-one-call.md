@@ -31,3 +31,5 @@ would refuse every such worker of a run, of which only the last is cut. Withhold
 withheld one, because that is a surplus worker or another call has reported it. Without `auto_seal`, a client cannot know when a seal comes.
 
 **Test.** `test_last_worker_reports_in_one_request_after_all_others_are_acknowledged` and its neighbors in `tests/client/test_worker_requests.py`.
+
+**Later.** [Transactions across requests](../transactions-across-requests.md) closed the cut worker.

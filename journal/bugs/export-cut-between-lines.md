@@ -54,3 +54,5 @@ one row or of an earlier release. A file with only an end cancels another file's
 
 **Check of the quotes.** An independent tester (a model) got unchanged results from exports that pandas, Polars, DuckDB and PyArrow had saved again, in three styles of quoting, and from sorted and concatenated ones.
 It found two costs: a whole export without its last line break is refused, and DuckDB failed to read `repeat` in 30,000 rows whose first a filter of lines had dropped.
+
+**Later.** [A count in every record](../export-ids.md) replaced this design, and closed what is open above.

@@ -26,3 +26,5 @@ on an HTTP/1.0 hop only `Content-Length` tells a cut from the end. That header p
 What remains is to know the length without rendering. It depends on the request's marks and on every record's metadata, and no released archive stores it.
 
 **Tests.** `tests/server/test_export_stream.py` for the cut, and `tests/known_issues/test_interrupted_exports.py` for the timeout.
+
+**Later.** [A count in every record](../export-ids.md) replaced this design, and closed what is open above.

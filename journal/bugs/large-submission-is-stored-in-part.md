@@ -77,3 +77,5 @@ and stores nothing after an error. It can store them and block the seal, for goo
 **Not kept, from the code.** Two parts need no marks, but change what is stored after an error. Grouping a list by worker reorders its batches, so records
 long before an invalid one can be unsent; indexes, record IDs and `on_progress` all need a translation. Joining mixed forms withholds the batch of `Record`
 objects, which an invalid mapping after it then discards. Instead, the client now [withholds the newest worker](auto-seal-cuts-one-call.md).
+
+**Later.** [Transactions across requests](../transactions-across-requests.md) closed the cut worker.
