@@ -41,6 +41,8 @@ The commit of a call's last worker overlaps with nothing, so one large worker ta
 unchanged. A lone single-record submission took 0.98 to 1.18 ms of ingress CPU time before, and 0.99 to 1.24 ms now, in five series of 600.
 
 In the simulator, parts and commits are hedged, abandoned and sent to any node. None of 2,000 new seeds failed, and the checker finds both planted bugs.
+On real nodes, in single trials, 150 clients with a worker of 2 MB each took 3.8 s, and one worker of 700 MB took 5.0 s. In 18 calls with six workers of 15 MB, a seal came at a random time,
+in six after a node's death and in six after its pause. Each worker was sealed whole or late whole, and the slowest call took 4.8 s.
 
 ## What remains
 
