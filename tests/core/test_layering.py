@@ -52,3 +52,13 @@ def test_file_names_and_public_class_names_are_unique():
     for path in paths:
         counts.update(re.findall(r"^class ([A-Z]\w*)", path.read_text(), re.MULTILINE))
     assert [name for name, count in counts.items() if count > 1] == []
+
+
+def test_methods_for_means_and_for_scores_do_not_import_each_other():
+    imports = [
+        f"{path} imports {other}"
+        for package, other in [("means", "scores"), ("scores", "means"), ("undeclared", "means")]
+        for path in (PACKAGE_DIRECTORY / "pooling" / package).glob("*.py")
+        if f"forkline.pooling.{other}" in path.read_text()
+    ]
+    assert imports == []

@@ -8,9 +8,10 @@ from dataclasses import replace
 import msgspec
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
+from forkline.pooling.empty_result import build_empty_result
 from forkline.pooling.means.explanation import explain_means
 from forkline.pooling.means.mean_comparison import compute_mean_comparison
-from forkline.pooling.means.statistics import build_empty_result, pool_means
+from forkline.pooling.means.statistics import pool_means
 from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.pooling.scores.score_comparison import compare_scores, pair_runs

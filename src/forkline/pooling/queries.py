@@ -116,6 +116,37 @@ def register_query_type(cls: type[T]) -> type[T]:
     return cls
 
 
+@register_query_type
+@dataclass(frozen=True)
+class KeyedSums:
+    """A row of integer sums for each of the sorted, distinct `keys`."""
+
+    keys: Integers
+    sums: Integers
+
+    @classmethod
+    def from_rows(cls, keys: NDArray[Any], rows: NDArray[Any]) -> "KeyedSums":
+        """Add the `rows` that have equal `keys`."""
+        order = np.argsort(keys)
+        starts = np.flatnonzero(np.diff(keys[order], prepend=~keys[order[:1]]))
+        sums = np.add.reduceat(rows[order], starts) if len(keys) else rows
+        return cls(keys[order[starts]], sums)
+
+    @classmethod
+    def count_keys(cls, keys: NDArray[Any]) -> "KeyedSums":
+        """Return the number of occurrences of each of `keys`."""
+        distinct, counts = np.unique(keys, return_counts=True)
+        return cls(distinct, counts[:, None])
+
+    @classmethod
+    def merge(cls, parts: Sequence["KeyedSums"]) -> "KeyedSums":
+        """Return the sums over all `parts`."""
+        if len(parts) == 1:
+            return parts[0]
+        keys = np.concatenate([part.keys for part in parts])
+        return cls.from_rows(keys, np.concatenate([part.sums for part in parts]))
+
+
 class MergedQuery(abc.ABC):
     """A query whose answer is not one array. It names its whole input, so it needs no session.
 

@@ -9,8 +9,10 @@ from forkline.pooling.index.arrays import Array, allocate_zeros
 from forkline.pooling.index.score_index import CONTEXT, KEY_COUNT, SUBJECT, TOTAL_COUNT, get_key
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.kinds import SHARED_SEED
+from forkline.pooling.queries import KeyedSums
 from forkline.pooling.scores import score_queries as queries
-from forkline.pooling.scores.score_queries import ContextQuery, HolderSetsQuery, KeyedSums
+from forkline.pooling.scores.score_queries import ContextQuery, HolderSetsQuery
+from forkline.pooling.structure.holder_queries import SETTING_KINDS
 from forkline.records.record_layout import TEST_CASE_MASK
 
 # A record with this many IDs of a kind, and one for every other test, lists them by test.
@@ -87,7 +89,7 @@ def _rank_labels(
         segment, row = log[0][segments[index]], answer[positions[index]]
         id_count, share = segment[TOTAL_COUNT], queries.FULL_CONTEXT_SHARE
         is_by_test = id_count >= max(_MIN_PER_TEST_ID_COUNT, test_counts[positions[index]] // 2)
-        if is_by_test and not (CONTEXT - segment[SUBJECT]) & queries.SETTING_KINDS:
+        if is_by_test and not (CONTEXT - segment[SUBJECT]) & SETTING_KINDS:
             share = -(-share * _MIN_PER_TEST_ID_COUNT // id_count)
         for key_index in range(segment[KEY_COUNT]):
             label = labels[get_key(log[1], segment, key_index)]

@@ -15,9 +15,19 @@ from forkline.pooling.index.evidence_index import (
 )
 from forkline.pooling.index.holder_lists import MAX_ENTRY_COUNT, HolderLists
 from forkline.pooling.index.replay import LogReplay
-from forkline.pooling.means.holder_queries import SET_HASH_BITS, LargestSetsQuery, SetMembersQuery
-from forkline.pooling.queries import DistinctQuery, Integers, OverlapQuery, OwnerQuery, Query
-from forkline.pooling.scores.score_queries import KeyedSums
+from forkline.pooling.queries import (
+    DistinctQuery,
+    Integers,
+    KeyedSums,
+    OverlapQuery,
+    OwnerQuery,
+    Query,
+)
+from forkline.pooling.structure.holder_queries import (
+    SET_HASH_BITS,
+    LargestSetsQuery,
+    SetMembersQuery,
+)
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 _Layout: TypeAlias = LogReplay | HolderLists

@@ -9,8 +9,9 @@ from forkline.pooling.index import moment_kernels as kernels
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.cell_access import WORKER_COUNT
 from forkline.pooling.index.sample_cells import CellSource, SampleCells
+from forkline.pooling.queries import KeyedSums
 from forkline.pooling.scores import moment_queries as queries
-from forkline.pooling.scores.score_queries import KeyedSums, Sample
+from forkline.pooling.scores.score_queries import Sample
 
 _EXPONENT_COUNT = 2048
 _NO_WEIGHTS = np.empty(0)

@@ -16,10 +16,10 @@ from forkline.pooling.index.record_chunk import RETRY, RecordChunk, iterate_chun
 from forkline.pooling.index.score_index import ScoreIndex
 from forkline.pooling.index.score_snapshot import ScoreSnapshot
 from forkline.pooling.index.selected_scores import SelectedScores
-from forkline.pooling.means.holder_queries import LargestSetsQuery, SetMembersQuery
 from forkline.pooling.queries import MergedQuery, Query, RecordColumns
 from forkline.pooling.record_table import RecordTable
 from forkline.pooling.scores.metric_columns import build_metric_columns
+from forkline.pooling.structure.holder_queries import LargestSetsQuery, SetMembersQuery
 from forkline.records.encoding import Buffer
 from forkline.records.record_layout import PLACEHOLDER_RETRY
 from forkline.records.set_digest import hash_sorted_ids

@@ -17,10 +17,10 @@ from forkline.pooling.index.sample_cells import SampleCells
 from forkline.pooling.index.score_graph import hash_ids, hash_neighbors, list_edges
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.index.tag_table import TagColumn
-from forkline.pooling.queries import MergedQuery
+from forkline.pooling.queries import KeyedSums, MergedQuery
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.moment_queries import SampleQuery
-from forkline.pooling.scores.score_queries import Grouping, KeyedSums, Sample
+from forkline.pooling.scores.score_queries import Grouping, Sample
 from forkline.pooling.undeclared import bound_queries as undeclared
 from forkline.pooling.undeclared import copy_answers, retry_answers
 from forkline.records.record_limits import MAX_REPEATS

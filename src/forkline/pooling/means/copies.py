@@ -12,16 +12,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.covariance import View, build_view
 from forkline.pooling.means.flat_lists import group_flat_lists
-from forkline.pooling.means.tie_breaks import TieBreaker
-from forkline.pooling.means.units import Units, build_units, select_one_row
+from forkline.pooling.means.units import Units, build_units
 from forkline.pooling.numerics.arithmetic import (
     are_discrete,
     compute_mean,
     is_multiple,
     normalize_weights,
+    select_one_row,
     sum_ordered,
 )
 from forkline.pooling.queries import (
@@ -31,6 +30,8 @@ from forkline.pooling.queries import (
     Rounds,
     gather_rounds,
 )
+from forkline.pooling.structure.branches import find_branch_nodes
+from forkline.pooling.structure.tie_breaks import TieBreaker
 from forkline.records.record_layout import ALL_KINDS_MASK, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
 Mask = NDArray[np.bool_]

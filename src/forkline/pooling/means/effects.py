@@ -9,7 +9,6 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from forkline.pooling.means.branches import is_stray_count
 from forkline.pooling.means.covariance import View, build_view
 from forkline.pooling.means.moments import Design, Moments, compute_moments
 from forkline.pooling.means.setting_factors import find_setting_factors
@@ -24,6 +23,7 @@ from forkline.pooling.numerics.arithmetic import (
 )
 from forkline.pooling.numerics.cluster_design import DOMINANT_WEIGHT, compute_cluster_design
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.structure.branches import is_stray_count
 from forkline.records.record_layout import UNSPECIFIED_KIND_MASK
 
 # Below this, a difference of correlations is rounding error.

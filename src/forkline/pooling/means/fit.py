@@ -7,12 +7,6 @@ from typing import Any
 
 import numpy as np
 
-from forkline.pooling.means.branches import (
-    compute_sample_relevance,
-    is_declared_fork,
-    list_branchings,
-)
-from forkline.pooling.means.cloned_forks import assign_ranges, find_cloned_forks
 from forkline.pooling.means.copies import list_readings
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.discount import compute_discounts
@@ -54,7 +48,13 @@ from forkline.pooling.queries import (
     Rounds,
     gather_rounds,
 )
-from forkline.pooling.scores.fork_sizes import SiblingFit, fit_forked_branches, fit_siblings
+from forkline.pooling.structure.branches import (
+    compute_sample_relevance,
+    is_declared_fork,
+    list_branchings,
+)
+from forkline.pooling.structure.cloned_forks import assign_ranges, find_cloned_forks
+from forkline.pooling.structure.fork_sizes import SiblingFit, fit_forked_branches, fit_siblings
 from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFIED_KIND_MASK
 from forkline.records.score_policy import get_estimate_range
 from forkline.results import DistinctEvidence

@@ -7,8 +7,8 @@ If its shared IDs are that many, all of its private IDs may be observations.
 import numpy as np
 
 from forkline.pooling.means.covariance import build_view
-from forkline.pooling.means.units import select_one_row
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
+from forkline.pooling.numerics.arithmetic import select_one_row
 from forkline.pooling.queries import Integers, RecordColumns, Rounds
 from forkline.records.record_layout import ALL_KINDS_MASK, UNSPECIFIED_KIND_MASK
 

@@ -17,7 +17,7 @@ from forkline.pooling.numerics.bounded_interval import (
     compute_bounded_interval,
     compute_skewed_margins,
 )
-from forkline.pooling.scores.fork_sizes import SiblingFit
+from forkline.pooling.structure.fork_sizes import SiblingFit
 from forkline.results import Interval
 
 # Covers the rounding of the floating-point operations behind the floor.

@@ -10,11 +10,6 @@ from forkline.pooling.means.fit import Fit, fit_estimate
 from forkline.pooling.means.interval import Margins, build_interval, compute_margins
 from forkline.pooling.means.pairing import Side, compute_covariance
 from forkline.pooling.means.statistics import pool_means
-from forkline.pooling.means.tie_breaks import (
-    ComparedEvidenceOverlaps,
-    rank_compared_records,
-    rank_records,
-)
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     has_ties,
@@ -29,6 +24,11 @@ from forkline.pooling.queries import (
     Rounds,
     gather_rounds,
     route_queries,
+)
+from forkline.pooling.structure.tie_breaks import (
+    ComparedEvidenceOverlaps,
+    rank_compared_records,
+    rank_records,
 )
 from forkline.records.record_layout import KIND_MASKS
 from forkline.results import ComparedTestCounts, Comparison, OmittedTests

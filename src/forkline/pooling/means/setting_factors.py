@@ -8,29 +8,35 @@ import math
 
 import numpy as np
 
-from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.holder_queries import (
+from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
+from forkline.pooling.numerics.arithmetic import has_ties, hash_keys, round_levels
+from forkline.pooling.queries import (
+    Floats,
+    Integers,
+    KeyedSums,
+    RecordColumns,
+    Rounds,
+    gather_rounds,
+)
+from forkline.pooling.structure.disjoint_sets import MAX_SEED_COUNT, arrange_factors
+from forkline.pooling.structure.holder_queries import (
     MAX_SET_COUNT,
     SET_HASH_BITS,
+    SETTING_KINDS,
     LargestSetsQuery,
     SetMembersQuery,
 )
-from forkline.pooling.means.tie_breaks import TieBreaker
-from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
-from forkline.pooling.numerics.arithmetic import has_ties, hash_keys, round_levels
-from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
-from forkline.pooling.scores.input_sets import (
+from forkline.pooling.structure.input_sets import (
     classify_holder_sets,
     find_shard_sets,
     has_heterogeneous_sets,
 )
-from forkline.pooling.scores.score_queries import SETTING_KINDS, KeyedSums
+from forkline.pooling.structure.tie_breaks import TieBreaker
 from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
-# These bound the search, for each kind: the factors, the sets that may start one, and the
-# memberships that it reads in all, or for each unit if that is more.
-_MAX_FACTOR_COUNT, _MAX_SEED_COUNT = 16, 1024
+# These bound the search, for each kind: the factors, and the memberships that it reads in all, or
+# for each unit if that is more.
+_MAX_FACTOR_COUNT = 16
 _MAX_MEMBER_COUNT, _MAX_SETS_PER_UNIT = 2**20, 8
 # Among IDs that may be samples, the sets of a setting cover this fraction, and none does so alone.
 _MIN_DIVIDED_FRACTION = 0.9
@@ -102,7 +108,7 @@ def find_setting_factors(
         held_counts = np.bincount(pairs % len(hashes), set_id_counts[sets], len(hashes))[rows]
         private_counts = id_counts - common_count - held_counts
         lone_sets = np.flatnonzero(is_lone[order] & ~flags[0] & (are_shards is None))
-        for index in lone_sets[:_MAX_SEED_COUNT]:
+        for index in lone_sets[:MAX_SEED_COUNT]:
             holders = members[starts[index] : starts[index + 1]]
             if is_setting_kind:
                 is_replaced = len(holders) < int(holder_count)
@@ -159,39 +165,3 @@ def _select_sets(sets: KeyedSums, keys: Integers, unit_count: int) -> tuple[Inte
     is_affordable = member_counts <= max(_MAX_MEMBER_COUNT, _MAX_SETS_PER_UNIT * unit_count)
     keys = keys[is_affordable & (balances > 0) & (sizes > min_size)]
     return keys, sets.sums[np.searchsorted(sets.keys, keys), 0]
-
-
-@compile_kernel
-def arrange_factors(
-    members: Array, starts: Array, limits: tuple[int, int, int], flags: Array, factors: Array
-) -> int:
-    """Extend each unused set by all later ones that are disjoint. Return the number of factors.
-
-    A unit's label is the first member of its set, or the unit itself if it is in none.
-    """
-    min_covered, max_size, max_lone_size = limits
-    is_used, is_chosen, count = flags[0], flags[1], 0
-    for seed in range(min(len(is_used), _MAX_SEED_COUNT)):
-        seed_size = starts[seed + 1] - starts[seed]
-        if is_used[seed] or seed_size > max_size or count == len(factors):
-            continue
-        labels, covered_count, shared_count = factors[count], 0, 0
-        for unit in range(len(labels)):
-            labels[unit] = -1
-        for index in range(seed, len(is_used)):
-            entry, end = starts[index], starts[index + 1]
-            while not is_used[index] and entry < end and labels[members[entry]] < 0:
-                entry += 1
-            is_chosen[index] = entry == end
-            if is_chosen[index]:
-                covered_count += end - starts[index]
-                shared_count += end - starts[index] > 1
-                for entry in range(starts[index], end):
-                    labels[members[entry]] = members[starts[index]]
-        if covered_count >= min_covered and (shared_count > 1 or seed_size <= max_lone_size):
-            for index in range(seed, len(is_used)):
-                is_used[index] |= is_chosen[index]
-            for unit in range(len(labels)):
-                labels[unit] = unit if labels[unit] < 0 else labels[unit]
-            count += 1
-    return count

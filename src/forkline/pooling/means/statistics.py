@@ -3,8 +3,8 @@
 import msgspec
 import numpy as np
 
-from forkline.pooling.branch_sizes import is_size_informative
 from forkline.pooling.design_summary import build_design, build_layout, sum_worker_sizes
+from forkline.pooling.empty_result import build_empty_result
 from forkline.pooling.means.attribution import (
     compute_attempt_share,
     compute_variance_shares,
@@ -26,10 +26,9 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.structure.branch_sizes import is_size_informative
 from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS
-from forkline.records.set_digest import hash_sorted_ids
 from forkline.results import (
-    METHOD_VERSION,
     DesignSummary,
     Disagreement,
     NaiveEstimate,
@@ -45,30 +44,6 @@ _MIN_EXPECTED_Q = 1e-7
 _SAME_WEIGHTS_TOLERANCE = 1e-10
 
 _MAX_UNREPORTED_SHARE = 0.36  # of the squared width; it makes the interval a quarter wider
-
-
-def build_empty_result(columns: RecordColumns) -> Result:
-    """Return the counts and digest of `columns`, without statistics."""
-    records_per_worker = np.bincount(columns.worker_indexes)
-    return Result(
-        run_id=None,
-        state="provisional",
-        method=METHOD_VERSION,
-        record_count=len(columns.estimates),
-        worker_count=len(records_per_worker),
-        reexecuted_worker_count=int(np.count_nonzero(records_per_worker > 1)),
-        expected_workers=None,
-        is_incomplete=False,
-        record_set_digest=hash_sorted_ids(columns.record_ids.tobytes()),
-        estimate=None,
-        interval=None,
-        evidence_interval=None,
-        disagreement=None,
-        naive=None,
-        distinct_evidence=None,
-        effective_workers=None,
-        limiting_factor=None,
-    )
 
 
 def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[Fit, Result]]:

@@ -9,7 +9,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from forkline.pooling.means.moments import Design, Moments
-from forkline.pooling.means.tie_breaks import EvidenceOverlaps, rank_records
 from forkline.pooling.means.units import Units
 from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
@@ -18,6 +17,7 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.structure.tie_breaks import EvidenceOverlaps, rank_records
 
 _TEST_LEVEL = 0.001
 _PROBE_COUNT = 4

@@ -4,11 +4,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.covariance import build_view
-from forkline.pooling.means.tie_breaks import TieBreaker
-from forkline.pooling.numerics.arithmetic import are_discrete, has_ties, sum_by_group
+from forkline.pooling.numerics.arithmetic import (
+    are_discrete,
+    has_ties,
+    select_one_row,
+    sum_by_group,
+)
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.structure.branches import find_branch_nodes
+from forkline.pooling.structure.tie_breaks import TieBreaker
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 # If at most this fraction of a large run's records are further batches, with other private IDs
@@ -131,10 +136,3 @@ def build_units(
         record_shares=shares,
         test_sets=columns.test_set_indexes,
     )
-
-
-def select_one_row(groups: Integers, rows: Integers) -> Integers:
-    """Return any one of the `rows` of each group. An empty group has an undefined row."""
-    selected = np.empty(groups.max() + 1, np.int64)
-    selected[groups] = rows
-    return selected

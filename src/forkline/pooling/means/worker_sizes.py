@@ -14,7 +14,7 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.queries import Floats, Integers
-from forkline.pooling.scores.fork_sizes import (
+from forkline.pooling.structure.fork_sizes import (
     WEAK_TREND_CONFIDENCE,
     correlate_sizes,
     has_many_uneven_sizes,

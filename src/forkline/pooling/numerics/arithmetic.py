@@ -77,6 +77,13 @@ def find_group_extremes(groups: Integers, values: Floats) -> tuple[Floats, Float
     return lowest[groups], highest[groups]
 
 
+def select_one_row(groups: Integers, rows: Integers) -> Integers:
+    """Return any one of the `rows` of each group. An empty group has an undefined row."""
+    selected = np.empty(groups.max() + 1, np.int64)
+    selected[groups] = rows
+    return selected
+
+
 def hash_integers(values: Array) -> Array:
     """Return an unsigned 64-bit hash of each of `values`."""
     hashes: Array = values.astype(np.uint64) + np.uint64(1)

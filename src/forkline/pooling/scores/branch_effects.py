@@ -8,7 +8,6 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from forkline.pooling.branch_sizes import is_size_informative
 from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
     compute_critical_value,
@@ -21,11 +20,12 @@ from forkline.pooling.numerics.arithmetic import (
 from forkline.pooling.queries import Floats, Integers, Rounds
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factors import Factor
-from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import design_for_effects
 from forkline.pooling.scores.margins import MAX_EFFECT_STDDEV
 from forkline.pooling.scores.sample_sums import FittedRun, SampleSums, has_branch_term, sum_sample
 from forkline.pooling.scores.score_fit import ScoreFit
+from forkline.pooling.structure.branch_sizes import is_size_informative
+from forkline.pooling.structure.fork_sizes import fit_siblings
 from forkline.results import Branch, InfluentialRecord, Interval
 
 _MAX_BRANCH_COUNT = 100

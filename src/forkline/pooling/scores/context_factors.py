@@ -12,23 +12,22 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.setting_factors import arrange_factors
 from forkline.pooling.numerics.arithmetic import has_ties
-from forkline.pooling.queries import Integers, Rounds, gather_rounds
+from forkline.pooling.queries import Integers, KeyedSums, Rounds, gather_rounds
 from forkline.pooling.scores.factors import Factor, RecordSet, rate_minority
-from forkline.pooling.scores.input_sets import (
-    classify_holder_sets,
-    find_shard_sets,
-    rate_heterogeneity,
-)
 from forkline.pooling.scores.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
     FULL_CONTEXT_SHARE,
     LABEL_HASH_BITS,
-    SETTING_KINDS,
     ContextQuery,
     HolderSetsQuery,
-    KeyedSums,
+)
+from forkline.pooling.structure.disjoint_sets import arrange_factors
+from forkline.pooling.structure.holder_queries import SETTING_KINDS
+from forkline.pooling.structure.input_sets import (
+    classify_holder_sets,
+    find_shard_sets,
+    rate_heterogeneity,
 )
 from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 

@@ -12,13 +12,6 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.branches import find_branch_nodes
-from forkline.pooling.means.tie_breaks import (
-    Ranking,
-    compute_ranking,
-    link_paths,
-    rank_compared_records,
-)
 from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
@@ -26,6 +19,13 @@ from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.score_overlaps import ComparedScoreOverlaps, ScoreOverlaps
 from forkline.pooling.scores.score_queries import Grouping, Sample, ScoreSelection
 from forkline.pooling.scores.sibling_weights import compute_sibling_multipliers
+from forkline.pooling.structure.branches import find_branch_nodes
+from forkline.pooling.structure.tie_breaks import (
+    Ranking,
+    compute_ranking,
+    link_paths,
+    rank_compared_records,
+)
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
 # for each distinct lineage or worker, and adds no term; see `fork_sizes.py`.

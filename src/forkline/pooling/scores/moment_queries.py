@@ -11,8 +11,8 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import Floats, Integers, MergedQuery, register_query_type
-from forkline.pooling.scores.score_queries import Grouping, KeyedSums, KeyedSumsQuery, Sample
+from forkline.pooling.queries import Floats, Integers, KeyedSums, MergedQuery, register_query_type
+from forkline.pooling.scores.score_queries import Grouping, KeyedSumsQuery, Sample
 
 TEST_SHARE_SCALE = 2**40
 MAX_STRATUM_COUNT = 1024

@@ -6,12 +6,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from forkline.pooling.queries import Rounds
+from forkline.pooling.queries import KeyedSums, Rounds
 from forkline.pooling.scores.covered_fits import CoveredFit
 from forkline.pooling.scores.fitting import fit_pass_rates
 from forkline.pooling.scores.metric_design import MetricDesign
 from forkline.pooling.scores.score_fit import ScoreFit, compute_hull
-from forkline.pooling.scores.score_queries import AttemptsQuery, KeyedSums
+from forkline.pooling.scores.score_queries import AttemptsQuery
 from forkline.pooling.scores.tag_clusters import ClusterTags
 from forkline.results import Interval, RepeatedPassRate
 

@@ -9,11 +9,18 @@ from typing import Any, TypeVar
 import numpy as np
 
 from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
-from forkline.pooling.queries import Integers, Query, Rounds, gather_rounds, route_queries
+from forkline.pooling.queries import (
+    Integers,
+    KeyedSums,
+    Query,
+    Rounds,
+    gather_rounds,
+    route_queries,
+)
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factors import Factor
 from forkline.pooling.scores.moment_queries import Centering, GroupMoments, TagValues, Totals
-from forkline.pooling.scores.score_queries import KeyedSums, Sample, get_fixed_point_scale
+from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
 from forkline.pooling.scores.score_scale import ScoreScale
 from forkline.pooling.scores.strata import Strata, weigh_strata
 

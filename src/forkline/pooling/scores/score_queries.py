@@ -12,17 +12,17 @@ from typing import Any, Literal
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import Integers, MergedQuery, register_query_type
-from forkline.records.record_layout import KIND_MASKS
+from forkline.pooling.queries import Integers, KeyedSums, MergedQuery, register_query_type
+from forkline.pooling.structure.holder_queries import MAX_EDGE_COUNT
 from forkline.records.record_limits import MAX_REPEATS
 
 MAX_SLICED_TAG_COUNT = 64  # the first by name
 MAX_SLICES_PER_TAG = 256  # a tag with more values names tests and does not slice them
 CONTEXT_GROUPS_PER_RECORD = 8  # of each kind
-SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
+
 LABEL_HASH_BITS = 36
 MAX_HOLDER_SET_COUNT = 2**16
-MAX_EDGE_COUNT = 2**16  # of the graph that orders tied records
+
 FULL_CONTEXT_SHARE = 2**20
 PLACEHOLDER_RANK = 2**31 - 1
 NO_ATTEMPT_LIMIT = 2**53
@@ -33,37 +33,6 @@ MISSING_COUNT_SCALE = 2**20
 def get_fixed_point_scale(term_count: Any) -> Any:
     """Return a power of two by which `term_count` values of up to 2 still add in int64."""
     return np.ldexp(1.0, 61 - np.frexp(term_count)[1])
-
-
-@register_query_type
-@dataclass(frozen=True)
-class KeyedSums:
-    """A row of integer sums for each of the sorted, distinct `keys`."""
-
-    keys: Integers
-    sums: Integers
-
-    @classmethod
-    def from_rows(cls, keys: Array, rows: Array) -> "KeyedSums":
-        """Add the `rows` that have equal `keys`."""
-        order = np.argsort(keys)
-        starts = np.flatnonzero(np.diff(keys[order], prepend=~keys[order[:1]]))
-        sums = np.add.reduceat(rows[order], starts) if len(keys) else rows
-        return cls(keys[order[starts]], sums)
-
-    @classmethod
-    def count_keys(cls, keys: Array) -> "KeyedSums":
-        """Return the number of occurrences of each of `keys`."""
-        distinct, counts = np.unique(keys, return_counts=True)
-        return cls(distinct, counts[:, None])
-
-    @classmethod
-    def merge(cls, parts: Sequence["KeyedSums"]) -> "KeyedSums":
-        """Return the sums over all `parts`."""
-        if len(parts) == 1:
-            return parts[0]
-        keys = np.concatenate([part.keys for part in parts])
-        return cls.from_rows(keys, np.concatenate([part.sums for part in parts]))
 
 
 @register_query_type

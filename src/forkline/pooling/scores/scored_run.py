@@ -8,7 +8,7 @@ from typing import get_args
 import msgspec
 
 from forkline.errors import InvalidRequestError
-from forkline.pooling.means.statistics import build_empty_result
+from forkline.pooling.empty_result import build_empty_result
 from forkline.pooling.queries import RecordColumns, Rounds, T, gather_rounds
 from forkline.pooling.scores.branch_effects import has_informative_branch_size
 from forkline.pooling.scores.covered_fits import CoveredFit, cover_samples

@@ -5,12 +5,12 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from forkline.pooling.index import score_index
-from forkline.pooling.queries import Integers, RecordColumns, Rounds
+from forkline.pooling.queries import Integers, KeyedSums, RecordColumns, Rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.sample_sums import compute_unit
-from forkline.pooling.scores.score_queries import Executions, KeyedSums, Sample, ScoreSelection
+from forkline.pooling.scores.score_queries import Executions, Sample, ScoreSelection
 from forkline.records.record_limits import MAX_REPEATS
 from forkline.schema import PoolingOptions
 

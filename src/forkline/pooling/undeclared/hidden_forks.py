@@ -6,8 +6,8 @@ forks that separate the workers by their means.
 
 import numpy as np
 
-from forkline.pooling.means.cloned_forks import assign_ranges, find_cloned_forks
 from forkline.pooling.scores.factors import Factor, RecordSet
+from forkline.pooling.structure.cloned_forks import assign_ranges, find_cloned_forks
 
 
 def find_hidden_forks(run: RecordSet, subsets: list[RecordSet], metric: str) -> list[list[Factor]]:

@@ -11,7 +11,7 @@ from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.cell_access import ATTEMPT_COUNT, NULL_WEIGHT, SCORE_WEIGHT, TOTAL
 from forkline.pooling.index.entries import LOWEST_SCORE
 from forkline.pooling.index.selected_scores import SelectedScores
-from forkline.pooling.scores.score_queries import KeyedSums
+from forkline.pooling.queries import KeyedSums
 from forkline.pooling.undeclared import bound_queries as queries
 from forkline.pooling.undeclared.bound_queries import (
     CarriedRecords,

@@ -15,10 +15,10 @@ import numpy as np
 from scipy import special
 
 from forkline.pooling.numerics.arithmetic import round_quantile, sum_ordered
-from forkline.pooling.queries import Floats, Rounds
+from forkline.pooling.queries import Floats, KeyedSums, Rounds
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.sample_sums import compute_unit
-from forkline.pooling.scores.score_queries import KeyedSums, Sample, get_fixed_point_scale
+from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
 from forkline.pooling.undeclared import bound_queries as queries
 from forkline.pooling.undeclared.bound_queries import CarriedRecords, RetrySumsQuery
 from forkline.pooling.undeclared.carried_scores import find_carried_records

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from forkline.pooling.means.branches import find_branch_nodes
-from forkline.pooling.means.units import select_one_row
+from forkline.pooling.numerics.arithmetic import select_one_row
 from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.structure.branches import find_branch_nodes
 
 # Of the clones that would put every record in every fork.
 _MIN_CLONE_SHARE = 0.55

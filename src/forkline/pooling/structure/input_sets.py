@@ -3,8 +3,7 @@
 import numpy as np
 
 from forkline.pooling.numerics.arithmetic import compute_chi_squared_ratio, sum_ordered
-from forkline.pooling.queries import Floats, Integers
-from forkline.pooling.scores.score_queries import KeyedSums
+from forkline.pooling.queries import Floats, Integers, KeyedSums
 
 # A larger excess of IDs over a holder set's tests means that the tests' input counts vary.
 _MAX_SETTING_ID_COUNT, _MIN_TESTS_PER_SETTING_ID = 3, 4

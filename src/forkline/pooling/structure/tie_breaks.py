@@ -13,15 +13,15 @@ import numpy as np
 
 from forkline.pooling.canonical_order import rank_vertices
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.holder_queries import (
+from forkline.pooling.numerics.arithmetic import compute_fixed_point_scale, hash_keys
+from forkline.pooling.queries import Integers, OverlapQuery, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.structure.holder_queries import (
+    MAX_EDGE_COUNT,
     MAX_SET_COUNT,
     SET_HASH_BITS,
     LargestSetsQuery,
     SetMembersQuery,
 )
-from forkline.pooling.numerics.arithmetic import compute_fixed_point_scale, hash_keys
-from forkline.pooling.queries import Integers, OverlapQuery, RecordColumns, Rounds, gather_rounds
-from forkline.pooling.scores.score_queries import MAX_EDGE_COUNT
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 _MAX_REFINEMENT_COUNT = 3  # each takes one round

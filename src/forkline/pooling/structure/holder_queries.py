@@ -5,12 +5,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.queries import Integers, MergedQuery, register_query_type
-from forkline.pooling.scores.score_queries import KeyedSums
+from forkline.pooling.queries import Integers, KeyedSums, MergedQuery, register_query_type
+from forkline.records.record_layout import KIND_MASKS
 
 # The key of a set is its size, followed by this many bits of the sum of its records' hashes.
 SET_HASH_BITS = 40
 MAX_SET_COUNT = 2**14
+SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
+MAX_EDGE_COUNT = 2**16  # of the graph that orders tied records
 
 
 @register_query_type

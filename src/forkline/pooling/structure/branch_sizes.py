@@ -4,7 +4,7 @@ import numpy as np
 
 from forkline.pooling.numerics.arithmetic import compute_mean
 from forkline.pooling.queries import Floats
-from forkline.pooling.scores.fork_sizes import correlate_sizes, is_correlation_significant
+from forkline.pooling.structure.fork_sizes import correlate_sizes, is_correlation_significant
 
 _SLOPE_CONFIDENCE = 0.98
 # A bias of this fraction of the margin lowers the coverage of a 95% interval to 92%.

@@ -1,0 +1,1 @@
+"""What both methods derive from lineages and IDs: branches, factors and name-free orders."""
