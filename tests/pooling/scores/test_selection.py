@@ -121,12 +121,12 @@ def test_estimates_follow_the_definition_of_slots(missing_score):
         tests = select_by_definition(records, roster, missing_score == "random")
         null_score = 0 if missing_score == 0 else None
         assert result.estimate == pytest.approx(average_tests(tests, null_score))
+        tests = select_by_definition(records, roster, is_random=False)
         share = average_tests(tests, 1) - average_tests(tests, 0)
         if missing_score == 0 or not share:
             assert (result.missing_scores, result.filled_estimates) == (None, ())
             continue
         assert result.missing_scores.share == pytest.approx(share)
-        tests = select_by_definition(records, roster, is_random=False)
         expected = [average_tests(tests, end) for end in (0, 1)]
         assert [item.estimate for item in result.filled_estimates] == pytest.approx(expected)
 
@@ -299,6 +299,14 @@ def test_one_null_stands_for_every_repeat_of_a_crashed_worker():
     records = [build_record(0, {"a": [1] * 4}), build_record(1, {"a": None})]
     assert pool(records, missing_score=0, branch_depth=0).estimate == 0.5
     assert pool(records, branch_depth=0).missing_scores.count == 4
+
+
+@pytest.mark.parametrize(("error_count", "verdict"), [(36, "a_higher"), (200, "inconclusive")])
+def test_replaced_nulls_count_toward_max_missing_share(error_count, verdict):
+    others = [1, 0] * (200 - error_count // 2)
+    retry = build_record("log", name_scores([1] * error_count), retry=1)
+    a, b = (build_log([score] * error_count + others) for score in (None, 0))
+    assert compare([*a, retry], b, missing_score="random").verdict == verdict
 
 
 def test_missing_score_applies_by_metric():

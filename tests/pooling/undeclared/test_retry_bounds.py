@@ -445,3 +445,27 @@ def test_few_lost_attempts_add_little_width(lost_count):
             records[worker]["scores"].pop(rng.choice([*records[worker]["scores"]]))
 
         assert get_width(pool(records, branch_depth=0).interval) < 1.25 * complete_width
+
+
+@pytest.mark.parametrize("options", [{"stratify_by": "weight"}, {"weight_by": "weight"}])
+def test_retries_of_heavy_tests_move_the_bound_by_their_weight(options):
+    rng = np.random.default_rng(0)
+    passes, light_passes = draw_passes(rng), rng.random(10 * TEST_COUNT) < 0.4
+    records = build_attempts(passes, RETRY_RULES["until_a_pass"](passes), shard_count=TEST_COUNT)
+    records.append(build_record("light", name_scores(light_passes.tolist(), TEST_COUNT)))
+    for record in records:
+        record["tags"] = {
+            x: {"weight": "1" if record is records[-1] else "10"} for x in record["scores"]
+        }
+
+    result = pool(records, branch_depth=0, **options)
+
+    expected = (passes[:, 0].mean() + light_passes.mean()) / 2
+    assert result.estimate_range[0] == pytest.approx(expected, abs=0.02)
+    assert result.estimate > expected + 0.04
+
+
+def test_rerun_of_failures_by_a_second_worker_warns_although_the_interval_is_wide_anyway():
+    passes = draw_passes(np.random.default_rng(0))
+    records = build_attempts(passes, RETRY_RULES["once"](passes), shard_count=1)
+    assert "undeclared_trials" in pool(records).warnings

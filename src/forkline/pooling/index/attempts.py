@@ -26,8 +26,8 @@ class Attempts:
         return 3 * self.counts.nbytes + self.mixed_rates.nbytes
 
     def compute_rates(self, tests: Array, drawn_count: int, needs_all: bool) -> Array:
-        """Return each key's chance that any, or all, of `drawn_count` of its attempts pass."""
-        rates = np.zeros(len(self.counts))
+        """Return the chance of each of `tests` that any, or all, of `drawn_count` attempts pass."""
+        rates = np.empty(len(tests))
         arrays = self.counts, self.pass_counts, self.mixed_bounds, self.mixed_rates
         _rate_attempts(tests, arrays, needs_all, np.empty(drawn_count + 1), rates)
         return rates
@@ -89,7 +89,7 @@ def _rate_attempts(tests: Any, attempts: Any, needs_all: bool, chances: Any, rat
     further attempt is among j of n with the probability j / n.
     """
     counts, pass_counts, mixed_bounds, mixed_rates = attempts
-    for test in tests:
+    for index, test in enumerate(tests):
         mixed = mixed_rates[mixed_bounds[test] : mixed_bounds[test + 1]]
         count, chances[0] = counts[test] - len(mixed), 1.0
         hit_count = pass_counts[test] if needs_all else count - pass_counts[test]
@@ -99,4 +99,4 @@ def _rate_attempts(tests: Any, attempts: Any, needs_all: bool, chances: Any, rat
             count, hit_rate = count + 1, rate if needs_all else 1 - rate
             for j in range(min(count, len(chances) - 1), 0, -1):
                 chances[j] = ((count - j) * chances[j] + j * hit_rate * chances[j - 1]) / count
-        rates[test] = chances[-1] if needs_all else 1 - chances[-1]
+        rates[index] = chances[-1] if needs_all else 1 - chances[-1]

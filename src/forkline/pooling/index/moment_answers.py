@@ -103,7 +103,7 @@ def _survey_weights(source: CellSource, sample: Sample) -> queries.WeightSurvey:
     return queries.WeightSurvey(strata, untagged_counts, invalid_values, *limits)
 
 
-def _weigh_tests(
+def weigh_tests(
     source: CellSource, sample: Sample, centering: queries.Centering
 ) -> tuple[SampleCells, Array, Array]:
     """Return the cells, and of each key the value without its stratum's offset, and the weight."""
@@ -132,7 +132,7 @@ def _take_weights(subset: SampleCells, weights: Array) -> Array:
 
 
 def _sum_tests(source: CellSource, query: queries.TestMomentsQuery) -> queries.TestMoments:
-    subset, values, weights = _weigh_tests(source, query.sample, query.centering)
+    subset, values, weights = weigh_tests(source, query.sample, query.centering)
     values, weights = subset.take_rows(values), _take_weights(subset, weights)
     sums, is_selected = np.zeros(queries.TEST_SUM_COUNT, np.int64), subset.is_selected
     columns = values, weights, subset.take_rows(subset.table.holders)
@@ -147,7 +147,7 @@ def _sum_tests(source: CellSource, query: queries.TestMomentsQuery) -> queries.T
 
 
 def _sum_tag_values(source: CellSource, query: queries.TagSumsQuery) -> Array:
-    subset, values, weights = _weigh_tests(source, query.sample, query.centering)
+    subset, values, weights = weigh_tests(source, query.sample, query.centering)
     labels = _label_keys(source, query.sample, query.tag)
     values, own_values, labels = map(subset.take_rows, (values, subset.table.means, labels))
     columns = values, _take_weights(subset, weights), own_values, labels
@@ -157,7 +157,7 @@ def _sum_tag_values(source: CellSource, query: queries.TagSumsQuery) -> Array:
 
 
 def _sum_branches(source: CellSource, query: queries.BranchMomentsQuery) -> queries.GroupMoments:
-    subset, values, weights = _weigh_tests(source, query.sample, query.centering)
+    subset, values, weights = weigh_tests(source, query.sample, query.centering)
     max_copy_counts = np.ones(query.sample.grouping.group_count, np.int64)
     if query.max_copy_counts is not None:
         max_copy_counts[:] = query.max_copy_counts
@@ -173,7 +173,7 @@ def _sum_branches(source: CellSource, query: queries.BranchMomentsQuery) -> quer
 
 
 def _sum_parts(source: CellSource, query: queries.FactorMomentsQuery) -> queries.GroupMoments:
-    subset, values, weights = _weigh_tests(source, query.sample, query.centering)
+    subset, values, weights = weigh_tests(source, query.sample, query.centering)
     cells, groups = source.get_cells(query.sample.regroup(query.parts)).cells, query.part_groups
     columns = values, weights, subset.table.means, subset.table.holders
     centering, counts = _get_kernel_arguments(query.centering), cells.count_by_group()
@@ -193,7 +193,7 @@ def _sum_parts(source: CellSource, query: queries.FactorMomentsQuery) -> queries
 
 
 def _sum_joint_weights(source: CellSource, query: queries.JointWeightsQuery) -> KeyedSums | None:
-    subset, _, weights = _weigh_tests(source, query.sample, query.centering)
+    subset, _, weights = weigh_tests(source, query.sample, query.centering)
     labels, scale = _label_keys(source, query.sample, query.columns), float(query.centering.scale)
     if query.rows:
         row_labels = _label_keys(source, query.sample, query.rows).astype(np.int64)

@@ -12,7 +12,7 @@ from forkline.pooling.index.attempts import Attempts, get_attempts
 from forkline.pooling.index.cell_table import CellTable
 from forkline.pooling.index.context_sets import count_holder_sets, rank_context
 from forkline.pooling.index.entries import SHORTEST_LIST, SLOT_COUNT
-from forkline.pooling.index.moment_answers import answer_sample_query
+from forkline.pooling.index.moment_answers import answer_sample_query, weigh_tests
 from forkline.pooling.index.sample_cells import SampleCells
 from forkline.pooling.index.score_graph import hash_ids, hash_neighbors, list_edges
 from forkline.pooling.index.selected_scores import SelectedScores
@@ -87,7 +87,10 @@ class ScoreSnapshot:
                     return retry_answers.count_own_tests(scores, query)
                 case undeclared.RetrySumsQuery():
                     tests = np.flatnonzero(self._select_tests(query.sample))
-                    return retry_answers.sum_retries(scores, query, tests)
+                    weights = np.empty(0)
+                    if query.sample.weights:
+                        *_, weights = weigh_tests(self, query.sample, query.centering)
+                    return retry_answers.sum_retries(scores, query, tests, weights)
         raise TypeError(f"query must be a query about scores, got {type(query).__name__}")
 
     def get_cells(self, sample: Sample) -> SampleCells:
@@ -95,14 +98,17 @@ class ScoreSnapshot:
         table, is_selected = self._get_table(sample), self._select_tests(sample)
         test_count, cells, tests = np.count_nonzero(is_selected), table.cells, None
         if sample.attempt_count:
-            cells, attempts = cells.select_groups(0, 0), self._get_attempts(sample)
-            rule = sample.attempt_count, sample.needs_all_attempts
-            values = attempts.compute_rates(np.flatnonzero(is_selected), *rule)
+            cells, values = cells.select_groups(0, 0), np.zeros(len(is_selected))
+            rule = np.flatnonzero(is_selected), sample.attempt_count, sample.needs_all_attempts
+            values[rule[0]] = self.selection.sample_cache.get_or_build(
+                ("rates", sample.needs_all_attempts, *_get_cache_key(sample)),
+                lambda: self._get_attempts(sample).compute_rates(*rule),
+            )
         else:
             values = self._get_values(sample)
             if test_count < np.count_nonzero(table.is_held):
                 key = "cells", *_get_cache_key(sample)
-                cells = self.selection.cache.get_or_build(
+                cells = self.selection.sample_cache.get_or_build(
                     key, lambda: table.select_tests(is_selected)
                 )
         if 2 * test_count < len(is_selected):
@@ -174,7 +180,7 @@ class ScoreSnapshot:
             sample.grouping.cache_key,
             sample.other_grouping.cache_key,
         )
-        return self.selection.cache.get_or_build(key, subtract_means)
+        return self.selection.sample_cache.get_or_build(key, subtract_means)
 
     def _select_tests(self, sample: Sample) -> Array:
         """Return whether each key is in `sample`."""
@@ -192,7 +198,9 @@ class ScoreSnapshot:
                 is_selected &= self._get_attempts(sample).counts >= sample.attempt_count
             return np.asarray(is_selected)
 
-        return self.selection.cache.get_or_build(("mask", *_get_cache_key(sample)), build_mask)
+        return self.selection.sample_cache.get_or_build(
+            ("mask", *_get_cache_key(sample)), build_mask
+        )
 
     def _match_tags(self, sample: Sample) -> Array:
         """Return whether each key has the tags of `sample`. Both runs must agree on `where`."""

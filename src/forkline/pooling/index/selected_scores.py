@@ -18,7 +18,7 @@ from forkline.pooling.index.tag_table import TagTable
 from forkline.pooling.scores.score_queries import Grouping, ScoreSelection
 
 _MIN_CACHE_BYTES = 2**22
-_CACHE_BYTES_PER_LOG_BYTE = 1
+_CACHE_BYTES_PER_LOG_BYTE = 2
 _WEIGHTS = [access.SCORE_WEIGHT, access.NULL_WEIGHT]
 _COUNT_DECIMALS = 6  # sums of the weights of tied attempts are whole numbers up to rounding
 
@@ -34,7 +34,9 @@ class SelectedScores:
         self.key_count, self.record_count = len(log.key_words), record_count
         self.other: SelectedScores | None = None  # the same partition of the compared run
         log_bytes = sum(array.nbytes for array in (*log.arrays, log.summaries, log.key_words))
-        self.cache = TableCache(max(_MIN_CACHE_BYTES, _CACHE_BYTES_PER_LOG_BYTE * log_bytes))
+        max_bytes = max(_MIN_CACHE_BYTES, _CACHE_BYTES_PER_LOG_BYTE * log_bytes)
+        # The many arrays of slices are used briefly, and must not evict the tables that they need.
+        self.cache, self.sample_cache = TableCache(max_bytes), TableCache(max_bytes // 2)
 
     def pair_with(self, other: "SelectedScores") -> "SelectedScores":
         """Return these scores as one side of a comparison. The copy shares the cache."""

@@ -5,8 +5,8 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeVar
 
-# What one query uses: its slots, entries, sums, means and sample. They stay whatever their size.
-_MIN_ITEM_COUNT = 8
+# What one query uses, such as slots, entries, sums and means, stays whatever its size.
+_MIN_ITEM_COUNT = 6
 _ITEM_OVERHEAD_BYTES = 2**10
 
 

@@ -30,13 +30,10 @@ class CoveredFit:
     widest_fit: ScoreFit  # of one hypothesis, without undeclared clusters and bounds
     estimate_range: tuple[float, float] | None  # under the bounds for retries, if they move it
     retry_share: float  # of the squared width: what the bounds for retries add
+    depends_on_retries: bool  # those bounds add much width, or move the estimate by its margin
     cluster_share: float  # the same for what the drawn tags add to the evidence interval
     cluster_tag: str | None  # the drawn tag that adds most to the width, if it adds much
     new_values_interval: Interval | None  # also covers the fixed tags as clusters
-
-    @property
-    def is_widened_by_retries(self) -> bool:
-        return (1 - self.retry_share) * _WARNING_WIDTH_RATIO * _WARNING_WIDTH_RATIO < 1
 
     def build_filled_estimate(self) -> FilledEstimate:
         """Return the document of a fit with imputed scores."""
@@ -114,21 +111,23 @@ def _fit_hypotheses(
     tag_names = tags.drawn[:1] + tags.fixed
     variants = [*samples, *(tags.cluster_sample(x, tag) for tag in tag_names for x in samples)]
     runs = [FittedRun(x.factors, y.scale) for x, y in zip(hypotheses, designs, strict=True)]
-    shifts = yield from gather_rounds(
-        _gather_sides([*map(_compute_shifts, hypotheses, _list_sides(sample, hypotheses))])
-        for sample in samples
-    )
     if len(runs) > 1:
         fits = yield from fit_differences(variants, runs[0], runs[1], confidence)
     else:
         fits = yield from fit_scores(variants, runs[0].factors, runs[0].scale, confidence)
     if any(hypothesis.has_known_copies for hypothesis in hypotheses):
         fits = [fit and replace(fit, interval=fit.evidence_interval) for fit in fits]
+    shifts = yield from gather_rounds(
+        _gather_sides(
+            [*map(_compute_shifts, hypotheses, _list_sides(sample, hypotheses))] * bool(fit)
+        )
+        for sample, fit in zip(samples, fits, strict=False)
+    )
     omits_retries = any(hypothesis.omits_retries for hypothesis in hypotheses)
     results: list[_HypothesisFits | None] = []
-    for index, ((below, above, *_), *others) in enumerate(shifts):
-        for other_below, other_above, *_ in others:
-            below, above = below + other_above, above + other_below
+    for index, sides in enumerate(shifts):
+        # A lower score of run B raises the difference.
+        below, above = (sum(x[side ^ end] for side, x in enumerate(sides)) for end in (0, 1))
         pairs = zip([None, *tag_names], fits[index :: len(samples)], strict=True)
         by_tag = {tag: fit for tag, fit in pairs if fit}
         results.append(_HypothesisFits(by_tag, (-below, above), omits_retries) if by_tag else None)
@@ -181,11 +180,14 @@ def _take_hull(row: list[_HypothesisFits], tags: ClusterTags) -> CoveredFit:
     plain_share, clustered_share = (compute_share(x.evidence_interval) for x in (plain, clustered))
     # Retries also distort the sizes of siblings, which widens the interval about as much again.
     remaining_share = max(0.0, 1 - 2 * (highest - lowest) / fit.width)
+    declared_share = min(compute_share(clustered.interval), remaining_share * remaining_share)
+    is_moved = 2 * (highest - lowest) > fit.evidence_interval.upper - fit.evidence_interval.lower
     return CoveredFit(
         fit=fit,
         widest_fit=max((item.by_tag[None] for item in row), key=lambda item: item.width),
         estimate_range=(lowest, highest) if lowest < highest else None,
-        retry_share=1 - min(compute_share(clustered.interval), remaining_share * remaining_share),
+        retry_share=1 - declared_share,
+        depends_on_retries=is_moved or declared_share < _WARNING_WIDTH_RATIO**-2,
         cluster_share=clustered_share - plain_share,
         cluster_tag=drawn[0] if clustered.width > _WARNING_WIDTH_RATIO * plain.width else None,
         new_values_interval=cover_retries(*drawn, *tags.fixed).interval if tags.fixed else None,

@@ -60,8 +60,6 @@ class MetricDesign:
     options: PoolingOptions
     scale: ScoreScale
     selected: SelectedRun
-    # The `planned_records` under missing_score="unknown", which a gate imputes.
-    gated_records: RecordSet
     hypotheses: list[Hypothesis]
 
     @property
@@ -94,34 +92,30 @@ class MetricDesign:
 
         An imputed score is neither a copy nor a retry, so the hypotheses and their bounds stay.
         """
-        gated, hypotheses = self.gated_records, []
+        planned, hypotheses = self.selected.planned_records, []
         for hypothesis in self.hypotheses:
-            is_copy = np.zeros(len(gated.columns.estimates), np.bool_)
+            is_copy = np.zeros(len(planned.columns.estimates), np.bool_)
             is_copy[self.selected.records.positions] = True
             is_copy[hypothesis.records.positions] = False
             records = replace(
                 hypothesis.records,
-                columns=gated.columns,
-                positions=gated.positions[~is_copy[gated.positions]],
-                selection=replace(gated.selection, imputed_score=score),
+                columns=planned.columns,
+                positions=planned.positions[~is_copy[planned.positions]],
+                selection=replace(planned.selection, imputed_score=score),
             )
             hypotheses.append(hypothesis.replace_records(records))
         return replace(self, hypotheses=hypotheses)
 
     def pair_with(self, other: "MetricDesign") -> "MetricDesign":
         """Return this design for a comparison, in which repeats that both omit are not missing."""
-
-        def pair_records(own: RecordSet, others: RecordSet) -> RecordSet:
-            if not (own.selection.max_attempt_count and others.selection.max_attempt_count):
-                return own
-            return replace(own, selection=replace(own.selection, other=others.selection))
-
-        planned = pair_records(self.selected.planned_records, other.selected.planned_records)
-        return replace(
-            self,
-            selected=replace(self.selected, planned_records=planned),
-            gated_records=pair_records(self.gated_records, other.gated_records),
+        records, other_selection = (
+            self.selected.planned_records,
+            other.selected.planned_records.selection,
         )
+        if not (records.selection.max_attempt_count and other_selection.max_attempt_count):
+            return self
+        records = replace(records, selection=replace(records.selection, other=other_selection))
+        return replace(self, selected=replace(self.selected, planned_records=records))
 
 
 def find_design(
@@ -134,13 +128,16 @@ def find_design(
     """
     if not (selected := (yield from select_records(columns, executions, options, metric))):
         return None
-    scale = choose_scale(metric, selected.records.columns.metrics.by_name[metric], options)
-    gated = selected
+    column = selected.records.columns.metrics.by_name[metric]
+    scale = choose_scale(metric, column, options)
     if selected.records.selection.replaces_nulls and np.bincount(executions.trials).max() > 1:
+        # A replaced null is still missing. Otherwise retries could hide any share of errors.
         unknown = msgspec.structs.replace(options, missing_score="unknown")
-        gated = (yield from select_records(columns, executions, unknown, metric)) or selected
+        with_nulls = yield from select_records(columns, executions, unknown, metric, column)
+        assert with_nulls
+        selected = replace(selected, planned_records=with_nulls.planned_records)
     hypotheses = yield from find_hypotheses(selected, options, metric)
-    return MetricDesign(metric, options, scale, selected, gated.planned_records, hypotheses)
+    return MetricDesign(metric, options, scale, selected, hypotheses)
 
 
 def find_hypotheses(

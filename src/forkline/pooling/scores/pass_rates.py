@@ -26,7 +26,8 @@ def list_pass_rates(
     The intervals also cover the other `runs`, which have its missing scores imputed.
     """
     design, covered = runs[0]
-    has_attempts = design.column.max_repeat_counts.max() > 1 or covered.fit.totals.shared_count
+    has_attempts = 2 * covered.fit.totals.shared_count >= covered.fit.test_count
+    has_attempts |= design.column.max_repeat_counts.max() > 1
     if design.scale.model != "pass_fail" or not has_attempts:
         return ()
     histogram: KeyedSums
@@ -76,7 +77,7 @@ def _cover_undeclared_attempts(fit: ScoreFit, design: MetricDesign, mean: Covere
         has_undeclared_workers and k > design.column.min_repeat_count
     ):
         values.append(limit)
-    if mean.is_widened_by_retries:  # Retries then select the tests that have k attempts.
+    if mean.depends_on_retries:  # Retries then select the tests that have k attempts.
         values += [lowest, highest]
     elif mean.estimate_range:
         below, above = (k * (value - mean.fit.estimate) for value in mean.estimate_range)

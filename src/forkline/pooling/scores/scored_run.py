@@ -204,5 +204,5 @@ def _list_warnings(
             has_informative_branch_size(item.fit) for item in imputed_fits
         )
     conditions["unequal_repeats"] = repeat_limit < design.column.max_repeat_counts.max()
-    conditions["undeclared_trials"] = covered.is_widened_by_retries
+    conditions["undeclared_trials"] = covered.depends_on_retries
     return tuple(warning for warning in get_args(ResultWarning) if conditions.get(warning))

@@ -33,9 +33,16 @@ class SelectedRun:
 
 
 def select_records(
-    columns: RecordColumns, executions: Executions, options: PoolingOptions, metric: str
+    columns: RecordColumns,
+    executions: Executions,
+    options: PoolingOptions,
+    metric: str,
+    default_column: MetricColumn | None = None,
 ) -> Rounds[SelectedRun | None]:
-    """Apply the declarations of `options` to `metric`. Return None if no score counts."""
+    """Apply the declarations of `options` to `metric`.
+
+    If no score counts, `default_column` describes the scores; without one, return None.
+    """
     missing_score, is_placeholder = options.get_missing_score(metric), columns.is_placeholder
     null_score = None if isinstance(missing_score, str) else float(missing_score)
     selection = ScoreSelection(executions, null_score, replaces_nulls=missing_score == "random")
@@ -47,11 +54,12 @@ def select_records(
         sums, counts = yield [query, queries.SlotCountsQuery(metric, selection)]
         unplanned_count, tie_count, differing_count = counts.tolist()
         columns, is_planned = _describe_counted_scores(columns, query, sums), unplanned_count <= 0
-    if metric not in columns.metrics.by_name:
+    if not (column := columns.metrics.by_name.get(metric, default_column)):
         return None
+    columns = replace(columns, metrics=replace(columns.metrics, by_name={metric: column}))
     is_counted = columns.metrics.test_counts > 0
     planned = RecordSet(columns, np.flatnonzero(is_counted), options.branch_depth, selection)
-    column, repeat_limit = columns.metrics.by_name[metric], MAX_REPEATS
+    repeat_limit = MAX_REPEATS
     if columns.metrics.has_repeats and not (is_planned or options.repeats == "planned"):
         sample = Sample(metric, planned.tree_factors[0].grouping, options.where, None)
         repeat_limit, max_attempt_count = yield from choose_repeats(sample)

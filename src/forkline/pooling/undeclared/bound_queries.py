@@ -8,6 +8,7 @@ import numpy as np
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import MergedQuery, register_query_type
+from forkline.pooling.scores.moment_queries import Centering
 from forkline.pooling.scores.score_queries import ArraySumQuery, Grouping, KeyedSumsQuery, Sample
 
 NO_HOLDER_COUNT = 2**31 - 1
@@ -15,8 +16,8 @@ NO_HOLDER_COUNT = 2**31 - 1
 HAS_WORSE_SCORE, HAS_BEST_SCORE, CHANGES_BEST_SCORE = 1, 2, 4
 # The columns of the answer to `RetrySumsQuery`. Each of the last three is followed by its
 # counterpart for the upper bound.
-TEST_COUNT, VALUE_SUM, VALUE_SQUARES, ATTEMPT_MEAN_SUM = range(4)
-GOOD_COUNT, EXTREME_SUM, CARRIED_SUM = range(4, 10, 2)
+TEST_COUNT, WEIGHT_SUM, VALUE_SUM, VALUE_SQUARES, ATTEMPT_MEAN_SUM = range(5)
+GOOD_COUNT, EXTREME_SUM, CARRIED_SUM = range(5, 11, 2)
 
 
 @register_query_type
@@ -80,7 +81,7 @@ class RetrySumsQuery(KeyedSumsQuery):
     The columns count the tests, and sum their values, those squared, and the plain means of their
     attempts, all less `lowest`. For the lower bound, they count the tests without a score below
     `threshold`, and sum the distances to the lowest scores and to the means of the kept records.
-    Scores are divided by `unit`, and multiplied by `scale`.
+    Scores are divided by `unit`. Each sum has the tests' weights, times `centering.scale`.
     """
 
     sample: Sample
@@ -88,7 +89,7 @@ class RetrySumsQuery(KeyedSumsQuery):
     threshold: float
     lowest: float
     unit: float
-    scale: float
+    centering: Centering
 
 
 @register_query_type

@@ -39,17 +39,20 @@ def compare_records(scores: SelectedScores, query: RecordPairsQuery) -> Array:
     return flags
 
 
-def sum_retries(scores: SelectedScores, query: RetrySumsQuery, tests: Array) -> KeyedSums:
-    """Return this partition's answer to `query`, whose sample has the keys `tests`."""
+def sum_retries(
+    scores: SelectedScores, query: RetrySumsQuery, tests: Array, weights: Array
+) -> KeyedSums:
+    """Answer `query`, whose sample has the keys `tests`. `weights` is empty if all are 1."""
     metric, grouping = query.sample.metric, query.sample.grouping
     columns = (
         scores.get_table(metric, grouping).means,
+        weights,
         scores.get_test_sums(metric, grouping),
         _get_carried_totals(scores, metric, query.carried) if query.carried else np.empty((0, 2)),
     )
     keys = allocate_empty((len(tests),), np.int64)
     rows = allocate_empty((len(tests), queries.CARRIED_SUM + 2), np.int64)
-    scale = tuple(map(float, (query.threshold, query.lowest, query.unit, query.scale)))
+    scale = tuple(map(float, (query.threshold, query.lowest, query.unit, query.centering.scale)))
     count = _sum_retries(tests, columns, scale, keys, rows)
     return KeyedSums.from_rows(keys[:count], rows[:count])
 
@@ -147,8 +150,8 @@ def _sum_carried_totals(entries: Any, order: Any, scratch: Any, totals: Any) -> 
 @compile_kernel
 def _sum_retries(tests: Any, columns: Any, scale: Any, keys: Any, rows: Any) -> int:
     """Write a row for each run of `tests` with equal keys, and return the number of rows."""
-    values, test_sums, carried_totals = columns
-    threshold, lowest, unit, factor = scale
+    values, weights, test_sums, carried_totals = columns
+    threshold, lowest, unit, weight_scale = scale
     count = 0
     for test in tests:
         sums, value = test_sums[test], values[test]
@@ -159,7 +162,9 @@ def _sum_retries(tests: Any, columns: Any, scale: Any, keys: Any, rows: Any) -> 
             for column in range(rows.shape[1]):
                 rows[count - 1, column] = 0
         row, mean = rows[count - 1], sums[TOTAL] / sums[SCORE_WEIGHT]
+        factor = weight_scale * (weights[test] if len(weights) else 1.0)
         row[queries.TEST_COUNT] += 1
+        row[queries.WEIGHT_SUM] += int(factor)
         residual = (value - lowest) / unit
         row[queries.VALUE_SUM] += int(residual * factor)
         row[queries.VALUE_SQUARES] += int(residual * residual * factor)

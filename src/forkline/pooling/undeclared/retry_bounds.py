@@ -17,8 +17,10 @@ from scipy import special
 from forkline.pooling.numerics.arithmetic import round_quantile, sum_ordered
 from forkline.pooling.queries import Floats, KeyedSums, Rounds
 from forkline.pooling.scores.factors import RecordSet
+from forkline.pooling.scores.moment_queries import Centering
 from forkline.pooling.scores.sample_sums import compute_unit
 from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
+from forkline.pooling.scores.strata import weigh_strata
 from forkline.pooling.undeclared import bound_queries as queries
 from forkline.pooling.undeclared.bound_queries import CarriedRecords, RetrySumsQuery
 from forkline.pooling.undeclared.carried_scores import find_carried_records
@@ -49,7 +51,7 @@ class RetryBounds:
     def compute_shifts(self, sample: Sample) -> Rounds[Shifts]:
         """Return the shifts of this run on the tests of `sample`."""
         tags = frozenset(sample.where.items()), frozenset(sample.slice_tags.items())
-        key = *tags, sample.sharing, sample.other_grouping is None
+        key = *tags, sample.sharing, sample.other_grouping is None, sample.weights is None
         groupings = filter(None, (sample.grouping, sample.other_grouping))
         if key not in self._shifts and all(x.selection.imputed_score is None for x in groupings):
             self._shifts[key] = yield from self._query_shifts(sample)
@@ -59,30 +61,37 @@ class RetryBounds:
         column = self.records.columns.metrics.by_name[sample.metric]
         (lowest, highest), grouping = column.observed_range, self.records.tree_factors[0].grouping
         unit, scale = compute_unit(lowest, highest), get_fixed_point_scale(column.test_counts.sum())
+        sample, centering = sample.regroup(grouping), Centering(lowest, lowest, unit, float(scale))
+        if sample.weights:
+            if not (strata := (yield from weigh_strata(sample, centering))):
+                return Shifts()
+            centering = strata.centering
         # Every threshold between a failure and a pass gives the same sums.
-        threshold = (lowest + highest) / 2
         query = RetrySumsQuery(
-            sample.regroup(grouping), self.carried, threshold, lowest, unit, scale
+            sample, self.carried, (lowest + highest) / 2, lowest, unit, centering
         )
         answer: KeyedSums
         [answer] = yield [query]
         if not (test_count := int(answer.sums[:, queries.TEST_COUNT].sum())):
             return Shifts()
-        means = answer.sums.sum(axis=0) / (scale * test_count)
-        shifts, weights = means[queries.CARRIED_SUM :][:2].clip(0), self._weigh_tests(answer)
-        if np.ptp(weights):
+        means = answer.sums.sum(axis=0) / answer.sums[:, queries.WEIGHT_SUM].sum()
+        shifts, attempt_counts = (
+            means[queries.CARRIED_SUM :][:2].clip(0),
+            self._count_attempts(answer),
+        )
+        if np.ptp(attempt_counts):
             if not column.is_pass_fail or column.has_repeats:
                 [answer] = yield [
                     replace(query, threshold=lowest + unit * means[queries.VALUE_SUM])
                 ]
-            shifts += _compute_retry_shifts(weights, answer.sums.T.astype(float), scale)
+            shifts += _compute_retry_shifts(attempt_counts, answer.sums.T.astype(float))
         # A deterministic agent pays nothing: no retry can hide more than the tests' extreme scores.
         below, above = np.minimum(shifts, means[queries.EXTREME_SUM :][:2]).clip(0).tolist()
         variance = max(0, means[queries.VALUE_SQUARES] - np.square(means[queries.VALUE_SUM]))
         error = math.sqrt(variance / test_count)
         return Shifts(below * unit, above * unit, error * unit)
 
-    def _weigh_tests(self, answer: KeyedSums) -> Floats:
+    def _count_attempts(self, answer: KeyedSums) -> Floats:
         """Return the number of attempts that may be retries, for the tests of each row."""
         slot_counts, attempt_counts = divmod(answer.keys, 2**32)
         min_count = slot_counts.min()
@@ -105,6 +114,9 @@ def bound_retries(
         bounds = RetryBounds(records, carried, has_planned_slots)
         sample = Sample(metric, records.tree_factors[0].grouping, {}, None)
         below, above, standard_error = yield from bounds.compute_shifts(sample)
+        # Copies dilute the signs of retries. Without any sign, a subset's unequal attempts only
+        # show which records tie by chance.
+        has_planned_slots |= not all_bounds and 2 * max(below, above) < standard_error
         if max(below, above) > standard_error:
             firsts = yield from _find_first_records(records, metric)
             if all_bounds and _are_mostly_seeds(records, firsts):
@@ -144,19 +156,20 @@ def _are_mostly_seeds(records: RecordSet, firsts: RecordSet) -> bool:
     )
 
 
-def _compute_retry_shifts(weights: Floats, sums: Floats, scale: float) -> list[float]:
-    """Return the retry bound of each side. `sums` has a column for each of `weights`.
+def _compute_retry_shifts(attempt_counts: Floats, sums: Floats) -> list[float]:
+    """Return the retry bound of each side. `sums` has a column for each of `attempt_counts`.
 
     Retries may also be stronger than first attempts. If a share p of the least repeated tests has
     no bad score, then by Jensen's inequality at least p**n of those with n times as many random
     attempts have none. The relative shortfall moves the bound toward the tests' extreme scores.
     A few lost attempts leave few least repeated tests, so p is a lower confidence bound.
     """
-    counts, is_repeated = sums[queries.TEST_COUNT], weights > weights.min()
-    test_count, exponents = counts.sum(), (weights / weights.min())[is_repeated].tolist()
-    attempt_total = sum_ordered(weights * sums[queries.ATTEMPT_MEAN_SUM])
-    excess = sum_ordered(sums[queries.VALUE_SUM]) / test_count
-    excess -= attempt_total / sum_ordered(weights * counts)
+    counts, is_repeated = sums[queries.TEST_COUNT], attempt_counts > attempt_counts.min()
+    total_weight = sum_ordered(sums[queries.WEIGHT_SUM])
+    exponents = (attempt_counts / attempt_counts.min())[is_repeated].tolist()
+    attempt_total = sum_ordered(attempt_counts * sums[queries.ATTEMPT_MEAN_SUM])
+    excess = sum_ordered(sums[queries.VALUE_SUM]) / total_weight
+    excess -= attempt_total / sum_ordered(attempt_counts * sums[queries.WEIGHT_SUM])
     shifts = []
     for side, sign in enumerate((1, -1)):
         good_counts = sums[queries.GOOD_COUNT + side]
@@ -166,8 +179,8 @@ def _compute_retry_shifts(weights: Floats, sums: Floats, scale: float) -> list[f
         shortfall = max(0.0, expected_count - good_counts[is_repeated].sum()) / max(
             1, expected_count
         )
-        distance = sum_ordered(sums[queries.EXTREME_SUM + side, is_repeated]) / test_count
-        shifts.append(max(0.0, sign * excess, shortfall * distance) / scale)
+        distance = sum_ordered(sums[queries.EXTREME_SUM + side, is_repeated]) / total_weight
+        shifts.append(max(0.0, sign * excess, shortfall * distance))
     return shifts
 
 
