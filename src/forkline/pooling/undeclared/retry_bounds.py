@@ -114,9 +114,6 @@ def bound_retries(
         bounds = RetryBounds(records, carried, has_planned_slots)
         sample = Sample(metric, records.tree_factors[0].grouping, {}, None)
         below, above, standard_error = yield from bounds.compute_shifts(sample)
-        # Copies dilute the signs of retries. Without any sign, a subset's unequal attempts only
-        # show which records tie by chance.
-        has_planned_slots |= not all_bounds and 2 * max(below, above) < standard_error
         if max(below, above) > standard_error:
             firsts = yield from _find_first_records(records, metric)
             if all_bounds and _are_mostly_seeds(records, firsts):
