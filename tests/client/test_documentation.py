@@ -28,6 +28,10 @@ def test_quick_start_sandbox(cluster, run_id, monkeypatch):
         assert client.get_result(run_id).record_count == 1
 
 
+def test_declarations_example():
+    run_examples("declarations.md", "unused")
+
+
 def test_record_id_example():
     run_examples("formats.md", "unused")
 
