@@ -22,6 +22,7 @@ from forkline.metadata.registry import Registry
 from forkline.pooling.pool import encode_records
 from forkline.records.encoding import decode_record
 from forkline.records.formats.batch import pack_batch
+from forkline.reduce.array_files import ScratchSpace
 from forkline.reduce.client import ReducerClient
 from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.reduce.reduce_warmup import load_kernels
@@ -52,6 +53,14 @@ def generate_records(worker_count: int = 300, **options) -> list[bytes]:
     generator = RecordGenerator(Workload(worker_count=worker_count, **options))
     lines = generator.generate_lines(generator.plan_executions())
     return list(encode_records(map(msgspec.json.decode, lines)))
+
+
+def create_scratch_space(directory: Path) -> ScratchSpace:
+    return ScratchSpace(
+        NodeSettings(
+            name="a", data_directory=str(directory), metadata_urls=(), reserved_disk_bytes=0
+        )
+    )
 
 
 class FixedReplica:

@@ -1,4 +1,4 @@
-"""No spill or eviction changes a bit, and a seal does not trust an index."""
+"""No spill, mapped file or eviction changes a bit, and a seal does not trust an index."""
 
 import asyncio
 import random
@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from forkline.errors import UnavailableError
 from forkline.pooling.index.key_table import KeyTable
 from forkline.pooling.index.run_index import RunIndex
+from forkline.reduce import index_cache, reducer_process, stream_index
 from forkline.reduce.stream_index import StreamIndex
 from forkline.replication.reducers import RecordCounts
 from tests.reduce.harness import (
@@ -27,7 +28,7 @@ def select_prefix(cluster, batch_count, **arguments):
     return cluster.select(batches, **arguments)
 
 
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", range(32))
 def test_documents_do_not_depend_on_spills_or_lost_indexes(tmp_path, monkeypatch, seed):
     """A key table first grows at 21 keys, and again at 81."""
     rng, add_batches = random.Random(seed), StreamIndex.add_missing_batches
@@ -35,10 +36,15 @@ def test_documents_do_not_depend_on_spills_or_lost_indexes(tmp_path, monkeypatch
     async def spill_and_add_batches(entry, reader, selection):
         if not entry.is_spilled:
             is_lost = rng.random() < 0.1 and selection.stream == STREAM
-            entry.spill_index(str(tmp_path / "absent" if is_lost else tmp_path))
+            entry.index.is_consistent &= not is_lost  # such an index is discarded
+            entry.spill_index()
         await add_batches(entry, reader, selection)
 
     monkeypatch.setattr(StreamIndex, "add_missing_batches", spill_and_add_batches)
+    if seed >= 24:  # every index then has mapped files
+        monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", 1000)
+        monkeypatch.setattr(reducer_process, "INDEX_BUDGET_FRACTION", 0)
+        monkeypatch.setattr(stream_index, "MAX_PARTITION_COUNT", 1)
     records = generate_records(
         rng.choice([4, 12, 20, 21, 150]),
         ids_per_record=rng.choice([1, 10, 20, 21, 100]),

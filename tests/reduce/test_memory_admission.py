@@ -1,13 +1,16 @@
 """Builds are admitted by their bytes, and queued work only while a caller waits for it."""
 
 import asyncio
+import contextlib
 import itertools
+import os
+import shutil
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from forkline.errors import UnavailableError
+from forkline.errors import StorageFullError, UnavailableError
 from forkline.reduce import index_cache, reservations
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import StreamFiles
@@ -173,7 +176,7 @@ def test_later_reduce_waits_only_for_a_progressing_one(cluster, cache, monkeypat
     asyncio.run(asyncio.wait_for(reduce_runs(), 60))
 
 
-def test_no_reduce_waits_for_one_of_several_passes(cluster, cache, monkeypatch):
+def test_reduce_of_one_pass_does_not_wait_for_one_of_several(cluster, cache, monkeypatch):
     async def reduce_runs():
         for partition in [0, 1, 2, 3] * 2:
             async with cache.use_snapshot(replace(first, partition_count=4), partition):
@@ -185,6 +188,95 @@ def test_no_reduce_waits_for_one_of_several_passes(cluster, cache, monkeypatch):
     monkeypatch.setattr(cache, "_get_spare_disk_bytes", lambda: 0)
     asyncio.run(asyncio.wait_for(reduce_runs(), 60))
     assert cache.evicted_at
+
+
+async def answer_passes(cache, reduction):
+    """Answer one round for four partitions, which do not fit in 2 MiB together."""
+    for partition in range(4):
+        async with cache.use_snapshot(replace(reduction, partition_count=4), partition):
+            cache.evict_indexes()
+
+
+def set_free_reserves(monkeypatch, cache, multiple):
+    free_bytes = int(multiple * cache._settings.reserved_disk_bytes)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free_bytes))
+
+
+def test_reduces_of_several_passes_take_turns(cluster, cache, monkeypatch):
+    async def reduce_runs():
+        await answer_passes(cache, first)
+        waiting = asyncio.create_task(answer_passes(cache, second))
+        await asyncio.wait([waiting], timeout=0.5)
+        assert not waiting.done()
+        cache.reservations.release_reduction(replace(first, partition_count=4))
+        await waiting
+
+    first, second, _ = build_competing_reductions(cluster)
+    cache = IndexCache(cache._reader, 2 * MIB, cache._settings)
+    set_stall_seconds(monkeypatch, 600)
+    asyncio.run(asyncio.wait_for(reduce_runs(), 60))
+
+
+@pytest.mark.parametrize("free_reserve_multiple", [1, 3, 5])
+def test_rounds_of_a_reduce_build_each_partition_at_most_twice(
+    cluster, cache, monkeypatch, free_reserve_multiple
+):
+    """The rounds continue after a refusal, as they do if another replica has the disk space."""
+
+    async def count_answers():
+        answer_count = 0
+        for partition in [0, 1, 2, 3] * 6:
+            with contextlib.suppress(StorageFullError):
+                async with cache.use_snapshot(reduction, partition):
+                    cache.evict_indexes()
+                    answer_count += 1
+        return answer_count
+
+    reduction = replace(build_reduction(cluster, "a", 200), partition_count=4)
+    cache = IndexCache(cache._reader, 2 * MIB, cache._settings)
+    set_free_reserves(monkeypatch, cache, free_reserve_multiple)
+    assert (asyncio.run(count_answers()) == 4 * 6) == (free_reserve_multiple > 2)
+    assert cluster.replicas[ROOT_NODE].located_batch_count <= 2 * 4 * len(cluster.batches)
+
+
+def test_partition_is_built_after_the_eviction_of_the_previous_ones(cluster, cache):
+    async def list_sizes():
+        sizes = []
+        for partition in range(4):
+            async with cache.use_snapshot(reduction, partition):
+                sizes.append(cache.size_bytes)
+        return sizes
+
+    reduction = replace(build_reduction(cluster, "a", 200), partition_count=4)
+    cache = IndexCache(cache._reader, 2 * MIB, cache._settings)
+    assert max(asyncio.run(list_sizes())) <= 2 * MIB
+
+
+@pytest.mark.parametrize("event", [None, "bit flip", "truncation", "full disk"])
+def test_mapped_index_is_kept_until_it_is_damaged_or_the_disk_fills(
+    cluster, cache, monkeypatch, event
+):
+    def read_keys(index, _):
+        return index.keys.keys.values.tobytes()
+
+    async def read_twice():
+        expected = await cache.read_indexes(reduction, 0, read_keys)
+        [entry] = cache.indexes.values()
+        descriptor = entry.array_files[entry.index.keys.keys]._descriptor
+        if event == "bit flip":
+            os.pwrite(descriptor, bytes([os.pread(descriptor, 1, 0)[0] ^ 1]), 0)
+        elif event == "truncation":
+            os.ftruncate(descriptor, 0)
+        set_free_reserves(monkeypatch, cache, 1.25 if event == "full disk" else 3)
+        cache.evict_indexes(-MIB)
+        set_free_reserves(monkeypatch, cache, 3)
+        assert await cache.read_indexes(reduction, 0, read_keys) == expected
+
+    reduction = replace(build_reduction(cluster, "a", 200), partition_count=64)
+    cache = IndexCache(cache._reader, 20_000, cache._settings)
+    asyncio.run(read_twice())
+    build_count = cluster.replicas[ROOT_NODE].located_batch_count / len(cluster.batches)
+    assert build_count == (2 if event else 1)
 
 
 @pytest.mark.parametrize("is_poll", [False, True])

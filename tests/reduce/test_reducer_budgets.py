@@ -10,7 +10,6 @@ import time
 import tracemalloc
 
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from forkline.concurrency import retry_until_available
@@ -162,9 +161,7 @@ def test_run_that_exceeds_the_budget_of_all_reducers_stays_within_it(tmp_path, m
     )
     peak_bytes = measure_peak_bytes(tmp_path, monkeypatch, records, read_result)
     # tracemalloc also counts the unwritten capacity of an array, which is up to half of it.
-    if 2 * BUDGET_BYTES < peak_bytes <= 2.5 * BUDGET_BYTES:
-        pytest.xfail(f"the peak varies between runs, and was {peak_bytes:,} bytes")
-    assert peak_bytes <= 2 * BUDGET_BYTES
+    assert peak_bytes <= 2 * BUDGET_BYTES, f"{peak_bytes=}, {BUDGET_BYTES=}"
 
 
 def test_explanation_with_many_tags_stays_within_the_memory_budget(tmp_path, monkeypatch):

@@ -1,6 +1,9 @@
-"""A run that exceeds a node's memory or disk still has counts, and takes nothing from others."""
+"""A run above a node's memory has results. One above its disk too has counts and a refusal."""
 
 import asyncio
+import errno
+import os
+import random
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
@@ -11,18 +14,145 @@ from msgspec.structs import replace
 
 from forkline.errors import LimitExceededError, StorageFullError
 from forkline.pooling.index.record_chunk import iterate_chunks
-from forkline.reduce import index_cache
+from forkline.pooling.index.run_index import RunSnapshot
+from forkline.pooling.pool import encode_records
+from forkline.reduce import dispatch, index_cache
 from forkline.reduce.copy_files import CopyFiles
 from forkline.reduce.stream_index import StreamIndex
 from forkline.replication.reducers import RecordCounts
 from forkline.settings import NodeSettings
-from tests.reduce.harness import STREAM, ReduceCluster, generate_records
+from tests.reduce.harness import (
+    ROOT_NODE,
+    SECOND_NODE,
+    STREAM,
+    ReduceCluster,
+    compare_selections,
+    create_scratch_space,
+    generate_records,
+)
 
 
-def test_stream_that_fits_no_index_can_be_closed(tmp_path, monkeypatch):
+def generate_metric_records(worker_count):
+    """Return records of one test and 8 metrics, whose index takes about 2.5 kB for each."""
+    rng = random.Random(0)
+    records = (
+        {
+            "worker_id": f"w{index}",
+            "lineage": [f"fork-{index % 5}"],
+            "scores": {f"t{index % 50}": {f"m{n}": rng.random() for n in range(8)}},
+        }
+        for index in range(worker_count)
+    )
+    return list(encode_records(records))
+
+
+def test_stored_records_have_a_sealed_result(tmp_path, monkeypatch):
+    monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", 100)
+    cluster = ReduceCluster(tmp_path, generate_records(60), memory_budget_bytes=1)
+    selection = cluster.select(stream=replace(STREAM, state="fenced"))
+
+    async def compute_result():
+        async with cluster.start() as client:
+            return await client.compute_result(selection, "sealed")
+
+    expected = cluster.pool_offline(selection).replace(b'"provisional"', b'"sealed"')
+    assert asyncio.run(compute_result()) == expected
+
+
+@pytest.mark.parametrize("limit_bytes", [300_000, 1_500_000])  # the second fits one run, not two
+def test_runs_of_many_metrics_are_compared_in_one_partition(tmp_path, monkeypatch, limit_bytes):
+    monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", 0)
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 120)
+    cluster = ReduceCluster(
+        tmp_path, generate_metric_records(400), memory_budget_bytes=2 * limit_bytes
+    )
+    a = cluster.select(metric="m0")
+    b = cluster.select(stream=replace(STREAM, stream_id="baseline#0"), metric="m0")
+
+    async def compare_runs():
+        async with cluster.start() as client:
+            return await compare_selections(client, a, b, a.config.get_pooling_options())
+
+    assert asyncio.run(compare_runs()) == cluster.compare_offline(a, b)
+    readers = [node for node, replica in cluster.replicas.items() if replica.located_batch_count]
+    assert readers == [ROOT_NODE]
+
+
+@pytest.mark.parametrize("failing_function", ["disk_usage", "posix_fallocate"])
+@pytest.mark.parametrize("has_many_ids", [False, True])
+def test_full_disk_refuses_the_result_until_it_has_space(
+    tmp_path, monkeypatch, failing_function, has_many_ids
+):
+    full_marker, allocate = tmp_path / "full", os.posix_fallocate
+
+    def allocate_unless_full(*arguments):
+        if full_marker.exists():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        allocate(*arguments)
+
+    def measure_disk(_):
+        return SimpleNamespace(free=0 if full_marker.exists() else 2**40)
+
+    if failing_function == "disk_usage":
+        monkeypatch.setattr(shutil, "disk_usage", measure_disk)
+    else:
+        monkeypatch.setattr(os, "posix_fallocate", allocate_unless_full)
+    monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", 500_000)
+    records = (
+        generate_records(200, ids_per_record=200, pattern="distinct")
+        if has_many_ids
+        else generate_metric_records(400)
+    )
+    cluster = ReduceCluster(tmp_path, records, memory_budget_bytes=1)
+
+    async def read_twice():
+        async with cluster.start() as client:
+            full_marker.touch()
+            with pytest.raises(StorageFullError, match=r"add disk space.*--memory-budget-gib"):
+                await client.compute_result(cluster.select(), "provisional")
+            full_marker.unlink()
+            return await client.compute_result(cluster.select(), "provisional")
+
+    assert asyncio.run(read_twice()) == cluster.pool_offline(cluster.select())
+
+
+@pytest.mark.parametrize(
+    ("partition_count", "node"), [(1, ROOT_NODE), (3, ROOT_NODE), (3, SECOND_NODE)]
+)
+def test_file_that_is_damaged_during_a_reduce_changes_no_result(
+    tmp_path, monkeypatch, partition_count, node
+):
+    damage_marker, answer_query = tmp_path / "damaged", RunSnapshot.answer_query
+
+    def damage_scores_and_answer(snapshot, query):
+        if not damage_marker.exists():
+            damage_marker.touch()
+            snapshot.scores.selection.log.values[:8] = 0.5  # a write to the mapped file
+        return answer_query(snapshot, query)
+
+    def prepare_child(endpoint):
+        if endpoint.node == node:
+            RunSnapshot.answer_query = damage_scores_and_answer
+
+    monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", 300_000)
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 120)
+    cluster = ReduceCluster(
+        tmp_path, generate_metric_records(400), prepare_child, memory_budget_bytes=1
+    )
+    selection = cluster.select(metric="m0", partition_count=partition_count)
+
+    async def compute_result():
+        async with cluster.start() as client:
+            return await client.compute_result(selection, "provisional")
+
+    assert asyncio.run(compute_result()) == cluster.pool_offline(selection)
+    assert damage_marker.exists()
+
+
+def test_stream_that_fits_neither_memory_nor_disk_can_be_closed(tmp_path, monkeypatch):
     monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", 100)
     records = generate_records(60)
-    cluster = ReduceCluster(tmp_path, records, memory_budget_bytes=1)
+    cluster = ReduceCluster(tmp_path, records, memory_budget_bytes=1, reserved_disk_bytes=2**60)
     selection = cluster.select(stream=replace(STREAM, state="fenced"))
     expected = msgspec.json.decode(cluster.pool_offline(selection), type=RecordCounts)
 
@@ -35,10 +165,10 @@ def test_stream_that_fits_no_index_can_be_closed(tmp_path, monkeypatch):
     asyncio.run(count_records())
 
 
-def test_index_that_has_overflowed_stays_empty():
+def test_index_that_has_overflowed_stays_empty(tmp_path):
     """The parts of a spread run add their chunks independently."""
     records = generate_records(100, ids_per_record=200, pattern="distinct")
-    entry = StreamIndex((), 0, 1, 500_000)
+    entry = StreamIndex((), 0, 1, 500_000, create_scratch_space(tmp_path))
     for part in records, records[:1]:
         chunk = next(iterate_chunks(b"".join(part), has_batches=False))
         with pytest.raises(LimitExceededError):

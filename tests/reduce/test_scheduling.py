@@ -13,7 +13,6 @@ from types import SimpleNamespace
 import pytest
 
 from forkline.batch_sets import add_batch, copy_batches
-from forkline.errors import LimitExceededError
 from forkline.pooling import methods
 from forkline.reduce import dispatch, index_cache, scheduling
 from forkline.reduce.root import Root
@@ -324,15 +323,3 @@ def test_run_whose_index_exceeds_the_budget_gets_more_partitions(tmp_path, monke
     asyncio.run(run())
     sizes = list(map(int, sizes_path.read_text().split()))
     assert max(sizes) <= limit_bytes < sum(set(sizes))
-
-
-def test_run_that_fits_no_partition_count_is_refused(tmp_path, records, monkeypatch):
-    monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", 100)
-    cluster = ReduceCluster(tmp_path, records, memory_budget_bytes=1)
-
-    async def run():
-        async with cluster.start() as client:
-            with pytest.raises(LimitExceededError, match="higher --memory-budget-gib"):
-                await client.compute_result(cluster.select(), "sealed")
-
-    asyncio.run(run())

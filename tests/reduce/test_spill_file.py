@@ -17,6 +17,7 @@ from tests.reduce.harness import (
     ROOT_NODE,
     STREAM,
     ReduceCluster,
+    create_scratch_space,
     generate_records,
     wait_until,
 )
@@ -25,7 +26,7 @@ from tests.reduce.harness import (
 def test_later_state_writes_only_its_changed_blocks_and_reuses_their_space(tmp_path, monkeypatch):
     offsets, write = [], os.pwrite
     monkeypatch.setattr(os, "pwrite", lambda *items: offsets.append(items[2]) or write(*items))
-    array, file = GrowingArray(np.int64, 2), SpillFile(str(tmp_path))
+    array, file = GrowingArray(np.int64, 2), SpillFile(create_scratch_space(tmp_path))
     array.extend(np.arange(10 * BLOCK_BYTES // 8).reshape(-1, 2))
     file.store_state({"array": array, "empty": GrowingArray(np.uint8, 3)})
     assert len(offsets) == 11  # one block is the pickle
@@ -47,7 +48,7 @@ def flip_first_bit(file: SpillFile) -> None:
 
 @pytest.mark.parametrize("damage", [flip_first_bit, lambda file: os.ftruncate(file._descriptor, 9)])
 def test_damaged_block_is_refused(tmp_path, damage):
-    array, file = GrowingArray(np.uint8), SpillFile(str(tmp_path))
+    array, file = GrowingArray(np.uint8), SpillFile(create_scratch_space(tmp_path))
     array.extend(np.random.default_rng(0).integers(0, 256, 1000))
     file.store_state(array)
     damage(file)
@@ -66,12 +67,12 @@ def test_spilled_index_needs_only_the_new_batches(tmp_path, monkeypatch, score_t
     spill_log.touch()
 
     class ObservedFile(spill_file.SpillFile):
-        def store_state(self, state):
+        def store_state(self, *arguments):
             with spill_log.open("a") as log:
                 log.write(".")
             if fault == "write error":
                 raise OSError("no space left")
-            super().store_state(state)
+            super().store_state(*arguments)
             if fault == "bit flip":
                 flip_first_bit(self)
 

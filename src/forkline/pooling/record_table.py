@@ -58,12 +58,12 @@ class RecordTable:
     def __init__(self, fixed_mask: int, has_placeholders: bool = False) -> None:
         self._fixed_mask = fixed_mask
         self._cells = RosterCells() if has_placeholders else None
-        self._rows = GrowingArray(np.int32, _ROW_FIELD_COUNT)
+        self._rows = GrowingArray(np.int32, _ROW_FIELD_COUNT, is_append_only=True)
         self._tree = ForkTree()
         self._evidence_sets = KeyTable()
         self._trials = TextTable()
-        self._trial_indexes = GrowingArray(np.int32)
-        self._retries = GrowingArray(np.int64)
+        self._trial_indexes = GrowingArray(np.int32, is_append_only=True)
+        self._retries = GrowingArray(np.int64, is_append_only=True)
 
     @property
     def size_bytes(self) -> int:

@@ -11,6 +11,7 @@ from forkline.errors import (
     ForklineError,
     InvalidRecordError,
     InvalidRequestError,
+    StorageFullError,
     UnavailableError,
 )
 from forkline.metadata.model import Node, Stream
@@ -119,9 +120,10 @@ class Dispatcher:
     ) -> tuple[Endpoint, R]:
         """Return the first of `endpoints` to reply, and its reply.
 
-        Fails once all that remain have answered no ping for `max_silence_seconds`.
+        Fails once all that remain have answered no ping for `max_silence_seconds`. The error is
+        `StorageFullError` if a majority lacks disk space, because an immediate retry cannot help.
         """
-        untried, failures = list(endpoints), []
+        untried, failures, full_count = list(endpoints), [], 0
         calls: dict[asyncio.Future[R], Endpoint] = {}
         slow_hedge: asyncio.Task[None] | None = None
 
@@ -156,6 +158,7 @@ class Dispatcher:
                         if error.details.get("has_tried_all_replicas"):
                             raise
                         failures.append(str(error))
+                        full_count += isinstance(error, StorageFullError)
                 for endpoint in calls.values():
                     self._monitor.probe_endpoint(endpoint)
                 if hedges_slow_calls and calls and slow_hedge is None:
@@ -165,7 +168,8 @@ class Dispatcher:
                 if not untried and min(silences, default=0) > max_silence_seconds:
                     failures.append("the others answer no ping")
                     break
-        raise UnavailableError(f"no node answered {type(request).__name__}: {'; '.join(failures)}")
+        error_type = StorageFullError if 2 * full_count > len(endpoints) else UnavailableError
+        raise error_type(f"no node answered {type(request).__name__}: {'; '.join(failures)}")
 
     async def call_while_responsive(
         self,

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import itertools
-import os
 import shutil
 import time
 from collections import Counter
@@ -13,17 +12,23 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from forkline.errors import LimitExceededError
+from forkline.errors import UnavailableError
 from forkline.metadata.model import Stream
 from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
+from forkline.reduce.array_files import ArrayFile, ScratchSpace, verify_files
 from forkline.reduce.memory_admission import AdmissionRequiredError, MemoryAdmission
 from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, limit_partition_count
-from forkline.reduce.reducer_messages import Reduction
-from forkline.reduce.reservations import PartitionSnapshot, Reservations, combine_snapshots
+from forkline.reduce.reducer_messages import Reduction, VerifyFiles
+from forkline.reduce.reservations import (
+    PartitionSnapshot,
+    Reservation,
+    Reservations,
+    combine_snapshots,
+)
 from forkline.reduce.stream_index import StreamIndex
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
-from forkline.schema import MAX_PARTITION_COUNT, RunConfig
+from forkline.schema import RunConfig
 from forkline.settings import NodeSettings
 
 T = TypeVar("T")
@@ -50,8 +55,12 @@ MIN_SPILLED_BYTES = 4 * 2**20
 MAX_SPILLED_BUDGET_FRACTION = 1 / 8
 # While spills of this size are in progress, further indexes are dropped.
 MAX_SPILLING_BUDGET_FRACTION = 1 / 4
-# Spill files exist only while the disk has this multiple of its reserve free.
+# The spill files that merely save a rebuild exist only while the disk has this multiple of its
+# reserve free.
 MIN_FREE_RESERVE_MULTIPLE = 4
+# Mapped files, and the spill files of a reduce in progress, stay down to this multiple. It is
+# below the minimum of `ScratchSpace`, and above the reserve at which a node refuses records.
+MIN_RETAINING_RESERVE_MULTIPLE = 1.5
 # A reduce of means exchanges about 150 bytes a record with each further partition, which takes
 # longer than the queries on an index of at most this size. See journal/large-seals.md.
 MAX_WHOLE_BYTES_PER_RECORD = 3000
@@ -73,7 +82,7 @@ _Sources = Sequence[tuple[IndexKey, Sequence[Selection]]]
 
 
 class IndexCache:
-    """No index exceeds the budget, and `evict_indexes` brings their sum under it.
+    """No index's memory exceeds the budget, and `evict_indexes` brings their sum under it.
 
     An index in use cannot be evicted, so builds and loads are admitted by their projected size.
     """
@@ -89,6 +98,7 @@ class IndexCache:
         self._small_admission = MemoryAdmission(int(SMALL_RUN_BUDGET_FRACTION * self._limit_bytes))
         self._use_counts: Counter[IndexKey] = Counter()
         self._settings = settings
+        self._space = ScratchSpace(settings)
         self._spills: dict[StreamIndex, asyncio.Task[None]] = {}  # in progress
 
     @property
@@ -120,7 +130,7 @@ class IndexCache:
         if (entry := self.indexes.get(key)) is None:
             is_small = record_count < MIN_PARTITIONED_RECORD_COUNT
             is_whole = is_small and not self._is_outgrown(key)
-        elif entry.has_overflowed or entry.index.has_scores:
+        elif entry.has_overflowed or entry.array_files or entry.index.has_scores:
             is_whole = False
         elif entry.copy_count < MIN_MEASURED_RECORD_COUNT:
             is_whole = True
@@ -165,9 +175,16 @@ class IndexCache:
     async def use_snapshot(
         self, reduction: Reduction, partition: int
     ) -> AsyncIterator[PartitionSnapshot]:
-        """Yield what answers one round, and reserve it for the next."""
+        """Yield what answers one round, and reserve it for the next.
+
+        The root must have the snapshot's `file_ids` verified after its last round.
+
+        Raises:
+            StorageFullError: This reducer's partitions fit neither its memory nor its disk.
+        """
         reservation = self.reservations.renew_reservation(reduction)
-        keys = [key for key, _ in _list_keys(reduction, partition)]
+        sources = _list_keys(reduction, partition)
+        keys = [key for key, _ in sources]
         reservation.index_keys[partition] = keys
         reservation.has_several_passes = self.needs_several_passes(reduction)
         is_large = reservation.size_bytes > MAX_SPILLED_BUDGET_FRACTION * self._limit_bytes
@@ -178,12 +195,27 @@ class IndexCache:
                 with self._prevent_eviction(keys):
                     yield reservation.snapshots[partition]
                 return
-            async with self.use_indexes(reduction, partition, _take_snapshot) as parts:
-                entries = filter(None, map(self.indexes.get, set(keys)))
+            async with self._use_sources(
+                sources, reduction.record_count, _take_snapshots, reservation
+            ) as parts:
+                entries = list(filter(None, map(self.indexes.get, set(keys))))
                 reservation.sizes[partition] = sum(entry.size_bytes for entry in entries)
-                digests, snapshots = zip(*parts, strict=True)
-                snapshot = PartitionSnapshot(" ".join(digests), combine_snapshots(snapshots))
+                if len(reservation.sizes) > 1 and reservation.size_bytes > self._limit_bytes:
+                    for entry in entries:  # every round will evict it
+                        async with entry.lock:
+                            await asyncio.to_thread(entry.reserve_spill_file)
+                digests, snapshots, file_lists = zip(*parts, strict=True)
+                file_ids = [file.file_id for files in file_lists for file in files]
+                snapshot = PartitionSnapshot(
+                    " ".join(digests), combine_snapshots(snapshots), file_ids
+                )
                 yield reservation.snapshots.setdefault(partition, snapshot)
+
+    async def verify_mapped_files(self, request: VerifyFiles) -> None:
+        files = set(filter(None, map(self._space.array_files.get, request.file_ids)))
+        if len(files) < len(request.file_ids):
+            raise UnavailableError("a mapped file of the reduce was closed before its verification")
+        await _verify_files(files)
 
     async def read_parts(
         self, reduction: Reduction, read: Callable[[RunIndex, RecordOrder], T]
@@ -215,7 +247,9 @@ class IndexCache:
         ):
             return
         entry = self._get_entry(key)
-        if not (entry.has_overflowed or entry.is_spilled or entry in self._spills):
+        has_failed = entry.has_overflowed or entry.required_disk_bytes
+        # An addition reads the mapped files, and only a reduce verifies them first.
+        if not (has_failed or entry.array_files or entry.is_spilled or entry in self._spills):
             async with entry.lock:
                 await entry.add_missing_batches(self._reader, selection)
 
@@ -229,7 +263,8 @@ class IndexCache:
 
         for key, entry in self.indexes.items():
             is_root = key.stream_ids == (selections[0].stream.stream_id,) and key.partition == 0
-            if is_root and entry.index.row_count and key.roster_digest is None:
+            is_in_memory = entry.index.row_count and not entry.array_files
+            if is_root and is_in_memory and key.roster_digest is None:
                 async with self._use_sources([(key, selections)], 0, count_rows) as [progress]:
                     return progress
         return None
@@ -284,14 +319,21 @@ class IndexCache:
             if is_in_use:
                 continue
             allowed_excess_bytes = self._limit_bytes - self.budget_bytes if is_reserved else 0
-            if is_expired(entry) or (entry.spill_file and get_spare_disk_bytes() <= 0):
+            if entry.array_files or (entry.spill_file and is_reserved):
+                lacks_disk = self._measure_free_bytes(MIN_RETAINING_RESERVE_MULTIPLE) <= 0
+            else:
+                lacks_disk = entry.spill_file is not None and get_spare_disk_bytes() <= 0
+            if is_expired(entry) or lacks_disk:
                 excess_bytes -= entry.size_bytes
                 self._drop_index(key)
-            elif excess_bytes > allowed_excess_bytes and not entry.is_spilled:
+            elif excess_bytes > allowed_excess_bytes and entry.size_bytes:
                 excess_bytes -= entry.size_bytes
                 self.evicted_at[key.stream_ids] = now
                 may_spill = is_reserved or self._may_spill(entry, spilling_bytes)
-                if may_spill and get_spare_disk_bytes() > spilling_bytes + entry.size_bytes:
+                if may_spill and (
+                    entry.is_spill_current
+                    or get_spare_disk_bytes() > spilling_bytes + entry.size_bytes
+                ):
                     spilling_bytes += entry.size_bytes
                     self.reservations.discard_snapshots(key)
                     self._spills[entry] = asyncio.create_task(self._spill_index(key, entry))
@@ -312,14 +354,18 @@ class IndexCache:
         )
 
     def _get_spare_disk_bytes(self) -> int:
-        free_bytes = shutil.disk_usage(self._settings.data_directory or os.curdir).free
-        return free_bytes - MIN_FREE_RESERVE_MULTIPLE * self._settings.reserved_disk_bytes
+        return self._measure_free_bytes(MIN_FREE_RESERVE_MULTIPLE)
+
+    def _measure_free_bytes(self, reserve_multiple: float) -> int:
+        """Return the disk's free bytes above `reserve_multiple` times its reserve."""
+        free_bytes = shutil.disk_usage(self._space.directory).free
+        return free_bytes - int(reserve_multiple * self._settings.reserved_disk_bytes)
 
     async def _spill_index(self, key: IndexKey, entry: StreamIndex) -> None:
         try:
             async with entry.lock:
                 if key not in self._use_counts:  # an operation can take it before this task starts
-                    await asyncio.to_thread(entry.spill_index, self._settings.data_directory)
+                    await asyncio.to_thread(entry.spill_index)
         finally:
             del self._spills[entry]
 
@@ -337,8 +383,16 @@ class IndexCache:
         sources: _Sources,
         record_count: int,
         read: Callable[[StreamIndex, Sequence[Selection]], list[T]],
+        reservation: Reservation | None = None,
     ) -> AsyncIterator[list[T]]:
-        """Yield the values of `read`, which runs in a thread once an index has its selections."""
+        """Yield the values of `read`, which runs in a thread once an index has its selections.
+
+        The kernel can read the pages of a mapped file from the disk again at any time, so such
+        files are verified before and after the block, or all the rounds of a `reservation`.
+        """
+        files = reservation.array_files if reservation else set()
+        # Hash partitions have nearly equal sizes, so the others predict that of a new one.
+        expected_bytes = max(reservation.sizes.values(), default=0) if reservation else 0
         small_admission = self._small_admission if record_count < SMALL_RECORD_COUNT else None
         operation = _Growth(self._admission, small_admission, self._limit_bytes)
 
@@ -346,12 +400,17 @@ class IndexCache:
             entry = self._get_entry(key)
             entry.is_archived |= any(item.stream.state == "archived" for item in selections)
             async with entry.lock:
+                if not files.issuperset(entry.array_files.values()):
+                    await asyncio.to_thread(entry.discard_if_damaged)
                 is_large = record_count >= SMALL_RECORD_COUNT and _needs_build(entry, record_count)
-                with operation.watch_index(key, entry, is_large):
-                    if is_large or entry.is_spilled:
-                        await self._free_memory(entry.spilled_bytes if entry.is_spilled else 0)
+                with operation.watch_index(entry, is_large):
+                    if entry.is_spilled:
+                        await self._free_memory(entry.spilled_bytes)
+                    elif is_large or (expected_bytes and not entry.size_bytes):
+                        await self._free_memory(expected_bytes)
                     for selection in selections:
                         await entry.add_missing_batches(self._reader, selection)
+                files.update(entry.array_files.values())
                 return await asyncio.to_thread(read, entry, selections)
 
         try:
@@ -363,6 +422,8 @@ class IndexCache:
                         admission, size_bytes = error.admission, error.size_bytes
                     else:
                         yield values
+                        if not reservation:
+                            await _verify_files(files)
                         return
                 operation.end_admissions()
                 await admission.wait_for_admission(operation, size_bytes)
@@ -380,15 +441,22 @@ class IndexCache:
 
     def _get_entry(self, key: IndexKey) -> StreamIndex:
         entry = self.indexes.get(key)
-        if entry is None or not (entry.lock.locked() or entry.index.is_consistent):
+        if entry is None or not (entry.lock.locked() or self._is_usable(entry)):
             kept_keys = {*self.reservations.rank_index_keys(), *self._use_counts}
             for other_key in [other for other in self.indexes if _has_outgrown(key, other)]:
                 if other_key not in kept_keys:
                     self._drop_index(other_key)
-            entry = StreamIndex(*key[1:4], self._limit_bytes, key.roster_digest is not None)
+            has_placeholders = key.roster_digest is not None
+            entry = StreamIndex(*key[1:4], self._limit_bytes, self._space, has_placeholders)
             self.indexes[key] = entry
         entry.used_at = time.monotonic()
         return entry
+
+    def _is_usable(self, entry: StreamIndex) -> bool:
+        """An index that lacked disk space repeats its refusal, unbuilt, until the space is free."""
+        if entry.required_disk_bytes:
+            return self._space.measure_available_bytes() < entry.required_disk_bytes
+        return entry.index.is_consistent
 
 
 class _Growth:
@@ -408,7 +476,7 @@ class _Growth:
         self._added_bytes.clear()  # its indexes can be evicted before the next attempt
 
     @contextlib.contextmanager
-    def watch_index(self, key: IndexKey, entry: StreamIndex, is_large: bool) -> Iterator[None]:
+    def watch_index(self, entry: StreamIndex, is_large: bool) -> Iterator[None]:
         """Raise `AdmissionRequiredError` in the block if the locked `entry` may not grow yet."""
         initial_bytes = entry.size_bytes
         exempt_bytes = 0 if is_large else MAX_UNADMITTED_BUDGET_FRACTION * self._limit_bytes
@@ -422,12 +490,8 @@ class _Growth:
                 self._admission.require_admission(self, added_bytes)
 
         def check_growth(projected_bytes: float) -> None:
-            total_bytes = sum(item.size_bytes for item in self._added_bytes.copy())
-            if total_bytes > self._limit_bytes and key.partition_count < MAX_PARTITION_COUNT:
-                raise LimitExceededError(
-                    f"the indexes of a comparison take {total_bytes} of {self._limit_bytes} bytes",
-                    indexed_record_count=entry.copy_count,
-                )
+            if len(entries := list(self._added_bytes)) > 1:
+                entry.enforce_size_limit(entries)
             admit_growth(entry.size_bytes, projected_bytes)
 
         loaded_bytes = entry.spilled_bytes if entry.is_spilled else initial_bytes
@@ -449,8 +513,17 @@ async def _gather_values(reads: Iterator[Awaitable[list[T]]]) -> list[T]:
     return values
 
 
-def _take_snapshot(index: RunIndex, order: RecordOrder) -> tuple[str, RunSnapshot]:
-    return order.digest, index.take_snapshot(order)
+async def _verify_files(files: set[ArrayFile]) -> None:
+    if files:
+        await asyncio.to_thread(verify_files, files)
+
+
+def _take_snapshots(
+    entry: StreamIndex, selections: Sequence[Selection]
+) -> list[tuple[str, RunSnapshot, list[ArrayFile]]]:
+    """Return the digest, the snapshot and the mapped files for each order of `sort_records`."""
+    files, orders = list(entry.array_files.values()), entry.sort_records(selections)
+    return [(order.digest, entry.index.take_snapshot(order), files) for order in orders]
 
 
 def _has_outgrown(key: IndexKey, other_key: IndexKey) -> bool:

@@ -8,7 +8,7 @@ import msgspec
 from forkline.metadata.model import Stream
 from forkline.replication.reducers import GateRequest, ResultState, Selection
 from forkline.results import SharedEvidence
-from forkline.rpc.transport import PeerRequest
+from forkline.rpc.transport import Endpoint, PeerRequest
 from forkline.schema import EvidenceKind, PoolingOptions, RunConfig
 
 # Requests to the reducer that becomes the root of the tree.
@@ -189,6 +189,12 @@ class ReleaseSnapshots(PeerRequest, frozen=True):
     reduction: Reduction
 
 
+class VerifyFiles(PeerRequest, frozen=True):
+    """Fails unless the reducer still has these mapped files, undamaged. Reply: None."""
+
+    file_ids: list[bytes]
+
+
 class PartitionAnswer(msgspec.Struct, frozen=True, array_like=True):
     answers: EncodedValue  # a list with one element for each query
     shared_evidence: list[SharedEvidence]
@@ -199,6 +205,8 @@ class PartitionSums(msgspec.Struct, frozen=True):
 
     tag: RoundTag
     answers: dict[int, PartitionAnswer]  # by partition
+    # The reducer of each mapped file that the answers have read, by file ID.
+    mapped_files: dict[bytes, Endpoint] = {}
 
 
 # Requests to the archiver.

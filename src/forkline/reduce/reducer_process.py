@@ -52,7 +52,8 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     reader = StreamReader(context, storage, dispatcher)
     cache = IndexCache(reader, int(budget_bytes), settings)
     queues = ReduceQueues()
-    tree = TreeNode(context.transport, cache, dispatcher)
+    endpoint = Endpoint(settings.name, f"{REDUCER_ROLE_PREFIX}{slot}")
+    tree = TreeNode(endpoint, context.transport, cache, dispatcher)
     root = Root(reader, cache, tree, queues, settings.reduce_fan_in)
     progress = ProgressCounter(reader, cache, queues, settings.max_open_runs, root.count_cells)
 
@@ -79,9 +80,9 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
         reducer_messages.ListStoredIds: reader.list_stored_ids,
         reducer_messages.ReadStreamPart: reader.read_part,
         reducer_messages.AnswerRound: tree.answer_round,
+        reducer_messages.VerifyFiles: cache.verify_mapped_files,
         reducer_messages.ReleaseSnapshots: tree.release_own_snapshots,
     }
-    endpoint = Endpoint(settings.name, f"{REDUCER_ROLE_PREFIX}{slot}")
     with closing(await serve_peers(context, endpoint.role, listener, handlers)):
         async with asyncio.TaskGroup() as group:
             tailer = Tailer(endpoint, storage, cache, dispatcher, queues, Jobs(group))

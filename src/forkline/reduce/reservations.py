@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from forkline.pooling.index.pair_snapshot import PairSnapshot
+from forkline.reduce.array_files import ArrayFile
 from forkline.reduce.reducer_messages import Reduction
 from forkline.rpc.waiting_callers import require_waiting_caller
 
@@ -24,6 +25,7 @@ PRIORITY_CHECK_INTERVAL_SECONDS = 0.02
 class PartitionSnapshot(NamedTuple):
     digest: str
     source: Any  # it answers queries, and keeps the arrays of its indexes in memory
+    file_ids: list[bytes]  # of the mapped files that `source` reads
 
 
 @dataclass
@@ -33,6 +35,8 @@ class Reservation:
     index_keys: dict[int, Sequence[Hashable]] = field(default_factory=dict)
     snapshots: dict[int, PartitionSnapshot] = field(default_factory=dict)
     sizes: dict[int, int] = field(default_factory=dict)  # bytes of the indexes, if in memory
+    # Verified before their first round. They stay open, so that the root can verify them again.
+    array_files: set[ArrayFile] = field(default_factory=set)
     priority: float = math.inf
     has_several_passes: bool = False  # some reducer has more than one of its partitions
     used_at: float = 0.0
@@ -50,9 +54,11 @@ class Reservation:
     def has_precedence(self, other: "Reservation") -> bool:
         """Return whether `other` waits for this reduce if they do not fit together.
 
-        A reduce of several passes loads indexes in every round even if it runs alone.
+        A reduce of several passes loads indexes in every round even if it runs alone, so only
+        another such reduce waits for it. They then need their spill files one after the other.
         """
-        return self.priority < other.priority and not (self.has_several_passes or self.is_stalled)
+        may_block = other.has_several_passes or not self.has_several_passes
+        return may_block and self.priority < other.priority and not self.is_stalled
 
     @contextlib.contextmanager
     def measure_round(self) -> Iterator[None]:

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.errors import CorruptDataError, LimitExceededError
+from forkline.errors import CorruptDataError, LimitExceededError, StorageFullError
 from forkline.gates.refusals import check_metric_of_means
 from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.pooling import methods
@@ -71,6 +71,7 @@ from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tree import TreeNode
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
 from forkline.results import Comparison, Explanation, Result, SharedEvidence
+from forkline.rpc.transport import Endpoint
 from forkline.schema import (
     MAX_PARTITION_COUNT,
     MethodOptions,
@@ -300,7 +301,7 @@ class Root:
         if selection.has_placeholders:
             return await self._read_index(selection, read_reported_work)
         if not _is_archived(selection):
-            with contextlib.suppress(LimitExceededError):
+            with contextlib.suppress(StorageFullError):
                 work = await self._read_index(selection, read_reported_work)
                 return ReportedWork(work.worker_ids)
         return ReportedWork(await self._read_stored_worker_ids(selection))
@@ -312,7 +313,7 @@ class Root:
 
     async def _read_record_ids(self, selection: Selection) -> bytes:
         if not _is_archived(selection):
-            with contextlib.suppress(LimitExceededError):
+            with contextlib.suppress(StorageFullError):
                 return await self._read_index(selection, _list_record_ids)
         return await self._read_stored_ids(selection)
 
@@ -400,9 +401,9 @@ class Root:
         return await self._counts.get(selection.compute_key(), count)
 
     async def _compute_counts(self, selection: Selection) -> RecordCounts:
-        """A stream that exceeds the memory budget must still close, to be exported or moved."""
+        """A stream whose index fits neither memory nor disk must close, to be exported or moved."""
         if selection.stream.kind != "roster":  # An index omits a roster's ID records.
-            with contextlib.suppress(LimitExceededError):
+            with contextlib.suppress(StorageFullError):
                 return await self._read_index(selection, _count_records)
         record_ids, worker_ids = await asyncio.gather(
             self._read_stored_ids(selection), self._read_stored_worker_ids(selection)
@@ -439,7 +440,7 @@ class Root:
 
         async def run_explanation(reduction: Reduction) -> Explanation:
             explanation = await self._run_method(reduction, explain)
-            _, candidates = await self._run_round(reduction, -1, [], lists_shared_evidence=True)
+            _, candidates = await self._run_round(reduction, -1, [], {}, lists_shared_evidence=True)
             most_shared = await self._read_buffers(
                 selection, functools.partial(merge_shared_evidence, candidates)
             )
@@ -545,22 +546,26 @@ class Root:
                 snapshot = combine_snapshots([part[1] for part in parts])
                 rounds = add_pauses(method([part[0] for part in parts]))
                 return await asyncio.to_thread(run_rounds, rounds, [snapshot])
+        mapped_files: dict[bytes, Endpoint] = {}
         try:
             # Round 0 has no query. It makes all partitions index their missing batches at once.
             columns, _ = await asyncio.gather(
                 self._cache.read_indexes(reduction, 0, RunIndex.build_columns),
-                self._run_round(reduction, 0, []),
+                self._run_round(reduction, 0, [], mapped_files),
             )
-            return await self._run_tree_rounds(reduction, add_pauses(method(columns)))
+            return await self._run_tree_rounds(reduction, add_pauses(method(columns)), mapped_files)
         finally:
             await self._tree.release_snapshots(reduction)
 
-    async def _run_tree_rounds(self, reduction: Reduction, rounds: Rounds[T]) -> T:
+    async def _run_tree_rounds(
+        self, reduction: Reduction, rounds: Rounds[T], mapped_files: dict[bytes, Endpoint]
+    ) -> T:
         step = await asyncio.to_thread(_advance_rounds, rounds, None)
         round_indexes = itertools.count(1)
         while isinstance(step, list):
-            answers, _ = await self._run_round(reduction, next(round_indexes), step)
+            answers, _ = await self._run_round(reduction, next(round_indexes), step, mapped_files)
             step = await asyncio.to_thread(_advance_rounds, rounds, answers)
+        await self._tree.verify_mapped_files(mapped_files)
         return step
 
     def _run_round(
@@ -568,6 +573,7 @@ class Root:
         reduction: Reduction,
         round_index: int,
         queries: list[Query],
+        mapped_files: dict[bytes, Endpoint],
         *,
         lists_shared_evidence: bool = False,
     ) -> Awaitable[tuple[list[Any], list[SharedEvidence]]]:
@@ -579,7 +585,7 @@ class Root:
             encode_value(queries),
             lists_shared_evidence,
         )
-        return self._tree.run_round(request, queries)
+        return self._tree.run_round(request, queries, mapped_files)
 
     async def _read_index(
         self,

@@ -7,7 +7,7 @@ import pickle
 import secrets
 import tempfile
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -15,6 +15,7 @@ from xxhash import xxh3_128_digest
 
 from forkline.errors import CorruptDataError
 from forkline.pooling.index.arrays import Array, GrowingArray
+from forkline.reduce.array_files import ScratchSpace
 
 BLOCK_BYTES = 2**17
 
@@ -27,17 +28,23 @@ class SpillFile:
     The methods block, and are not thread-safe.
     """
 
-    def __init__(self, directory: str) -> None:
-        file = tempfile.TemporaryFile(dir=directory or None, buffering=0)  # noqa: SIM115
+    def __init__(self, space: ScratchSpace) -> None:
+        file = tempfile.TemporaryFile(dir=space.directory, buffering=0)  # noqa: SIM115
         weakref.finalize(self, file.close)
         self._descriptor = file.fileno()
+        self._space = space
         self._seed = secrets.randbits(64)  # so that a submitter cannot choose blocks that collide
         self._offsets: dict[bytes, int] = {}  # by digest
         self._pickle_digests: list[bytes] = []
         self._pickle_size = 0
+        self._mapped_arrays: Sequence[GrowingArray] = ()
 
-    def store_state(self, state: object) -> None:
-        """Replace the stored state. After an `OSError`, the file must not be used again."""
+    def store_state(self, state: object, mapped_arrays: Sequence[GrowingArray] = ()) -> None:
+        """Replace the stored state. After an `OSError`, the file must not be used again.
+
+        The `mapped_arrays` of `state` have files of their own, and are kept by reference.
+        """
+        self._mapped_arrays = mapped_arrays
         blocks: dict[bytes, Array] = {}
 
         def add_blocks(values: Array) -> list[bytes]:
@@ -47,7 +54,7 @@ class SpillFile:
             return digests
 
         buffer = io.BytesIO()
-        _ArrayPickler(buffer, add_blocks).dump(state)
+        _ArrayPickler(buffer, add_blocks, mapped_arrays).dump(state)
         self._pickle_size = buffer.tell()
         self._pickle_digests = add_blocks(np.frombuffer(buffer.getvalue(), np.uint8))
         self._offsets = {key: offset for key, offset in self._offsets.items() if key in blocks}
@@ -55,6 +62,7 @@ class SpillFile:
         free_offsets = (
             item for item in itertools.count(0, BLOCK_BYTES) if item not in used_offsets
         )
+        self._space.extend_file(self._descriptor, len(blocks) * BLOCK_BYTES)
         for digest, block in blocks.items():
             if digest not in self._offsets:
                 self._offsets[digest] = offset = next(free_offsets)
@@ -65,7 +73,7 @@ class SpillFile:
         """Return a copy of the stored state, or raise `CorruptDataError` or `OSError`."""
         data = np.empty(self._pickle_size, np.uint8)
         self._read_blocks(self._pickle_digests, data)
-        return _ArrayUnpickler(io.BytesIO(data.data), self._read_blocks).load()
+        return _ArrayUnpickler(io.BytesIO(data.data), self._read_blocks, self._mapped_arrays).load()
 
     def _read_blocks(self, digests: list[bytes], values: Array) -> None:
         for digest, block in zip(digests, _split_blocks(values), strict=True):
@@ -76,24 +84,41 @@ class SpillFile:
 
 
 class _ArrayPickler(pickle.Pickler):
-    def __init__(self, file: io.BytesIO, add_blocks: Callable[[Array], list[bytes]]) -> None:
+    def __init__(
+        self,
+        file: io.BytesIO,
+        add_blocks: Callable[[Array], list[bytes]],
+        mapped_arrays: Sequence[GrowingArray],
+    ) -> None:
         super().__init__(file, pickle.HIGHEST_PROTOCOL)
+        self._mapped_arrays = mapped_arrays
         self._add_blocks = add_blocks
 
     def persistent_id(self, item: object) -> object:
         if not isinstance(item, GrowingArray):
             return None
-        return item.values.dtype, item.values.shape, self._add_blocks(item.values)
+        if item in self._mapped_arrays:
+            return self._mapped_arrays.index(item)
+        values = item.values
+        return values.dtype, values.shape, item.is_append_only, self._add_blocks(values)
 
 
 class _ArrayUnpickler(pickle.Unpickler):
-    def __init__(self, file: io.BytesIO, read_blocks: Callable[[list[bytes], Array], None]) -> None:
+    def __init__(
+        self,
+        file: io.BytesIO,
+        read_blocks: Callable[[list[bytes], Array], None],
+        mapped_arrays: Sequence[GrowingArray],
+    ) -> None:
         super().__init__(file)
+        self._mapped_arrays = mapped_arrays
         self._read_blocks = read_blocks
 
     def persistent_load(self, description: Any) -> GrowingArray:
-        dtype, (length, *row_shape), digests = description
-        array = GrowingArray(dtype, *row_shape)
+        if isinstance(description, int):
+            return self._mapped_arrays[description]
+        dtype, (length, *row_shape), is_append_only, digests = description
+        array = GrowingArray(dtype, *row_shape, is_append_only=is_append_only)
         array.reserve(length)
         array.length = length
         self._read_blocks(digests, array.values)

@@ -9,11 +9,12 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
+from typing import NoReturn
 
 import numpy as np
 
 from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
-from forkline.errors import CorruptDataError, LimitExceededError
+from forkline.errors import CorruptDataError, LimitExceededError, StorageFullError
 from forkline.pooling.index.arrays import EXPECTED_GROWTH_FACTOR, Array, GrowingArray
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
 from forkline.pooling.index.record_chunk import (
@@ -27,18 +28,31 @@ from forkline.pooling.kinds import build_fixed_mask
 from forkline.records.encoding import Buffer
 from forkline.records.formats.archive import iterate_archive_batches, read_archive_info
 from forkline.records.record_layout import PLACEHOLDER_RETRY
+from forkline.reduce.array_files import (
+    FILE_GROWTH_FACTOR,
+    ArrayFile,
+    ScratchSpace,
+    find_append_only_arrays,
+    verify_files,
+)
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memory_admission import AdmissionRequiredError
 from forkline.reduce.scheduling import pause_for_urgent_work
 from forkline.reduce.spill_file import SpillFile
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
+from forkline.schema import MAX_PARTITION_COUNT
 from forkline.storage.positions import EXTENT
 
 _SEQUENCE_BITS = 40  # a batch number is the index of its origin, followed by its sequence number
 _ORDER_BYTES = 40  # for each record: its ID and its row
 _RECORD_COUNT_FIELD = 3  # among the 32-bit fields of an extent
 _MIN_READ_AHEAD_RECORD_COUNT = 4096  # more than a tailer adds that keeps up
+# Every partition repeats the rows of the records, so an index above its limit gets more partitions
+# only if its `divisible_bytes` exceed these fractions of the limit and of its whole size.
+_MIN_DIVISIBLE_LIMIT_FRACTION, _MIN_DIVISIBLE_SIZE_FRACTION = 1 / 2, 1 / 8
+# Smaller arrays stay in memory. An index has about 50, so they take under half of its limit.
+_MIN_MAPPED_LIMIT_FRACTION = 1 / 128
 
 logger = logging.getLogger(__name__)
 
@@ -46,7 +60,10 @@ logger = logging.getLogger(__name__)
 class StreamIndex:
     """Holds the streams of one run, or of both runs of a comparison that needs their union.
 
-    Hold `lock` across `add_missing_batches`, `spill_index` and any use of `index`.
+    An index that exceeds `max_size_bytes` overflows if more partitions would shrink it. Otherwise
+    its large append-only arrays move to mapped files, which `size_bytes` does not count.
+
+    Hold `lock` across all methods and any use of `index`.
     """
 
     def __init__(
@@ -55,6 +72,7 @@ class StreamIndex:
         partition: int,
         partition_count: int,
         max_size_bytes: int,
+        space: ScratchSpace,
         has_placeholders: bool = False,
     ) -> None:
         fixed_mask = build_fixed_mask(fixed_kinds)
@@ -62,14 +80,21 @@ class StreamIndex:
             RunIndex, fixed_mask, partition, partition_count, has_placeholders
         )
         self._max_size_bytes = max_size_bytes
+        self._space = space
+        self._partition_count = partition_count
         self._last_order: tuple[object, RecordOrder] | None = None
         self.index = self._create_index()
         self.copy_count = 0  # of the records that were added, as a replica counts them
-        self.has_overflowed = False  # then the index is empty, and `copy_count` filled it
+        self._overflow_copy_count = 0  # if positive, this many filled the index, which is now empty
+        # Positive if the disk lacked this much space for the index's files. It is then empty.
+        self.required_disk_bytes = 0
+        self._disk_error = ""
+        # Replaced and never mutated, so that a reader of an earlier snapshot can verify its files.
+        self.array_files: dict[GrowingArray, ArrayFile] = {}
         self.is_spilled = False  # then the index is empty until `add_missing_batches`
         self.spill_file: SpillFile | None = None
         self.spilled_bytes = 0  # the `size_bytes` of the index in `spill_file`
-        self._is_spill_current = False  # `spill_file` has every addition
+        self.is_spill_current = False  # `spill_file` has every addition
         # Called in a thread after each chunk, with the projected `size_bytes`. It may raise.
         self.check_growth: Callable[[float], None] | None = None
         self.lock = asyncio.Lock()
@@ -80,11 +105,20 @@ class StreamIndex:
         self.size_bytes = 0
         self._streams: defaultdict[str, _StreamRows] = defaultdict(_StreamRows)
 
+    @property
+    def has_overflowed(self) -> bool:
+        return self._overflow_copy_count > 0
+
+    @property
+    def mapped_bytes(self) -> int:
+        return sum(array.size_bytes for array in self.array_files)
+
     async def add_missing_batches(self, reader: StreamReader, selection: Selection) -> None:
         """Index those batches of `selection` that the index lacks, and its placeholders.
 
         Raises:
-            LimitExceededError: The index has exceeded `max_size_bytes`, now or earlier.
+            LimitExceededError: The index has overflowed, now or earlier.
+            StorageFullError: The disk has lacked the space for its files, now or earlier.
         """
         self._require_capacity()
         if self.is_spilled:
@@ -99,21 +133,38 @@ class StreamIndex:
         for error in filter(None, await asyncio.gather(*additions, return_exceptions=True)):
             raise error
 
-    def spill_index(self, directory: str) -> None:
-        """Move the index to a file in `directory`. If that fails, it is lost. Blocks."""
+    def spill_index(self) -> None:
+        """Move the index to its spill file. If that fails, it is lost. Blocks."""
         try:
-            self.spill_file = self.spill_file or SpillFile(directory)
             if self.index.is_consistent:
-                if not self._is_spill_current:
-                    self.spill_file.store_state((self.index, self._streams))
-                self.spilled_bytes = self.size_bytes
-                self.is_spilled = True
+                self._write_spill_file()
+                self.spilled_bytes, self.is_spilled = self.size_bytes, True
+                self._clear_index()
+                return
         except OSError as error:
-            logger.warning("cannot spill an index to %s: %s", directory, error)
-        self._clear_index()
-        self._is_spill_current = self.is_spilled
-        if not self.is_spilled:
-            self.spill_file, self.copy_count = None, 0
+            logger.warning("cannot spill an index to %s: %s", self._space.directory, error)
+        self._discard_index()
+
+    def reserve_spill_file(self) -> None:
+        """Write the spill file ahead of an eviction, or raise `StorageFullError`. Blocks."""
+        try:
+            self._write_spill_file()
+        except OSError as error:
+            self._fail_on_disk_error(error, self.size_bytes + self.mapped_bytes)
+
+    def discard_if_damaged(self) -> None:
+        """Have `add_missing_batches` rebuild the index if a mapped file is damaged. Blocks."""
+        try:
+            verify_files(self.array_files.values())
+        except CorruptDataError as error:
+            logger.warning("rebuilding an index: %s", error)
+            self._discard_index()
+
+    def _write_spill_file(self) -> None:
+        if not self.is_spill_current:
+            self.spill_file = self.spill_file or SpillFile(self._space)
+            self.spill_file.store_state((self.index, self._streams), list(self.array_files))
+            self.is_spill_current = True
 
     def _load_spilled_index(self) -> None:
         assert self.spill_file
@@ -121,16 +172,22 @@ class StreamIndex:
             self.index, self._streams = self.spill_file.load_state()
         except (CorruptDataError, OSError) as error:
             logger.warning("rebuilding an index whose spill file is unreadable: %s", error)
-            self.spill_file, self.copy_count, self._is_spill_current = None, 0, False
+            self._discard_index()
         self.is_spilled, self.size_bytes = False, self._measure_size()
 
     def _clear_index(self) -> None:
         self.index, self._last_order, self.size_bytes = self._create_index(), None, 0
         self._streams.clear()
 
+    def _discard_index(self) -> None:
+        self._clear_index()
+        self.spill_file, self.array_files, self.copy_count = None, {}, 0
+        self.is_spilled = self.is_spill_current = False
+
     def _measure_size(self) -> int:
         copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
-        return self.index.size_bytes + copies_bytes + self.index.row_count * _ORDER_BYTES
+        order_bytes = self.index.row_count * _ORDER_BYTES
+        return self.index.size_bytes + copies_bytes + order_bytes - self.mapped_bytes
 
     async def _add_part(self, reader: StreamReader, selection: Selection) -> None:
         stream = selection.stream
@@ -151,7 +208,7 @@ class StreamIndex:
             if count >= _MIN_READ_AHEAD_RECORD_COUNT:
                 chunks = _iterate_ahead(buffers)
             with self._thread_lock, closing(chunks):
-                initial_count, self._is_spill_current = self.copy_count, False
+                initial_count, self.is_spill_current = self.copy_count, False
                 add_chunk = functools.partial(self._add_chunk, initial_count + int(count))
                 selected = _select_placeholders(chunks) if stream.kind == "roster" else chunks
                 try:
@@ -213,24 +270,74 @@ class StreamIndex:
         factor = final_copy_count / max(1, self.copy_count)
         max_factor = self._max_size_bytes / max(1, self.size_bytes)
         EXPECTED_GROWTH_FACTOR.set(max(1, min(factor, max_factor)))  # in this job's context only
-        rows = self.index.add_chunks([chunk])
-        self.copy_count += len(rows)
-        self.size_bytes = self._measure_size()
-        if self.size_bytes > self._max_size_bytes:
-            self.has_overflowed = True
-            self._clear_index()
-            self._require_capacity()
-        if self.check_growth:
-            self.check_growth(self.size_bytes * max(1, final_copy_count / self.copy_count))
+        try:
+            rows = self.index.add_chunks([chunk])
+            self.copy_count += len(rows)
+            self.size_bytes = self._measure_size()
+            self.enforce_size_limit([self])
+            if self.check_growth:
+                self.check_growth(self.size_bytes * max(1, final_copy_count / self.copy_count))
+        except OSError as error:
+            factor = FILE_GROWTH_FACTOR * max(1, final_copy_count / max(1, self.copy_count))
+            self._fail_on_disk_error(error, factor * (self.size_bytes + self.mapped_bytes))
         return rows
+
+    def enforce_size_limit(self, entries: Sequence["StreamIndex"]) -> None:
+        """If `entries`, which include this one, exceed the limit together, overflow or map arrays.
+
+        Call it only from the thread that adds a chunk.
+        """
+        limit_bytes = self._max_size_bytes
+        total_bytes = sum(entry.size_bytes + entry.mapped_bytes for entry in entries)
+        if total_bytes > limit_bytes:
+            divisible_bytes = sum(entry.index.divisible_bytes for entry in entries)
+            if (
+                self._partition_count < MAX_PARTITION_COUNT
+                and divisible_bytes > _MIN_DIVISIBLE_LIMIT_FRACTION * limit_bytes
+                and divisible_bytes > _MIN_DIVISIBLE_SIZE_FRACTION * total_bytes
+            ):
+                error = self._build_overflow_error(self.copy_count)
+                if len(entries) == 1:  # an index of a comparison still serves its own run
+                    self._overflow_copy_count = self.copy_count
+                    self._discard_index()
+                raise error
+            self._map_large_arrays()
+        for array, file in self.array_files.items():
+            file.extend_checksum(array.values)
+
+    def _map_large_arrays(self) -> None:
+        min_bytes = _MIN_MAPPED_LIMIT_FRACTION * self._max_size_bytes
+        for array in find_append_only_arrays(self.index):
+            if array not in self.array_files and array.values.nbytes > min_bytes:
+                array.move_to_file(file := ArrayFile(self._space))
+                self.array_files = self.array_files | {array: file}
+        self.size_bytes = self._measure_size()
+
+    def _fail_on_disk_error(self, error: OSError, required_bytes: float) -> NoReturn:
+        self._disk_error, self.required_disk_bytes = str(error), max(1, int(required_bytes))
+        self._discard_index()
+        raise self._build_disk_error() from None
 
     def _require_capacity(self) -> None:
         if self.has_overflowed:
-            raise LimitExceededError(
-                f"{self.copy_count} records fill the {self._max_size_bytes} bytes that one "
-                "partition's index may take; restart the nodes with a higher --memory-budget-gib",
-                indexed_record_count=self.copy_count,
-            )
+            raise self._build_overflow_error(self._overflow_copy_count)
+        if self.required_disk_bytes:
+            raise self._build_disk_error()
+
+    def _build_overflow_error(self, copy_count: int) -> LimitExceededError:
+        """The root catches this error, and repeats the reduce with more partitions."""
+        return LimitExceededError(
+            f"{copy_count} records fill the {self._max_size_bytes} bytes that a partition may take",
+            indexed_record_count=copy_count,
+        )
+
+    def _build_disk_error(self) -> StorageFullError:
+        return StorageFullError(
+            f"the run's index exceeds the memory budget of node {self._space.node_name!r}, which "
+            f"cannot write about {self.required_disk_bytes} bytes of it to its data directory "
+            f"({self._disk_error}); free or add disk space, or restart the node with a higher "
+            "--memory-budget-gib"
+        )
 
 
 class _StreamRows:

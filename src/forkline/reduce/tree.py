@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from forkline.errors import CorruptDataError, UnavailableError
+from forkline.errors import CorruptDataError, StorageFullError, UnavailableError
 from forkline.pooling.pool import answer_queries
 from forkline.pooling.queries import Query, merge_answers
 from forkline.pooling.shared_evidence import find_shared_evidence
@@ -24,18 +24,23 @@ from forkline.reduce.reducer_messages import (
     Reduction,
     ReleaseSnapshots,
     RoundTag,
+    VerifyFiles,
 )
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, SharedEvidence
-from forkline.rpc.transport import Transport
+from forkline.rpc.transport import Endpoint, Transport
 
 RELEASE_TIMEOUT_SECONDS = 60
+MAX_VERIFICATION_SILENCE_SECONDS = 10
 _METHOD_VERSIONS = f"{METHOD_VERSION} {SCORE_METHOD_VERSION}"
 
 
 class TreeNode:
     """A reducer's part in the trees of all runs."""
 
-    def __init__(self, transport: Transport, cache: IndexCache, dispatcher: Dispatcher) -> None:
+    def __init__(
+        self, endpoint: Endpoint, transport: Transport, cache: IndexCache, dispatcher: Dispatcher
+    ) -> None:
+        self._endpoint = endpoint
         self._cache = cache
         self._transport = transport
         self._dispatcher = dispatcher
@@ -46,12 +51,13 @@ class TreeNode:
         return not self._cache.reservations
 
     async def run_round(
-        self, request: AnswerRound, queries: Sequence[Query]
+        self, request: AnswerRound, queries: Sequence[Query], mapped_files: dict[bytes, Endpoint]
     ) -> tuple[list[Any], list[SharedEvidence]]:
         """Return the answers to the `queries` of `request`, and its candidates for shared evidence.
 
         Each pass of the tree asks every reducer for one partition, and is merged before the next.
         A round begins with the last pass of the previous one, whose indexes are still in memory.
+        Adds the files that the answers have read to `mapped_files`, for `verify_mapped_files`.
         """
         pass_size = self._cache.count_reducers(request.reduction.selections[0].stream)
         merged: list[list[Any]] = []
@@ -62,6 +68,7 @@ class TreeNode:
             partitions = request.partitions[start : start + pass_size]
             sums = merge_sums([*previous, await self._run_pass(request, partitions)])
             previous = [PartitionSums(sums.tag, {})]
+            mapped_files.update(sums.mapped_files)
             merged = [await asyncio.to_thread(merge_partitions, queries, merged, sums)]
             for answer in sums.answers.values():
                 shared_evidence += answer.shared_evidence
@@ -93,8 +100,19 @@ class TreeNode:
                 msgspec.structs.replace(request, partitions=partitions),
                 PartitionSums,
             )
-        except UnavailableError as error:
-            raise UnavailableError(str(error), has_tried_all_replicas=True) from None
+        except (UnavailableError, StorageFullError) as error:
+            raise type(error)(str(error), has_tried_all_replicas=True) from None
+
+    async def verify_mapped_files(self, mapped_files: dict[bytes, Endpoint]) -> None:
+        """Raise unless the files that the rounds of a reduce have read are undamaged."""
+
+        async def verify_reducer(endpoint: Endpoint) -> None:
+            request = VerifyFiles([key for key, item in mapped_files.items() if item == endpoint])
+            await self._dispatcher.call_while_responsive(
+                endpoint, request, type(None), MAX_VERIFICATION_SILENCE_SECONDS
+            )
+
+        await asyncio.gather(*map(verify_reducer, set(mapped_files.values())))
 
     async def release_snapshots(self, reduction: Reduction) -> None:
         """Tell every reducer that may have taken part in a reduce that it has ended."""
@@ -111,6 +129,7 @@ class TreeNode:
 
     async def _answer_own_partition(self, request: AnswerRound) -> PartitionSums:
         reduction, partition = request.reduction, request.partitions[0]
+        mapped_files: dict[bytes, Endpoint] = {}
         if request.lists_shared_evidence:
             [(digest, shared_evidence)] = await self._cache.read_indexes(
                 reduction,
@@ -119,10 +138,15 @@ class TreeNode:
             )
             answer = PartitionAnswer(encode_value([]), shared_evidence)
         else:
-            async with self._cache.use_snapshot(reduction, partition) as (digest, snapshot):
+            async with self._cache.use_snapshot(reduction, partition) as (
+                digest,
+                snapshot,
+                file_ids,
+            ):
                 answer = await asyncio.to_thread(_answer_queries, snapshot, request.queries)
+            mapped_files = dict.fromkeys(file_ids, self._endpoint)
         tag = RoundTag(digest, _METHOD_VERSIONS, request.round_index)
-        return PartitionSums(tag, {partition: answer})
+        return PartitionSums(tag, {partition: answer}, mapped_files)
 
 
 def split_subtrees(partitions: list[int], fan_in: int) -> list[list[int]]:
@@ -136,7 +160,8 @@ def merge_sums(messages: Sequence[PartitionSums]) -> PartitionSums:
     if len(tags) != 1:
         raise CorruptDataError(f"reducers disagree on the record set, method or round: {tags}")
     answers = {key: answer for message in messages for key, answer in message.answers.items()}
-    return PartitionSums(tags.pop(), answers)
+    files = {key: item for message in messages for key, item in message.mapped_files.items()}
+    return PartitionSums(tags.pop(), answers, files)
 
 
 def merge_partitions(

@@ -6,7 +6,7 @@ import mmap
 import weakref
 from collections import deque
 from contextvars import ContextVar
-from typing import Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -75,7 +75,12 @@ def _allocate_rows(shape: tuple[int, ...], dtype: DTypeLike, is_index: bool) -> 
     if shape[0] * row_size < (_MIN_MAPPED_BYTES if is_index else _MIN_MAPPED_SCRATCH_BYTES):
         return np.empty(shape, dtype), True
     data, is_reused = MAPPING_POOL.allocate_bytes(shape[0] * row_size)
-    return data[: len(data) - len(data) % row_size].view(dtype).reshape(-1, *shape[1:]), is_reused
+    return _view_rows(data, dtype, shape[1:]), is_reused
+
+
+def _view_rows(data: Array, dtype: DTypeLike, row_shape: tuple[int, ...]) -> Array:
+    row_size = math.prod(row_shape) * np.dtype(dtype).itemsize
+    return data[: len(data) - len(data) % row_size].view(dtype).reshape(-1, *row_shape)
 
 
 def allocate_empty(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
@@ -98,15 +103,24 @@ def prefault_heap(size_bytes: int) -> None:
         block[:: mmap.PAGESIZE] = 0
 
 
+class MappedFile(Protocol):
+    def map_bytes(self, min_size: int) -> Array:
+        """Return a writable mapping of at least the first `min_size` bytes of the file."""
+
+
 class GrowingArray:
     """A sequence of rows with amortized constant-time appends. Unused rows are uninitialized.
 
     Growth replaces `storage`, so a view taken earlier stays valid while rows are appended.
+    With `is_append_only`, the owner promises never to change a row below `length`. A running
+    checksum can then cover the rows, so a reducer may move them to a file.
     """
 
-    def __init__(self, dtype: DTypeLike, *row_shape: int) -> None:
+    def __init__(self, dtype: DTypeLike, *row_shape: int, is_append_only: bool = False) -> None:
         self.storage: Array = np.empty((0, *row_shape), dtype)
         self.length = 0
+        self.is_append_only = is_append_only
+        self._file: MappedFile | None = None
         self._is_reused = False
 
     @property
@@ -120,7 +134,11 @@ class GrowingArray:
 
     def reserve(self, row_count: int) -> Array:
         """Return the storage, with capacity for `row_count` rows after the current ones."""
-        if self.length + row_count > len(self.storage):
+        if self.length + row_count <= len(self.storage):
+            return self.storage
+        if self._file:
+            self.storage = self._map_rows(self._file, self.length + row_count)
+        else:
             expected_length = int(self.length * EXPECTED_GROWTH_FACTOR.get())
             capacity = max(expected_length + row_count, len(self.storage) * 2)
             shape = capacity, *self.storage.shape[1:]
@@ -128,6 +146,16 @@ class GrowingArray:
             storage[: self.length] = self.values
             self.storage = storage
         return self.storage
+
+    def move_to_file(self, file: MappedFile) -> None:
+        """Keep the rows, of which there must be some, and all later ones in `file`."""
+        storage = self._map_rows(file, self.length)
+        storage[: self.length] = self.values
+        self.storage, self._file, self._is_reused = storage, file, False
+
+    def _map_rows(self, file: MappedFile, row_count: int) -> Array:
+        data = file.map_bytes(row_count * self.storage[0].nbytes)
+        return _view_rows(data, self.storage.dtype, self.storage.shape[1:])
 
     def extend(self, rows: Array) -> None:
         """Append `rows`."""

@@ -46,9 +46,9 @@ class EvidenceIndex:
         self._fixed_mask = fixed_mask
         self.key_classes = GrowingArray(np.uint32)
         self.classes = GrowingArray(np.uint32, 2)
-        self.class_parents = GrowingArray(np.uint32)
-        self.held_classes = GrowingArray(np.uint32)
-        self.segments = GrowingArray(np.uint32, CLASS_END + 1)
+        self.class_parents = GrowingArray(np.uint32, is_append_only=True)
+        self.held_classes = GrowingArray(np.uint32, is_append_only=True)
+        self.segments = GrowingArray(np.uint32, CLASS_END + 1, is_append_only=True)
         self.classes.pad_to(1)
         self.class_parents.pad_to(1)
         self.segments.pad_to(1)[0, CLASS_END] = 1

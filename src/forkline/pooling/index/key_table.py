@@ -50,7 +50,7 @@ class KeyTable:
     """Maps each distinct key to a dense index."""
 
     def __init__(self) -> None:
-        self.keys = GrowingArray(np.uint64, KEY_WORDS)
+        self.keys = GrowingArray(np.uint64, KEY_WORDS, is_append_only=True)
         self.slots = np.zeros(_MIN_SLOT_COUNT, np.uint32)
 
     def __len__(self) -> int:
@@ -106,10 +106,10 @@ class TextTable:
     """
 
     def __init__(self) -> None:
-        self.data = GrowingArray(np.uint8)
-        self.bounds = GrowingArray(np.int64)
-        self.prefixes = GrowingArray(np.int32)
-        self._hashes = GrowingArray(np.uint64)
+        self.data = GrowingArray(np.uint8, is_append_only=True)
+        self.bounds = GrowingArray(np.int64, is_append_only=True)
+        self.prefixes = GrowingArray(np.int32, is_append_only=True)
+        self._hashes = GrowingArray(np.uint64, is_append_only=True)
         self._slots = np.zeros(_MIN_SLOT_COUNT, np.uint32)
         self._count = np.zeros(1, np.int64)
         self.bounds.pad_to(1)

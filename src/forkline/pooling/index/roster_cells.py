@@ -41,10 +41,10 @@ class RosterCells:
 
     def __init__(self) -> None:
         self._lists = KeyTable()  # by a 128-bit hash of the list
-        self._list_indexes = GrowingArray(np.uint32)  # by row
-        self._bounds = GrowingArray(np.int64)  # of each list in the next two
-        self._test_hashes = GrowingArray(np.int64)
-        self._repeat_counts = GrowingArray(np.uint16)
+        self._list_indexes = GrowingArray(np.uint32, is_append_only=True)  # by row
+        self._bounds = GrowingArray(np.int64, is_append_only=True)  # of each list in the next two
+        self._test_hashes = GrowingArray(np.int64, is_append_only=True)
+        self._repeat_counts = GrowingArray(np.uint16, is_append_only=True)
         self._bounds.pad_to(1)
 
     @property

@@ -79,7 +79,7 @@ class RunIndex:
     ) -> None:
         self.is_consistent = True  # False after an addition failed halfway
         self._record_ids = KeyTable()
-        self._is_placeholder = GrowingArray(np.bool_)  # by row
+        self._is_placeholder = GrowingArray(np.bool_, is_append_only=True)  # by row
         self.table = RecordTable(fixed_mask, has_placeholders) if partition == 0 else None
         self.keys = KeyTable()
         self.evidence = EvidenceIndex(fixed_mask)
@@ -100,6 +100,16 @@ class RunIndex:
         partition_bytes = self.keys.size_bytes + self.evidence.size_bytes + self._scores.size_bytes
         row_bytes = self._record_ids.size_bytes + self._is_placeholder.size_bytes
         return row_bytes + table_bytes + partition_bytes
+
+    @property
+    def divisible_bytes(self) -> int:
+        """The bytes that more partitions would divide.
+
+        Spare capacity does not count, because every partition reserves it for a whole chunk.
+        """
+        evidence = self.evidence.key_classes, self.evidence.classes, self.evidence.held_classes
+        arrays = self.keys.keys, *evidence, *self._scores.key_arrays
+        return self.keys.slots.nbytes + sum(array.values.nbytes for array in arrays)
 
     def add_records(self, buffer: Buffer) -> Array:
         """Index a record buffer and return the row of each record. Copies share a row."""

@@ -8,7 +8,7 @@ A metric's segment lists each test of its record, with at least one attempt. An 
 a score is NaN in `values` and NULL_PASS in `passes`. A placeholder's metric has an empty name.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, replace
 from typing import Any
 
 import numpy as np
@@ -100,6 +100,11 @@ class ScoreLog:
         """The `log` argument of kernels."""
         return self.segments, self.keys, self.passes, self.values, self.repeats
 
+    def omit_keys(self) -> "ScoreLog":
+        """Return the segments, their summaries and the texts, without a reference to the rest."""
+        kept = "segments", "summaries", "text_bytes", "text_spans"
+        return replace(self, **{f.name: np.empty(0) for f in fields(self) if f.name not in kept})
+
     def get_text(self, index: int) -> bytes:
         """Return a metric's name in UTF-8, or a test's tags in MessagePack."""
         start, end = self.text_spans[index]
@@ -124,15 +129,15 @@ class ScoreIndex:
     def __init__(self, keys: KeyTable, fixed_mask: int) -> None:
         self._keys, self._fixed_mask = keys, fixed_mask
         self._texts, self._key_lists = TextTable(), TextTable()
-        self._summaries = GrowingArray(np.float64, SCORED_TEST_COUNT + 1)
+        self._summaries = GrowingArray(np.float64, SCORED_TEST_COUNT + 1, is_append_only=True)
         self._key_columns = GrowingArray(np.int64), GrowingArray(np.bool_), GrowingArray(np.int32)
         self._arrays = (
-            GrowingArray(np.int64, NULL_COUNT + 1),
-            GrowingArray(np.uint8),
-            GrowingArray(np.float64),
-            GrowingArray(np.uint16),
-            GrowingArray(np.int64, 3),
-            GrowingArray(np.uint8),
+            GrowingArray(np.int64, NULL_COUNT + 1, is_append_only=True),
+            GrowingArray(np.uint8, is_append_only=True),
+            GrowingArray(np.float64, is_append_only=True),
+            GrowingArray(np.uint16, is_append_only=True),
+            GrowingArray(np.int64, 3, is_append_only=True),
+            GrowingArray(np.uint8, is_append_only=True),
         )
         self._arrays[_NAMES].pad_to(1)
 
@@ -140,6 +145,11 @@ class ScoreIndex:
     def size_bytes(self) -> int:
         parts = self._texts, self._key_lists, self._summaries, *self._key_columns, *self._arrays
         return sum(part.size_bytes for part in parts)
+
+    @property
+    def key_arrays(self) -> tuple[GrowingArray, ...]:
+        """The arrays that grow with this partition's keys. Every partition repeats the segments."""
+        return self._texts.data, self._key_lists.data, *self._key_columns, *self._arrays[_PASSES:]
 
     @property
     def is_empty(self) -> bool:

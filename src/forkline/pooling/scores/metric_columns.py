@@ -1,5 +1,6 @@
 """What the root of a reduce knows about each record's scores."""
 
+import bisect
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -17,8 +18,12 @@ from forkline.pooling.index.score_index import (
     ScoreLog,
     compare_texts,
 )
+from forkline.pooling.index.table_cache import TableCache
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD, MAX_REPEATS
 from forkline.records.score_summary import compute_precision
+
+_MAX_CACHED_COLUMN_BYTES = 2**25
+_BLOCK_ROW_COUNT = 2**12  # the temporary arrays of a block take about 80 bytes a segment
 
 
 @dataclass(frozen=True)
@@ -28,6 +33,10 @@ class MetricColumn:
     positions: Array  # of the records in record ID order; the rows are in arrival order
     test_counts: Array
     summaries: Array  # see score_index.py
+
+    @property
+    def nbytes(self) -> int:
+        return self.positions.nbytes + self.test_counts.nbytes + self.summaries.nbytes
 
     @property
     def is_pass_fail(self) -> bool:
@@ -93,26 +102,32 @@ class MetricColumn:
 
 
 class _ColumnsByName(Mapping[str, MetricColumn]):
-    """Builds the column of any metric when it is asked for, but iterates over `names` only."""
+    """Builds the column of any metric when it is asked for, but iterates over `names` only.
 
-    def __init__(self, log: ScoreLog, positions: Array, names: Iterable[str]) -> None:
-        self._log, self._positions, self._names = log, positions, sorted(names)
-        self._columns: dict[str, MetricColumn] = {}
+    `log` may be in mapped files that exceed the memory, so only the latest columns are cached.
+    """
+
+    def __init__(
+        self, log: ScoreLog, row_positions: Array, subjects: Array, names: Iterable[str]
+    ) -> None:
+        """`subjects` has each segment's subject, or -1 if it is unselected or has no score."""
+        self._log, self._row_positions, self._subjects = log.omit_keys(), row_positions, subjects
+        self._names = sorted(names)
+        self._columns = TableCache(_MAX_CACHED_COLUMN_BYTES)
 
     def __getitem__(self, name: str) -> MetricColumn:
-        if name not in self._columns:
-            log = self._log
-            segments = np.flatnonzero(log.segments[:, SUBJECT] == log.find_subject(name))
-            test_counts = log.summaries[segments, score_index.SCORED_TEST_COUNT].astype(np.int64)
-            positions = self._positions[segments]
-            is_scored = (test_counts > 0) & (positions >= 0)
-            summaries = np.take(log.summaries, segments[is_scored], axis=0)
-            self._columns[name] = MetricColumn(
-                positions[is_scored], test_counts[is_scored], summaries
-            )
-        if not len(self._columns[name].positions):
+        column = self._columns.get_or_build(name, lambda: self._build_column(name))
+        if not len(column.positions):
             raise KeyError(name)
-        return self._columns[name]
+        return column
+
+    def _build_column(self, name: str) -> MetricColumn:
+        log = self._log
+        segments = np.flatnonzero(self._subjects == log.find_subject(name))
+        summaries = np.take(log.summaries, segments, axis=0)
+        test_counts = summaries[:, score_index.SCORED_TEST_COUNT].astype(np.int64)
+        positions = self._row_positions[log.segments[:, ROW][segments]]
+        return MetricColumn(positions, test_counts, summaries)
 
     def __iter__(self) -> Iterator[str]:
         return (name for name in self._names if name in self)
@@ -156,34 +171,53 @@ class MetricColumns:
 
 def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int) -> MetricColumns:
     """Return the metrics of the rows whose position is not negative."""
-    subjects, total_counts = log.segments[:, SUBJECT], log.segments[:, TOTAL_COUNT]
-    positions = row_positions[log.segments[:, ROW]]
-    segments = np.flatnonzero((subjects >= 0) & (positions >= 0))
-    test_counts = np.zeros(record_count, np.int64)
-    test_counts[positions[segments]] = total_counts[segments]
-    attempted = log.summaries[:, score_index.ATTEMPTED_TEST_COUNT][segments]
-    totals = np.bincount(subjects[segments], attempted).astype(np.int64)
+    test_counts, totals = np.zeros(record_count, np.int64), np.zeros(len(log.text_spans), np.int64)
+    fingerprints, scored_subjects = (
+        np.zeros((2, record_count)),
+        np.full(len(log.segments), -1, np.int32),
+    )
+    max_context_size, has_repeats = 0, False
+    for block in _iterate_blocks(log):
+        rows, subjects, total_counts = (log.segments[block, i] for i in (ROW, SUBJECT, TOTAL_COUNT))
+        summaries, is_selected = log.summaries[block].T, row_positions[rows] >= 0
+        context_sizes = total_counts[(subjects < CONTEXT) & is_selected]
+        max_context_size = int(context_sizes.max(initial=max_context_size))
+        segments = np.flatnonzero((subjects >= 0) & is_selected)
+        rows, subjects = rows[segments], subjects[segments]
+        positions = row_positions[rows]
+        test_counts[positions] = total_counts[segments]
+        attempted_counts = summaries[score_index.ATTEMPTED_TEST_COUNT][segments]
+        np.add.at(totals, subjects, attempted_counts.astype(np.int64))
+        is_scored = summaries[score_index.SCORED_TEST_COUNT][segments] > 0
+        scored_subjects[block][segments] = np.where(is_scored, subjects, -1)
+        has_repeats |= bool((summaries[score_index.MAX_REPEAT_COUNT][segments] > 1).any())
+        # Each metric of a record has its own weight, so that `passed` and `failed` do not cancel.
+        metric_indexes = np.arange(len(rows)) - np.searchsorted(rows, rows)
+        weights = np.sqrt(1 + np.pi * metric_indexes)
+        for index, column in enumerate((score_index.FINGERPRINT, score_index.LIST_FINGERPRINT)):
+            np.add.at(fingerprints[index], positions, summaries[column][segments] * weights)
     listed = np.empty(MAX_METRICS_PER_RECORD + 1, np.int64)
     listed = listed[: select_most_common(log.text_bytes, log.text_spans, totals, listed)]
     counts = {log.get_text(subject).decode(): int(totals[subject]) for subject in listed.tolist()}
-    context_sizes = total_counts[(subjects < CONTEXT) & (positions >= 0)]
-    by_name = _ColumnsByName(log, positions, counts)
-    # Each metric of a record has its own weight, so that `passed` and `failed` do not cancel.
-    rows = log.segments[segments, ROW]
-    metric_indexes = np.arange(len(rows)) - np.searchsorted(rows, rows)
-    weights = np.sqrt(1 + np.pi * metric_indexes)
-    fingerprints = log.summaries[:, score_index.FINGERPRINT][segments] * weights
-    fingerprints = np.bincount(positions[segments], fingerprints, record_count)
-    list_fingerprints = log.summaries[:, score_index.LIST_FINGERPRINT][segments] * weights
+    by_name = _ColumnsByName(log, row_positions, scored_subjects, counts)
     return MetricColumns(
         by_name,
         counts,
         test_counts,
-        fingerprints,
-        np.bincount(positions[segments], list_fingerprints, record_count),
-        int(context_sizes.max(initial=0)),
-        bool((log.summaries[:, score_index.MAX_REPEAT_COUNT][segments] > 1).any()),
+        fingerprints[0],
+        fingerprints[1],
+        max_context_size,
+        has_repeats,
     )
+
+
+def _iterate_blocks(log: ScoreLog) -> Iterator[slice]:
+    """Yield the segments of at most _BLOCK_ROW_COUNT records at a time. They are in row order."""
+    rows, start = log.segments[:, ROW], 0
+    while start < len(rows):
+        end = bisect.bisect_left(rows, rows[start] + _BLOCK_ROW_COUNT, start)  # NumPy would copy
+        yield slice(start, end)
+        start = end
 
 
 @compile_kernel
