@@ -10,8 +10,9 @@ import msgspec
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.pooling.empty_result import build_empty_result
 from forkline.pooling.means.explanation import explain_means
-from forkline.pooling.means.mean_comparison import compute_mean_comparison
-from forkline.pooling.means.statistics import pool_means
+from forkline.pooling.means.imputation import ReportedMeans
+from forkline.pooling.means.mean_comparison import compare_means
+from forkline.pooling.means.mean_run import MeanRun, pool_means
 from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.pooling.scores.score_comparison import compare_scores, pair_runs
@@ -37,6 +38,7 @@ from forkline.results import (
     Explanation,
     MissingScores,
     Result,
+    ResultWarning,
 )
 from forkline.schema import PoolingOptions
 
@@ -56,8 +58,7 @@ def compute_result(columns: RecordColumns, options: PoolingOptions) -> Rounds[Re
         return result
     if run:
         return (yield from _pool_by_test(run)).result
-    _, result = yield from pool_means(_get_means(columns, options, metric), options)
-    return _label_means(result, columns, options, metric)
+    return (yield from _pool_as_means(columns, options, metric)).result
 
 
 def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Rounds[Explanation]:
@@ -65,25 +66,29 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
     metric = _choose_metric(options, columns)
     run = yield from _design_scored_run(columns, options, metric)
     if result := (yield from _report_no_estimate(columns, options, metric, run)):
-        return Explanation(
-            result=result,
-            variance_shares=None,
-            most_shared_evidence=[],
-            branch_count=0,
-            branches=[],
-            influential_records=[],
-            recommendations=[],
-        )
+        return _explain_no_estimate(result)
     if run:
         pooled = yield from _pool_by_test(run)
         explanation = yield from explain_scores(pooled)
-        result = explanation.result
     else:
-        means = _get_means(columns, options, metric)
+        means = yield from _pool_as_means(columns, options, metric)
+        if means.result.estimate is None:
+            return _explain_no_estimate(means.result)
         explanation = yield from explain_means(means, options)
-        result = _label_means(explanation.result, columns, options, metric)
-    references = compute_reference_intervals(result)
-    return msgspec.structs.replace(explanation, result=result, reference_intervals=references)
+    references = compute_reference_intervals(explanation.result)
+    return msgspec.structs.replace(explanation, reference_intervals=references)
+
+
+def _explain_no_estimate(result: Result) -> Explanation:
+    return Explanation(
+        result=result,
+        variance_shares=None,
+        most_shared_evidence=[],
+        branch_count=0,
+        branches=[],
+        influential_records=[],
+        recommendations=[],
+    )
 
 
 def check_metric(result: Result, message_prefix: str = "") -> None:
@@ -133,13 +138,17 @@ def compute_comparison(
     metric = _choose_metric(options, union)
     if result := (yield from _report_no_estimate(union, options, metric, None)):
         check_metric(result, "side A of the comparison: ")
-    means_union, means_a, means_b = (_get_means(item, options, metric) for item in (union, a, b))
-    comparison = yield from compute_mean_comparison(means_a, means_b, means_union, options)
-    return msgspec.structs.replace(
-        comparison,
-        a=_label_means(comparison.a, a, options, metric),
-        b=_label_means(comparison.b, b, options, metric),
+    for side, columns in enumerate((a, b)):
+        if not (columns.metrics.unscored_record_count or metric in columns.metrics.by_name):
+            result = msgspec.structs.replace(build_empty_result(columns), metric=metric)
+            check_metric(result, f"side {'AB'[side]} of the comparison: ")
+    runs = yield from gather_rounds(
+        route_queries(side, _pool_as_means(columns, options.select_side(side), metric))
+        for side, columns in enumerate((a, b))
     )
+    for side, run in enumerate(runs):
+        check_metric(run.result, f"side {'AB'[side]} of the comparison: ")
+    return (yield from compare_means(runs[0], runs[1], union, options))
 
 
 def _compare_by_test(
@@ -199,17 +208,18 @@ def _report_no_estimate(
 ) -> Rounds[Result | None]:
     """Return a result without an estimate if there are no records, or `metric` cannot be pooled.
 
-    Pooling by test needs some score in the metric. Pooling means needs one in every scored record,
-    and no doubt about the metric of the other records, whose means name none.
+    Pooling by test needs some score in the metric. Pooling means needs a score or nulls in every
+    scored record, and no doubt about the metric of the other records, whose means name none.
     """
     if not len(columns.estimates):
         return build_empty_result(columns)
     column = columns.metrics.by_name.get(metric)
     unscored_count = columns.metrics.unscored_record_count
     scored_count = len(column.positions) if column else 0
-    has_scores = (
-        metric in run.designs if run else scored_count + unscored_count == len(columns.estimates)
+    is_attempted = scored_count + unscored_count == len(columns.estimates) or (
+        columns.metrics.attempted_test_counts.get(metric) == columns.metrics.test_counts.sum()
     )
+    has_scores = metric in run.designs if run else is_attempted
     is_ambiguous = unscored_count and _is_ambiguous(columns, options, metric)
     if has_scores and not is_ambiguous:
         return (yield from _report_invalid_weights(columns, options, metric, run))
@@ -264,27 +274,66 @@ def _pool_by_test(run: ScoredRun) -> Rounds[PooledRun]:
     return replace(pooled, result=result)
 
 
-def _get_means(columns: RecordColumns, options: PoolingOptions, metric: str) -> RecordColumns:
-    """Return `columns`, with the estimate of each scored record taken from `metric`."""
+def _pool_as_means(columns: RecordColumns, options: PoolingOptions, metric: str) -> Rounds[MeanRun]:
     if options.where:
         raise InvalidRequestError(
-            f"where needs scores in every record, got {options.where} for "
-            f"{columns.metrics.unscored_record_count} records without scores",
+            f"where needs scores in every record, got {options.where} for records that are "
+            "pooled as means",
             field="where",
         )
     _check_score_range(columns, options)
-    column = columns.metrics.by_name.get(metric)
-    if column is None or (options.metric is None and not column.has_unequal_repeats):
-        return columns
-    lowest, highest = options.get_score_range(metric) or (0.0, 0.0)
-    estimates, precisions = columns.estimates.copy(), columns.precisions.copy()
-    sample_counts = columns.sample_counts.copy()
+    column, warnings = columns.metrics.by_name.get(metric), list[ResultWarning]()
+    if options.cluster_by not in (None, NO_CLUSTERS):
+        warnings.append("missing_cluster_tag")
     # A test's first score is unbiased under any stopping rule, and the mean of its repeats is not.
-    first_only = column.has_unequal_repeats
-    estimates[column.positions] = column.compute_estimates(first_only)
-    precisions[column.positions] = column.compute_precisions(highest - lowest, first_only)
-    sample_counts[column.positions] = column.test_counts
-    return replace(columns, estimates=estimates, precisions=precisions, sample_counts=sample_counts)
+    if first_only := bool(column and column.has_unequal_repeats and options.repeats != "planned"):
+        warnings.append("unequal_repeats")
+    reported = _summarize_records(columns, options, metric, first_only)
+    run = yield from pool_means(reported, options, metric)
+    result = msgspec.structs.replace(run.result, warnings=(*run.result.warnings, *warnings))
+    if result.missing_scores and not isinstance(score := options.get_missing_score(metric), str):
+        error = (
+            f"missing_score needs the weight of each missing score, got {score:g} for means that "
+            "lack some repeats of a test, or that match no roster entry; send only scores"
+        )
+        result = msgspec.structs.replace(
+            build_empty_result(columns), warnings=("invalid_weights",), weight_error=error
+        )
+    unscored_count = columns.metrics.unscored_record_count
+    return replace(
+        run, result=msgspec.structs.replace(result, unscored_record_count=unscored_count)
+    )
+
+
+def _summarize_records(
+    columns: RecordColumns, options: PoolingOptions, metric: str, first_only: bool
+) -> ReportedMeans:
+    """Return `columns` as means, with those of the scored records taken from `metric`."""
+    metrics, sample_counts = columns.metrics, columns.sample_counts
+    # A mean that names more tests than it has samples gives no score to the others, unless
+    # every record is one sample, such as an episode that must pass all of its tests.
+    missing_counts = (columns.view_sizes[KIND_MASKS["test_case"]] - sample_counts).clip(min=0)
+    missing_counts *= (metrics.test_counts == 0) & (sample_counts.max() > 1)
+    missing_count = int(missing_counts.sum())
+    if not metrics.test_counts.any():
+        return ReportedMeans(columns, missing_counts, missing_count)
+    estimates, precisions = columns.estimates.copy(), columns.precisions.copy()
+    sample_counts, incomplete_count = sample_counts * (metrics.test_counts == 0), 0
+    missing_counts += metrics.test_counts
+    missing_count += metrics.count_missing_scores(metric)
+    if column := metrics.by_name.get(metric):
+        rows, (lowest, highest) = column.positions, options.get_score_range(metric) or (0.0, 0.0)
+        missing_counts[rows] -= column.test_counts
+        incomplete_count = column.count_incomplete_repeats()
+        sample_counts[rows] = columns.sample_counts[rows]
+        if options.metric is not None or first_only:
+            estimates[rows] = column.compute_estimates(first_only)
+            precisions[rows] = column.compute_precisions(highest - lowest, first_only)
+            sample_counts[rows] = column.test_counts
+    means = replace(
+        columns, estimates=estimates, precisions=precisions, sample_counts=sample_counts
+    )
+    return ReportedMeans(means, missing_counts, missing_count, incomplete_count > 0)
 
 
 def _check_score_range(columns: RecordColumns, options: PoolingOptions) -> None:
@@ -301,25 +350,3 @@ def _check_score_range(columns: RecordColumns, options: PoolingOptions) -> None:
             f"got {list(bounds)}",
             field="score_range",
         )
-
-
-def _label_means(
-    result: Result, columns: RecordColumns, options: PoolingOptions, metric: str
-) -> Result:
-    warnings = result.warnings
-    if options.cluster_by not in (None, NO_CLUSTERS):
-        warnings += ("missing_cluster_tag",)
-    if (column := columns.metrics.by_name.get(metric)) and column.has_unequal_repeats:
-        warnings += ("unequal_repeats",)
-    # A mean that names more tests than it has samples gives no score to the others, unless
-    # every record is one sample, such as an episode that must pass all of its tests.
-    excess_counts = columns.view_sizes[KIND_MASKS["test_case"]] - columns.sample_counts
-    missing_count = columns.metrics.count_missing_scores(metric)
-    if columns.sample_counts.max() > 1:
-        missing_count += int(excess_counts[columns.metrics.test_counts == 0].clip(min=0).sum())
-    return msgspec.structs.replace(
-        result,
-        warnings=warnings,
-        unscored_record_count=columns.metrics.unscored_record_count,
-        missing_scores=MissingScores(count=missing_count) if missing_count else None,
-    )

@@ -55,6 +55,8 @@ class RecordColumns:
     metrics: MetricColumns
     # If the roster lists tests: the columns of these records and of its placeholders.
     with_placeholders: "RecordColumns | None" = None
+    # Of `with_placeholders`. For each placeholder: the cells that its owner lacks, and its repeats.
+    count_missing_cells: Callable[[], tuple[Integers, Integers]] | None = None
     needs_worker_layout: bool = False  # the run expects workers, so it may lack some
 
     def get_path(self, node: int) -> list[str]:
@@ -177,6 +179,17 @@ class SideQuery(MergedQuery):
     """`query` about one record set of a comparison: 0 is run A, 1 is run B, 2 is their union."""
 
     side: int
+    query: Query
+
+    def merge_answers(self, answers: Sequence[Any]) -> Any:
+        return merge_answers(self.query, answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class PlannedEvidenceQuery(MergedQuery):
+    """`query` about evidence, with the rows of `RecordColumns.with_placeholders`."""
+
     query: Query
 
     def merge_answers(self, answers: Sequence[Any]) -> Any:

@@ -1,5 +1,6 @@
 """The per-record columns that the statistical method reads."""
 
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -112,18 +113,35 @@ class RecordTable:
         """Compare the placeholders in `rows` with the records. None without `has_placeholders`."""
         if self._cells is None:
             return None
-        worker_counts, trial_counts = self._cells.count_missing_cells(
-            rows,
-            self._retries.values[rows] == PLACEHOLDER_RETRY,
-            self._rows.values[rows, _NODE + _WORKER],
-            self._trial_indexes.values[rows],
-        )
+        worker_counts, trial_counts = self._count_cells_by_owner(rows)
         workers, trials = np.flatnonzero(worker_counts), np.flatnonzero(trial_counts)
         worker_ids = self._tree.list_worker_ids(workers)
         return MissingCells(
             dict(zip(worker_ids, worker_counts[workers].tolist(), strict=True)),
             dict(zip(list_texts(self._trials, trials), trial_counts[trials].tolist(), strict=True)),
         )
+
+    def _count_cells_by_owner(self, rows: Array) -> tuple[Array, Array]:
+        assert self._cells
+        return self._cells.count_missing_cells(
+            rows,
+            self._retries.values[rows] == PLACEHOLDER_RETRY,
+            self._rows.values[rows, _NODE + _WORKER],
+            self._trial_indexes.values[rows],
+        )
+
+    def _count_cells_by_placeholder(self, rows: Array) -> tuple[Array, Array]:
+        """See `RecordColumns.count_missing_cells`. It reads nothing that an addition changes."""
+        worker_counts, trial_counts = self._count_cells_by_owner(rows)
+        is_placeholder = self._retries.values[rows] == PLACEHOLDER_RETRY
+        counts, repeats = np.zeros((2, len(rows)), np.int64)
+        trials = self._trial_indexes.values[rows := rows[is_placeholder]]
+        workers = self._rows.values[rows, _NODE + _WORKER]
+        owners = np.where(trials >= 0, len(worker_counts) + trials, workers)
+        counts[is_placeholder] = np.r_[worker_counts, trial_counts][owners]
+        assert self._cells
+        repeats[is_placeholder] = self._cells.get_repeat_counts(rows)
+        return counts, repeats
 
     def build_columns(
         self, rows: Array, record_ids: Array, metrics: MetricColumns
@@ -135,6 +153,7 @@ class RecordTable:
         test_set_words, evidence_set_words = set_words[columns[[_TEST_SET, _EVIDENCE_SET]]]
         trial_indexes = self._trial_indexes.values[rows].astype(np.int64)
         retries = self._retries.values[rows]
+        is_placeholder = retries == PLACEHOLDER_RETRY
         for column in columns[_WORKER], columns[_EVIDENCE_SET], columns[_TEST_SET], trial_indexes:
             _renumber_by_first_appearance(column, np.zeros(2 * len(table), np.int32))
         node_parents, node_names = self._tree.extract_subtree(columns[_NODE])
@@ -146,7 +165,7 @@ class RecordTable:
             worker_indexes=columns[_WORKER],
             trial_indexes=trial_indexes,
             retries=retries,
-            is_placeholder=retries == PLACEHOLDER_RETRY,
+            is_placeholder=is_placeholder,
             evidence_set_indexes=columns[_EVIDENCE_SET],
             test_set_indexes=columns[_TEST_SET],
             test_set_hashes=test_set_words >> 32,
@@ -156,6 +175,9 @@ class RecordTable:
             node_parents=node_parents,
             node_names=node_names,
             metrics=metrics,
+            count_missing_cells=(
+                partial(self._count_cells_by_placeholder, rows) if is_placeholder.any() else None
+            ),
         )
 
 

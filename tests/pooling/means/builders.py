@@ -8,7 +8,7 @@ import numpy as np
 from scipy import stats
 
 import forkline
-from forkline.results import Comparison, Result
+from forkline.results import Comparison, FilledEstimate, Result
 
 Z_95 = float(stats.norm.ppf(0.975))
 RecordDict = dict[str, Any]
@@ -80,3 +80,17 @@ def compute_floor(records: Iterable[RecordDict]) -> float:
         for evidence_id in ids:
             best[evidence_id] = max(best.get(evidence_id, 0.0), record["precision"] / len(ids))
     return 1 / math.sqrt(math.fsum(best.values()))
+
+
+def summarize_shard(shard: int, scores: Iterable[float], **fields: Any) -> RecordDict:
+    """Return the mean of consecutive tests from the first of `shard`, which has 50."""
+    scores = list(map(float, scores))
+    evidence = {"test_case": [f"t{50 * shard + index}" for index in range(len(scores))]}
+    fields = {"worker_id": f"w{shard}"} | fields
+    return forkline.Record.from_scores(scores, evidence, **fields).to_dict()
+
+
+def list_figures(item: Result | Comparison | FilledEstimate) -> list[float]:
+    """Return the estimate or the difference, and its bounds."""
+    estimate = item.difference if isinstance(item, Comparison) else item.estimate
+    return [estimate, item.interval.lower, item.interval.upper]

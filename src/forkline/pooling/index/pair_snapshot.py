@@ -1,5 +1,6 @@
 """Answers the queries of a comparison from the snapshots of its record sets."""
 
+from dataclasses import replace
 from typing import Any
 
 from forkline.pooling.index.run_index import RunSnapshot
@@ -12,8 +13,8 @@ class PairSnapshot:
 
     def __init__(self, a: RunSnapshot, b: RunSnapshot, union: RunSnapshot | None = None) -> None:
         self._sides = [
-            RunSnapshot(
-                run.evidence, ScoreSnapshot(run.scores.selection.pair_with(other.scores.selection))
+            replace(
+                run, scores=ScoreSnapshot(run.scores.selection.pair_with(other.scores.selection))
             )
             for run, other in ((a, b), (b, a))
         ]

@@ -69,6 +69,11 @@ class RosterCells:
         self._repeat_counts.extend(np.compress(is_kept, counts))
         self._list_indexes.extend(indexes)
 
+    def get_repeat_counts(self, placeholder_rows: Array) -> Array:
+        """Return the `repeats` of each placeholder, which all of its tests have."""
+        starts = self._bounds.values[self._list_indexes.values[placeholder_rows]]
+        return np.take(self._repeat_counts.values, starts)
+
     def count_missing_cells(
         self, rows: Array, is_placeholder: Array, workers: Array, trials: Array
     ) -> tuple[Array, Array]:

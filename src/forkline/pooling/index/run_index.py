@@ -16,7 +16,7 @@ from forkline.pooling.index.record_chunk import RETRY, RecordChunk, iterate_chun
 from forkline.pooling.index.score_index import ScoreIndex
 from forkline.pooling.index.score_snapshot import ScoreSnapshot
 from forkline.pooling.index.selected_scores import SelectedScores
-from forkline.pooling.queries import MergedQuery, Query, RecordColumns
+from forkline.pooling.queries import MergedQuery, PlannedEvidenceQuery, Query, RecordColumns
 from forkline.pooling.record_table import RecordTable
 from forkline.pooling.scores.metric_columns import build_metric_columns
 from forkline.pooling.structure.holder_queries import LargestSetsQuery, SetMembersQuery
@@ -50,9 +50,12 @@ class RunSnapshot:
 
     evidence: EvidenceSnapshot
     scores: ScoreSnapshot
+    planned_evidence: EvidenceSnapshot  # with the placeholders
 
     def answer_query(self, query: Query) -> Any:
         """Return this partition's answer to `query`. Thread-safe."""
+        if isinstance(query, PlannedEvidenceQuery):
+            return replace(self, evidence=self.planned_evidence).answer_query(query.query)
         if isinstance(query, LargestSetsQuery):
             return self.evidence.list_largest_sets(query)
         if isinstance(query, SetMembersQuery):
@@ -194,9 +197,11 @@ class RunIndex:
         """
         selection = self._find_positions(order), len(order.rows)
         scores = SelectedScores(self._scores.get_log(), *selection)
+        evidence = planned_evidence = EvidenceSnapshot(self.evidence, *selection)
         if (reported := self.omit_placeholders(order)) is not order:
             selection = self._find_positions(reported), len(reported.rows)
-        return RunSnapshot(EvidenceSnapshot(self.evidence, *selection), ScoreSnapshot(scores))
+            evidence = EvidenceSnapshot(self.evidence, *selection)
+        return RunSnapshot(evidence, ScoreSnapshot(scores), planned_evidence)
 
     def _find_positions(self, order: RecordOrder) -> Array:
         """Return each row's position in `order`, or -1."""

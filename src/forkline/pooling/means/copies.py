@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.covariance import View, build_view
+from forkline.pooling.means.declarations import split_by_trial
 from forkline.pooling.means.flat_lists import group_flat_lists
 from forkline.pooling.means.units import Units, build_units
 from forkline.pooling.numerics.arithmetic import (
@@ -153,6 +154,7 @@ def _find_clones(columns: RecordColumns, sets: Integers) -> tuple[Integers, Mask
 
     Returns the first row of each record's group, and whether its ties may still be chance.
     """
+    sets = split_by_trial(columns, sets)
     rows = np.flatnonzero(np.bincount(sets)[sets] > 1)
     outcomes, may_be_chance = np.arange(len(sets)), np.zeros(len(sets), np.bool_)
     if not len(rows):

@@ -7,8 +7,8 @@ import numpy as np
 from forkline.pooling.means.attribution import compute_attempt_share, compute_variance_shares
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.interval import Margins, build_interval
+from forkline.pooling.means.mean_run import MeanRun, route_run_queries
 from forkline.pooling.means.recommendations import list_recommendations
-from forkline.pooling.means.statistics import pool_means
 from forkline.pooling.numerics.arithmetic import compute_critical_value
 from forkline.pooling.queries import DistinctQuery, Floats, RecordColumns, Rounds
 from forkline.results import Branch, Explanation, InfluentialRecord
@@ -20,15 +20,15 @@ _MAX_RECORD_COUNT = 10
 _MIN_VARIANCE_RATIO = 1e-9
 
 
-def explain_means(columns: RecordColumns, options: MethodOptions) -> Rounds[Explanation]:
-    """Explain the result of at least one record. The caller fills in `most_shared_evidence`."""
-    fit, result = yield from pool_means(columns, options)
+def explain_means(run: MeanRun, options: MethodOptions) -> Rounds[Explanation]:
+    """Explain the result of `run`. The caller fills in `most_shared_evidence`."""
+    subset, columns, fit = run.headline.subset, run.headline.cells, run.headline.fit
     shares, kind_shares = compute_variance_shares(fit, options.confidence)
     attempt_share = compute_attempt_share(fit, options.confidence)
-    recommendations = yield from list_recommendations(
-        columns, fit, shares, kind_shares, attempt_share
+    recommendations = yield from route_run_queries(
+        subset, list_recommendations(columns, fit, shares, kind_shares, attempt_share)
     )
-    zeros = np.zeros(len(columns.estimates), np.int64)
+    zeros = np.zeros(run.result.record_count, np.int64)
     [(shared_evidence_count, _)] = yield [DistinctQuery(zeros, min_holder_count=2)]
     moments = fit.moments
     # Branches on the same evidence have no residual variance, and are ranked by distance.
@@ -37,7 +37,7 @@ def explain_means(columns: RecordColumns, options: MethodOptions) -> Rounds[Expl
     deviating = _find_largest(deviations, _MAX_DEVIATING_BRANCH_COUNT)
     heaviest = _find_largest(moments.branch_weights, _MAX_BRANCH_COUNT)
     return Explanation(
-        result=result,
+        result=run.result,
         variance_shares=shares,
         most_shared_evidence=[],
         shared_evidence_count=int(shared_evidence_count),
@@ -46,7 +46,7 @@ def explain_means(columns: RecordColumns, options: MethodOptions) -> Rounds[Expl
         deviating_branches=_describe_branches(
             columns, fit, [branch for branch in deviating if deviations[branch]], options.confidence
         ),
-        influential_records=_list_influential_records(columns, fit),
+        influential_records=_list_influential_records(subset.columns, fit),
         recommendations=recommendations,
     )
 

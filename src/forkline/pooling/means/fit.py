@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -90,6 +90,13 @@ class Fit:
     equal_workers: EqualWorkers | None  # if the workers' sample counts may predict their scores
     attempt_shifts: list[float]  # by which the mean may be lower and higher, given its attempts
     readings: tuple["Fit", ...] = ()  # with other originals, workers or branches
+    # By confidence, without the readings. A result needs them several times.
+    cached_margins: dict[float, tuple[float, ...]] = field(default_factory=dict, init=False)
+
+    def list_group_effects(self) -> list[Effect]:
+        """Return the effects of disjoint groups: the branches first, and then the settings."""
+        factors = (effect for kind in self.kind_effects.values() for effect in kind.factors)
+        return list(filter(None, [self.branch_effect, *factors]))
 
 
 def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:

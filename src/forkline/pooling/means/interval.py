@@ -1,10 +1,12 @@
 """Step 10: turn a fit into an interval."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import astuple, dataclass, replace
 
 import numpy as np
 
+from forkline.pooling.differences import combine_margins
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
@@ -18,7 +20,7 @@ from forkline.pooling.numerics.bounded_interval import (
     compute_skewed_margins,
 )
 from forkline.pooling.structure.fork_sizes import SiblingFit
-from forkline.results import Interval
+from forkline.results import FilledEstimate, Interval
 
 # Covers the rounding of the floating-point operations behind the floor.
 _FLOOR_MARGIN = 1 + 1e-12
@@ -44,6 +46,57 @@ class Margins:
         return (self.below + self.above) / 2
 
 
+@dataclass(frozen=True)
+class MeanEstimate:
+    """An estimate, with the margins of its interval and then of any distribution-free interval."""
+
+    estimate: float
+    confidence: float
+    margins: list[Margins]
+
+    def cover_margins(
+        self, other: "MeanEstimate", factor: float, bounds: tuple[float, ...]
+    ) -> "MeanEstimate":
+        """Return a copy whose margins are at least `factor` times those of `other`, in `bounds`."""
+        margins = [
+            Margins(
+                max(own.below, min(factor * each.below, self.estimate - bounds[0])),
+                max(own.above, min(factor * each.above, bounds[1] - self.estimate)),
+            )
+            for own, each in zip(self.margins, other.margins, strict=False)
+        ]
+        return replace(self, margins=margins)
+
+    def subtract(self, other: "MeanEstimate", correlation: float) -> "MeanEstimate":
+        """Return the difference. Pairing does not cancel a fork that fails whole."""
+        correlations = correlation, min(0.0, correlation)
+        margins = [
+            Margins(combine_margins(a.below, b.above, r), combine_margins(a.above, b.below, r))
+            for a, b, r in zip(self.margins, other.margins, correlations, strict=False)
+        ]
+        return MeanEstimate(self.estimate - other.estimate, self.confidence, margins)
+
+    def build_filled_estimate(self) -> FilledEstimate:
+        """Return the estimate and its intervals."""
+        interval, *others = (
+            build_interval(self.estimate, x, self.confidence) for x in self.margins
+        )
+        return FilledEstimate(
+            estimate=self.estimate,
+            interval=interval,
+            distribution_free_interval=others[0] if others else None,
+        )
+
+
+def compute_estimate(fit: Fit, confidence: float) -> MeanEstimate:
+    """Return the mean of `fit` with its margins. The distribution-free ones need a range."""
+    margins = [compute_margins(fit, confidence)]
+    if fit.scale.bounds:
+        free = _cover_readings(fit, lambda each: _compute_group_margins(each, confidence))
+        margins.append(_cover_shifted([(0.0, margins[0]), (0.0, free)]))
+    return MeanEstimate(fit.moments.mean, confidence, margins)
+
+
 def compute_evidence_margins(fit: Fit, confidence: float) -> Margins:
     """Return the margins for declared and undeclared sharing, no narrower than the floor."""
     return _compute_margins(fit, confidence, fit.moments.mean, fit.agreement.total_variance)
@@ -54,18 +107,52 @@ def compute_margins(fit: Fit, confidence: float, variance: float | None = None) 
 
     `variance` replaces that of the evidence.
     """
-    margins = [_compute_effect_margins(fit, confidence)]
-    for reading in fit.readings:  # The interval contains that of each reading.
-        own = _compute_effect_margins(reading, confidence)
-        shift = reading.moments.mean - fit.moments.mean
-        margins.append(Margins(own.below + max(0.0, -shift), own.above + max(0.0, shift)))
+    # The evidence margins alone may leave the range.
+    margins = [compute_evidence_margins(fit, confidence)]
+    margins.append(_cover_readings(fit, lambda each: _get_effect_margins(each, confidence)))
     if variance:
-        margins.append(_compute_effect_margins(fit, confidence, variance))
-    lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
-    below = min(max(each.below for each in margins), fit.moments.mean - lowest)
-    above = min(max(each.above for each in margins), highest - fit.moments.mean)
-    evidence = compute_evidence_margins(fit, confidence)  # These alone may leave the range.
-    return Margins(max(evidence.below, below), max(evidence.above, above))
+        own = _compute_effect_margins(fit, confidence, variance)
+        margins.append(_cover_readings(replace(fit, readings=()), lambda _: own))
+    return _cover_shifted([(0.0, each) for each in margins])
+
+
+def _cover_shifted(intervals: list[tuple[float, Margins]]) -> Margins:
+    """Return the hull of `intervals`, each of which has a shift from the estimate and margins."""
+    return Margins(
+        max(each.below - shift for shift, each in intervals),
+        max(each.above + shift for shift, each in intervals),
+    )
+
+
+def _cover_readings(fit: Fit, compute_own_margins: Callable[[Fit], Margins]) -> Margins:
+    """Return margins within the range that contain each reading's interval and exceed its own."""
+    mean, intervals = fit.moments.mean, []
+    for reading in fit, *fit.readings:
+        own = compute_own_margins(reading)
+        intervals += [(0.0, own), (reading.moments.mean - mean, own)]
+    hull, (lowest, highest) = _cover_shifted(intervals), fit.scale.bounds or (-math.inf, math.inf)
+    return Margins(min(hull.below, mean - lowest), min(hull.above, highest - mean))
+
+
+def _compute_group_margins(fit: Fit, confidence: float) -> Margins:
+    """Return Gaffke's margins if one more branch or setting may have any mean in the range."""
+    assert fit.scale.bounds
+    if not (effects := fit.list_group_effects()):
+        return Margins(0.0, 0.0)
+    width, variance = fit.scale.width, fit.agreement.total_variance
+    rate = min(1.0, max(0.0, (fit.leveled.mean - fit.scale.bounds[0]) / width))
+    count = min(fit.score_variance / variance, *(1 / effect.square_sum for effect in effects))
+    variance += sum(max(0.0, x.observed - x.expected - x.repeated) for x in effects)
+    lower, upper = compute_bounded_interval(rate, variance / width / width, count, confidence)
+    margins = Margins((rate - lower) * width, (upper - rate) * width)
+    margins = _cover_shifted([(0.0, margins), (fit.leveled.mean - fit.moments.mean, margins)])
+    return Margins(margins.below + fit.attempt_shifts[0], margins.above + fit.attempt_shifts[1])
+
+
+def _get_effect_margins(fit: Fit, confidence: float) -> Margins:
+    if confidence not in fit.cached_margins:
+        fit.cached_margins[confidence] = astuple(_compute_effect_margins(fit, confidence))
+    return Margins(*fit.cached_margins[confidence])
 
 
 def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None = None) -> Margins:
@@ -98,10 +185,8 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
         value = compute_critical_value(confidence, siblings.degrees_of_freedom)
         margin = value * math.sqrt(siblings.variance)
         alternatives.append((siblings.shift, Margins(max(below, margin), max(above, margin))))
-    return Margins(
-        max(each.below - shift for shift, each in alternatives) + fit.attempt_shifts[0],
-        max(each.above + shift for shift, each in alternatives) + fit.attempt_shifts[1],
-    )
+    hull = _cover_shifted(alternatives)
+    return Margins(hull.below + fit.attempt_shifts[0], hull.above + fit.attempt_shifts[1])
 
 
 def compute_effect_terms(

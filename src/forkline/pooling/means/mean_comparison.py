@@ -1,15 +1,19 @@
 """The difference between two runs that are pooled as means."""
 
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from forkline.pooling.differences import combine_margins, get_verdict
+from forkline.pooling.differences import get_verdict
 from forkline.pooling.means.fit import Fit, fit_estimate
-from forkline.pooling.means.interval import Margins, build_interval, compute_margins
+from forkline.pooling.means.interval import (
+    MeanEstimate,
+    compute_estimate,
+)
+from forkline.pooling.means.mean_run import FittedRecords, MeanRun
 from forkline.pooling.means.pairing import Side, compute_covariance
-from forkline.pooling.means.statistics import pool_means
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     has_ties,
@@ -31,63 +35,84 @@ from forkline.pooling.structure.tie_breaks import (
     rank_records,
 )
 from forkline.records.record_layout import KIND_MASKS
-from forkline.results import ComparedTestCounts, Comparison, OmittedTests
+from forkline.results import ComparedTestCounts, Comparison, FilledEstimate, OmittedTests
 from forkline.schema import PoolingOptions
 
 _UNION_SIDE = 2
 _OWN_TEST_VALUE = 2**32  # above every scaled weight; the sum over 2**31 tests fits in int64
 
 
-def compute_mean_comparison(
-    columns_a: RecordColumns,
-    columns_b: RecordColumns,
-    union: RecordColumns,
-    options: PoolingOptions,
+def compare_means(
+    a: MeanRun, b: MeanRun, union: RecordColumns, options: PoolingOptions
 ) -> Rounds[Comparison]:
-    """Compare two non-empty runs. Every query is a `SideQuery`, and side 2 is their `union`."""
-    runs = columns_a, columns_b
-    (fit_a, result_a), (fit_b, result_b) = yield from gather_rounds(
-        route_queries(side, pool_means(columns, options.select_side(side)))
-        for side, columns in enumerate(runs)
-    )
+    """Compare two runs. Every query is a `SideQuery`, and side 2 is their `union`."""
+    runs, confidence = (a.present.cells, b.present.cells), options.confidence
+    reported = a.present.subset.source, b.present.subset.source
     counts_a, counts_b, union_counts = yield from gather_rounds(
-        route_queries(_UNION_SIDE, _count_ids(union, columns)) for columns in (*runs, union)
+        route_queries(_UNION_SIDE, _count_ids(union, columns)) for columns in (*reported, union)
     )
     common_id_count, common_test_count = (counts_a + counts_b - union_counts).tolist()
-    confidence = options.confidence
-    pairs = yield from _list_fit_pairs(union, runs, [fit_a, fit_b], options)
+    pairs = yield from _list_fit_pairs(union, [a.present, b.present], options)
     tasks = (_compute_pair_covariance(union, runs, pair, confidence) for pair in pairs)
     covariance = min((yield from route_queries(_UNION_SIDE, gather_rounds(tasks))))
-    difference = fit_a.moments.mean - fit_b.moments.mean
-    a, b = compute_margins(fit_a, confidence), compute_margins(fit_b, confidence)
-    correlation = 0.0
-    if covariance and a.half_width and b.half_width:
-        critical_value = compute_critical_value(confidence)
-        ratio = critical_value * critical_value * covariance / a.half_width
-        correlation = max(-1.0, min(1.0, ratio / b.half_width))
-    below = combine_margins(a.below, b.above, correlation)
-    above = combine_margins(a.above, b.below, correlation)
-    interval = build_interval(difference, Margins(below, above), confidence)
+    estimates = [compute_estimate(run.headline.fit, confidence) for run in (a, b)]
+    subtract = partial(_subtract_estimates, [a.present.fit, b.present.fit], covariance)
+    difference, correlation = subtract(*estimates)
+    ends_a, ends_b = (
+        run.imputed_estimates or (estimate, estimate)
+        for run, estimate in zip((a, b), estimates, strict=True)
+    )
+    imputed = [subtract(ends_a[n], ends_b[1 - n])[0] for n in (0, 1)]
     only_a, only_b = (int(counts[1]) - common_test_count for counts in (counts_a, counts_b))
     omitted: list[OmittedTests | None] = [None, None]
     for side, (count, other_fit) in enumerate([(only_b, pairs[-1][1]), (only_a, pairs[0][0])]):
-        if count:
-            share = yield from route_queries(
-                _UNION_SIDE, _bound_omitted_share(union, runs[side], runs[1 - side], other_fit)
-            )
+        own, other = reported[side], runs[1 - side]
+        if count and not _has_planned_tests_of(own, reported[1 - side]):
+            rounds = _bound_omitted_share(union, own, other, other_fit)
+            share = yield from route_queries(_UNION_SIDE, rounds)
             omitted[side] = OmittedTests(count=count, share=share)
     return Comparison(
-        a=result_a,
-        b=result_b,
-        difference=difference,
-        interval=interval,
-        verdict=get_verdict(interval),
+        a=a.result,
+        b=b.result,
+        difference=difference.estimate,
+        interval=difference.interval,
+        verdict=get_verdict(difference.interval),
         shared_evidence_count=common_id_count,
         correlation=correlation,
         test_counts=ComparedTestCounts(common=common_test_count, only_a=only_a, only_b=only_b),
         omitted_by_a=omitted[0],
         omitted_by_b=omitted[1],
+        distribution_free_interval=difference.distribution_free_interval,
+        filled_estimates=imputed if _has_imputed_estimates([a, b]) else [],
     )
+
+
+def _subtract_estimates(
+    fits: Sequence[Fit], covariance: float, a: MeanEstimate, b: MeanEstimate
+) -> tuple[FilledEstimate, float]:
+    """Return `a` minus `b`, and their correlation. `covariance` is that of the present `fits`."""
+    correlation, half_widths = 0.0, [item.margins[0].half_width for item in (a, b)]
+    if covariance and all(half_widths):
+        critical_value = compute_critical_value(a.confidence)
+        ratio = critical_value * critical_value * covariance / half_widths[0] / half_widths[1]
+        # The shift by imputation has a standard error of at most its size, and any correlation.
+        loss = critical_value * sum(
+            abs(item.estimate - fit.moments.mean) / half_width
+            for item, fit, half_width in zip((a, b), fits, half_widths, strict=True)
+        )
+        correlation = max(-1.0, min(0.0, ratio), min(1.0, ratio) - loss)
+    return a.subtract(b, correlation).build_filled_estimate(), correlation
+
+
+def _has_imputed_estimates(runs: Sequence[MeanRun]) -> bool:
+    """Return whether some run lacks scores, and each such run could impute them."""
+    return {bool(run.imputed_estimates) for run in runs if run.result.missing_scores} == {True}
+
+
+def _has_planned_tests_of(own: RecordColumns, other: RecordColumns) -> bool:
+    """Return whether the tests that only `other` reports are among the missing scores of `own`."""
+    planned = own.with_placeholders
+    return bool(planned and np.isin(other.test_set_hashes, planned.test_set_hashes).all())
 
 
 def _bound_omitted_share(
@@ -125,12 +150,13 @@ def _count_ids(union: RecordColumns, columns: RecordColumns) -> Rounds[Integers]
 
 
 def _list_fit_pairs(
-    union: RecordColumns, runs: Sequence[RecordColumns], fits: list[Fit], options: PoolingOptions
+    union: RecordColumns, fitted: Sequence[FittedRecords], options: PoolingOptions
 ) -> Rounds[list[list[Fit]]]:
     """Return fits in which both runs, and no name, choose which tied records stand for units.
 
     If there is a choice, each run leads one ranking, so that swapping the runs changes nothing.
     """
+    runs, fits = [item.cells for item in fitted], [item.fit for item in fitted]
     keys = [(run.estimates, run.precisions, run.sample_counts) for run in runs]
     sides = [
         side
@@ -152,7 +178,7 @@ def _list_fit_pairs(
         parts = np.split(ranks, [len(a.estimates)])
         for side in sides:
             task = fit_estimate(runs[side], options.select_side(side), parts[side != first])
-            pair[side] = yield from route_queries(side, task)
+            pair[side] = yield from route_queries(side, fitted[side].subset.route_queries(task))
         return pair
 
     return (yield from gather_rounds([fit_pair(0, 1), fit_pair(1, 0)])) if sides else [fits]

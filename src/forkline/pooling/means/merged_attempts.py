@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from forkline.pooling.means.declarations import list_paths
 from forkline.pooling.means.retries import compute_extreme_shifts
 from forkline.pooling.means.units import Units
 from forkline.pooling.numerics.arithmetic import are_discrete, find_group_extremes, sum_by_group
@@ -18,7 +19,7 @@ def bound_merged_attempts(columns: RecordColumns, units: Units, weights: Floats)
         return np.zeros(2)
     rows = units.records
     estimates, counts = columns.estimates[rows], columns.sample_counts[rows]
-    keys = columns.node_indexes[rows] * len(columns.estimates) + columns.evidence_set_indexes[rows]
+    keys = list_paths(columns)[rows] * len(columns.estimates) + columns.evidence_set_indexes[rows]
     _, groups, sizes = np.unique(keys, return_inverse=True, return_counts=True)
     lowest, highest = find_group_extremes(groups, estimates)
     _, values, tie_counts = np.unique(estimates, return_inverse=True, return_counts=True)

@@ -43,8 +43,8 @@ def list_recommendations(
         (
             "declare_evidence",
             attempt_share,
-            "Means on the same tests may be retries that keep earlier passes. Send per-test scores"
-            " with a list of repeats for each test.",
+            "Means on the same tests may be retries that keep earlier passes. Declare each"
+            " record's trial and retry.",
         ),
     ]
     candidates += [("fix_kinds", x, describe_kind_change(kind)) for kind, x in kind_shares.items()]

@@ -6,6 +6,7 @@ first attempt is not, but the records do not show which one that is.
 
 import numpy as np
 
+from forkline.pooling.means.declarations import list_paths, number_pairs, split_by_trial
 from forkline.pooling.means.units import Units
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
@@ -27,7 +28,7 @@ def bound_retries(columns: RecordColumns, units: Units, weights: Floats) -> Floa
 
     Attempts are the workers on one set of tests, and the records of one worker.
     """
-    sets = units.test_sets[units.rows]
+    sets = split_by_trial(columns, units.test_sets)[units.rows]
     shifts = _bound_groups(sets, sets, weights, units.estimates, np.ones(len(weights)))
     if len(rows := units.records) > len(units.rows):
         workers, shares = units.record_units, units.record_shares
@@ -46,7 +47,7 @@ def bound_carried_scores(columns: RecordColumns, units: Units, weights: Floats) 
     if len(rows := units.records) == len(units.rows):
         return np.zeros(2)
     sets, estimates = units.test_sets[rows], columns.estimates[rows]
-    _, groups = np.unique(columns.node_indexes[rows] * (sets.max() + 1) + sets, return_inverse=True)
+    groups = number_pairs(list_paths(columns)[rows], sets)
     weights = weights[units.record_units] * units.record_shares
     share = sum_ordered(weights * np.less(*find_group_extremes(groups, estimates)))
     ratio = (share - _MIN_REPEATED_SHARE) / (_FULL_REPEATED_SHARE - _MIN_REPEATED_SHARE)
@@ -80,7 +81,7 @@ def _bound_groups(
     value = compute_critical_value(_CONFIDENCE)
     if shift * shift <= value * value * variance:
         return shifts
-    _, repeats = np.unique(groups * (sets.max() + 1) + sets, return_inverse=True)
+    repeats = number_pairs(groups, sets)
     return np.maximum(shifts, compute_extreme_shifts(repeats, weights, estimates))
 
 

@@ -57,12 +57,17 @@ def select_score_model(columns: RecordColumns, bounds: tuple[float, ...] | None)
     return NamedModel("unbounded", None, is_graded=_are_grades(columns))
 
 
+def sum_squared_deviations(columns: RecordColumns) -> Floats:
+    """Return the sum over each record's scores that its precision implies."""
+    counts = columns.sample_counts.astype(np.float64)
+    return counts * (counts - 1) / columns.precisions * ~_find_derived_precisions(columns, 0.0)
+
+
 def _are_grades(columns: RecordColumns) -> bool:
     """Return whether each record's sum and sum of squares are those of grades from 0 to 1."""
     means, counts = columns.estimates, columns.sample_counts.astype(np.float64)
     totals = means * counts
-    deviations = counts * (counts - 1) / columns.precisions
-    squares = totals * means + deviations * ~_find_derived_precisions(columns, 0.0)
+    squares = totals * means + sum_squared_deviations(columns)
     # Grades that are all far below 1 may be costs in whole cents.
     return bool(
         (squares <= totals * (1 + _FORMULA_TOLERANCE)).all()
@@ -146,7 +151,7 @@ def _find_derived_precisions(columns: RecordColumns, scale_width: float) -> NDAr
     squared_widths = counts / (columns.precisions * rates * (1 - rates))
     is_derived = np.zeros(len(counts), np.bool_)
     for width in (np.maximum(1.0, np.abs(columns.estimates)), scale_width):
-        is_derived |= np.abs(np.square(width) / squared_widths - 1) < 1e-9
+        is_derived |= np.abs(np.square(width) - squared_widths) < 1e-9 * squared_widths
     return is_derived
 
 

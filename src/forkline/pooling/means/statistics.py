@@ -10,13 +10,15 @@ from forkline.pooling.means.attribution import (
     compute_variance_shares,
     find_limiting_factor,
 )
-from forkline.pooling.means.fit import Fit, fit_records
+from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.interval import (
     build_interval,
+    compute_estimate,
     compute_evidence_margins,
     compute_margins,
 )
 from forkline.pooling.means.recommendations import describe_kind_change
+from forkline.pooling.means.record_subsets import RecordSubset
 from forkline.pooling.means.views import FLAT_KIND
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
@@ -46,9 +48,11 @@ _SAME_WEIGHTS_TOLERANCE = 1e-10
 _MAX_UNREPORTED_SHARE = 0.36  # of the squared width; it makes the interval a quarter wider
 
 
-def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[Fit, Result]]:
-    """Pool at least one record into a provisional result without a run ID."""
-    fit, confidence = (yield from fit_records(columns, options)), options.confidence
+def build_result(
+    reported: RecordColumns, subset: RecordSubset, fit: Fit, options: MethodOptions
+) -> Rounds[Result]:
+    """Return the counts of the `reported` records, and the statistics of the `fit` of `subset`."""
+    columns, confidence = subset.columns, options.confidence
     disagreement = yield from _compute_disagreement(fit)
     estimate = fit.moments.mean
     evidence_margins = compute_evidence_margins(fit, confidence)
@@ -62,13 +66,15 @@ def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[F
     ratio = compute_critical_value(confidence) / margins.half_width if margins.half_width else 0.0
     warnings: dict[ResultWarning, bool] = {
         "unknown_spread": fit.score_variances.is_unknown,
-        "informative_branch_size": any(map(_has_informative_sizes, (fit, *fit.readings))),
+        "informative_branch_size": has_informative_sizes(fit),
         "unequal_repeats": compute_attempt_share(fit, 0.95) > _MAX_UNREPORTED_SHARE,
     }
-    return fit, msgspec.structs.replace(
-        build_empty_result(columns),
+    intervals = compute_estimate(fit, confidence).build_filled_estimate()
+    return msgspec.structs.replace(
+        build_empty_result(reported),
         estimate=estimate,
-        interval=build_interval(estimate, margins, confidence),
+        interval=intervals.interval,
+        distribution_free_interval=intervals.distribution_free_interval,
         evidence_interval=build_interval(estimate, evidence_margins, confidence),
         disagreement=disagreement,
         naive=NaiveEstimate(
@@ -82,10 +88,7 @@ def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[F
         score_range=fit.scale.bounds,
         warnings=tuple(name for name, applies in warnings.items() if applies),
         width_advice=_build_width_advice(fit),
-        worker_layout=(
-            _describe_workers(columns, options, fit) if columns.needs_worker_layout else None
-        ),
-        design=_describe_design(columns, options, fit),
+        design=_describe_design(reported, options, fit),
         sensitivity=_measure_sensitivity(fit, confidence),
     )
 
@@ -103,12 +106,19 @@ def _describe_design(columns: RecordColumns, options: MethodOptions, fit: Fit) -
     )
 
 
-def _describe_workers(columns: RecordColumns, options: MethodOptions, fit: Fit) -> WorkerLayout:
-    """A worker on evidence of its own has no discount."""
-    sizes, discounts = fit.units.sample_counts, fit.design.discounts
+def describe_workers(
+    reported: RecordColumns, columns: RecordColumns, fit: Fit, options: MethodOptions
+) -> WorkerLayout:
+    """Describe the `fit` of `columns`. A worker on evidence of its own would have no discount."""
+    sizes, discounts, rows = fit.units.sample_counts, fit.design.discounts, fit.units.rows
     # Further workers can change weights by precision into weights by count.
     weights = np.maximum(fit.moments.weights, normalize_weights(discounts * sizes))
-    return build_layout(columns, options, float((weights / discounts).max()), float(weights.max()))
+    own_weights, workers = weights / discounts, columns.worker_indexes[rows]
+    if columns.trial_indexes.max() >= 0:  # A worker then has a unit for each of its cells.
+        record_weights = sum_by_group(rows, own_weights, len(columns.estimates))
+        own_weights = np.r_[own_weights, sum_worker_sizes(columns, record_weights)]
+        weights = sum_by_group(workers, weights)
+    return build_layout(reported, options, float(own_weights.max()), float(weights.max()))
 
 
 def _build_width_advice(fit: Fit) -> str | None:
@@ -116,10 +126,12 @@ def _build_width_advice(fit: Fit) -> str | None:
     return describe_kind_change(FLAT_KIND) if share > _MAX_UNREPORTED_SHARE else None
 
 
-def _has_informative_sizes(fit: Fit) -> bool:
+def has_informative_sizes(fit: Fit) -> bool:
+    """Return whether the sizes of the branches predict their means, in `fit` or a reading."""
     sizes = np.bincount(fit.design.branches).astype(np.float64)
     margin = compute_margins(fit, 0.95).half_width
-    return is_size_informative(sizes, fit.moments.branch_residuals, margin)
+    is_informative = is_size_informative(sizes, fit.moments.branch_residuals, margin)
+    return is_informative or any(map(has_informative_sizes, fit.readings))
 
 
 def _measure_sensitivity(fit: Fit, confidence: float) -> Sensitivity:

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from forkline.pooling.means.covariance import build_view
+from forkline.pooling.means.declarations import list_paths
+from forkline.pooling.means.record_subsets import renumber_indexes
 from forkline.pooling.numerics.arithmetic import (
     are_discrete,
     has_ties,
@@ -43,7 +45,7 @@ def list_worker_identities(columns: RecordColumns) -> list[Integers]:
     An ID under several lineages is a re-execution, or is unique only within a fork. It is the
     latter if the IDs of most records recur under other lineages, with other tests.
     """
-    workers, paths = columns.worker_indexes, columns.node_indexes
+    workers, paths = columns.worker_indexes, list_paths(columns)
     rows = select_one_row(workers, np.arange(len(workers)))[workers]
     has_other_path, has_other_tests = (
         np.bincount(workers, keys != keys[rows])[workers] > 0
@@ -61,7 +63,7 @@ def find_batches(columns: RecordColumns) -> Rounds[Integers | None]:
     Records of one path with other tests or other shared IDs may be further work, and no
     re-executions. Equal estimates are a re-execution, unless discrete scores can tie by chance.
     """
-    paths, sets = columns.node_indexes, columns.evidence_set_indexes
+    paths, sets = list_paths(columns), columns.evidence_set_indexes
     rows, repeats = np.arange(len(paths)), np.flatnonzero(np.bincount(paths)[paths] > 1)
     first_rows = select_one_row(paths, rows)[paths]
     if (sets == sets[first_rows]).all():
@@ -98,8 +100,7 @@ def build_units(
     with other workers stands for its worker, and among equals the one with the most samples, and
     then the one in the largest branch.
     """
-    workers = columns.worker_indexes[records]
-    workers = (np.cumsum(np.bincount(workers) > 0) - 1)[workers]
+    workers = renumber_indexes(columns.worker_indexes[records])
     sample_counts = columns.sample_counts[records].astype(np.float64)
     shares = sample_counts / sum_by_group(workers, sample_counts)[workers]
     rows, is_repeated = select_one_row(workers, records), np.bincount(workers)[workers] > 1

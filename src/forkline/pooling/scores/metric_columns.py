@@ -76,6 +76,11 @@ class MetricColumn:
         has_score = self.summaries[:, score_index.SCORE_COUNT] > 0
         return int(self.max_repeat_counts[has_score].min(initial=MAX_REPEATS))
 
+    def count_incomplete_repeats(self) -> int:
+        """Return the scores that the tests with a score lack, by their record's longest list."""
+        score_count = int(self.summaries[:, score_index.SCORE_COUNT].sum())
+        return int((self.test_counts * self.max_repeat_counts).sum()) - score_count
+
     def compute_estimates(self, first_only: bool = False) -> Array:
         """Return each record's mean over its tests' means, or over their first scores."""
         totals = self._select_moments(first_only)[:, 0]

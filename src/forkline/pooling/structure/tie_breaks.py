@@ -214,6 +214,8 @@ class TieBreaker:
             keys = columns.estimates, columns.precisions, columns.sample_counts
             overlaps = EvidenceOverlaps(columns, np.arange(len(columns.estimates)))
             paths = link_paths(columns.node_indexes, columns.node_parents)
-            edges = paths, link_groups(columns.worker_indexes, 1)
+            edges = [paths, link_groups(columns.worker_indexes, 1)]
+            if columns.trial_indexes.max() >= 0:
+                edges.append(link_groups(columns.trial_indexes, 2))
             self._ranks = yield from rank_records(keys, overlaps, edges)
         return self._ranks

@@ -1,0 +1,171 @@
+"""Finds the tests that lack a score in a run of means, and completes the run with a given score.
+
+A test lacks a score if its record names it without one, or if the roster plans it and no record of
+its owner reports it. The owner of a placeholder is its trial, or else its worker.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.means.covariance import build_view
+from forkline.pooling.means.declarations import number_pairs
+from forkline.pooling.means.record_subsets import RecordSubset
+from forkline.pooling.means.score_model import NamedModel, sum_squared_deviations
+from forkline.pooling.numerics.arithmetic import sum_by_group
+from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.records.record_layout import TEST_CASE_MASK
+from forkline.records.score_summary import compute_precision
+
+
+@dataclass(frozen=True)
+class ReportedMeans:
+    """The input of the method. The arrays have an element for each record."""
+
+    columns: RecordColumns  # a record whose scores are all null has the sample count 0
+    missing_test_counts: Integers  # tests that the record names without any score
+    missing_score_count: int = 0  # as `MissingScores.count`, without the roster
+    has_incomplete_repeats: bool = False  # some test has both a score and a missing one
+
+
+@dataclass
+class IncompleteRun:
+    """The records and the placeholders of a run. The arrays have an element for each."""
+
+    columns: RecordColumns
+    is_counted: Array
+    means: Floats  # this and the next two are of the present scores
+    sample_counts: Floats
+    squared_deviations: Floats
+    present_test_counts: Floats
+    missing_test_counts: Floats
+    missing_score_count: int
+    has_known_weights: bool  # if False, the arrays omit some missing scores
+    has_episodes: bool  # every record is one sample, which covers all of its tests
+
+    def impute_scores(self, score: float, scale: NamedModel) -> RecordSubset:
+        """Return the counted records, as they would be if every missing score were `score`."""
+        is_present = self.is_counted & (self.present_test_counts > 0)
+        samples_per_test = self.sample_counts / np.where(is_present, self.present_test_counts, 1)
+        samples_per_test[~is_present] = samples_per_test[is_present].max()
+        rows = np.flatnonzero(self.is_counted & (self.missing_test_counts > 0))
+        test_counts = (self.present_test_counts + self.missing_test_counts)[rows]
+        shares, means = self.missing_test_counts[rows] / test_counts, self.means[rows]
+        counts = np.where(self.has_episodes, 1, np.rint(test_counts * samples_per_test[rows]))
+        squares = counts * shares * (1 - shares) * np.square(means - score)
+        squares = (squares + self.squared_deviations[rows]) * (counts > 1)
+        means = np.where(shares < 1, means + shares * (score - means), score)
+        is_pass_fail = scale.is_binomial and scale.bounds == (0, 1) and score in (0, 1)
+        moments = zip(counts.tolist(), (counts * means).tolist(), squares.tolist(), strict=True)
+        columns = replace(
+            self.columns,
+            estimates=self.columns.estimates.copy(),
+            precisions=self.columns.precisions.copy(),
+            sample_counts=self.columns.sample_counts.copy(),
+        )
+        columns.estimates[rows], columns.sample_counts[rows] = means, counts
+        columns.precisions[rows] = [
+            compute_precision(count, total, square, square and np.inf, is_pass_fail, scale.width)
+            for count, total, square in moments
+        ]
+        return RecordSubset(columns, np.flatnonzero(self.is_counted))
+
+    def add_placeholders(
+        self, owners: Integers, missing_cells: Integers, repeats: Integers
+    ) -> None:
+        """Count the placeholders of `owners` that no record with the same tests replaces.
+
+        A placeholder that is reported in part takes the scores of those records, and replaces
+        them, so that it has the weight that the complete record would have.
+
+        Args:
+            owners: The trial or the worker of each row, or -1.
+            missing_cells: For a placeholder, the number of cells that its owner lacks.
+            repeats: For a placeholder, its number of cells for each test.
+        """
+        columns, row_count = self.columns, len(owners)
+        is_placeholder, sets = columns.is_placeholder, columns.test_set_indexes
+        if not (is_planned := is_placeholder & (owners >= 0) & (missing_cells > 0)).any():
+            return
+        cells, owners = number_pairs(owners, sets), owners + 1
+        expected_cells = np.zeros(row_count + 1, np.int64)
+        expected_cells[owners[is_planned]] = missing_cells[is_planned]
+        is_open = is_planned & ~np.isin(cells, cells[~is_placeholder])
+        is_part = self.is_counted & ~is_placeholder & (expected_cells[owners] > 0)
+        is_part &= ~np.isin(cells, cells[is_planned])
+        # A part belongs to the only open placeholder of its owner, or else of its worker.
+        has_several = np.bincount(owners, is_open)[owners] > 1
+        groups = number_pairs(owners, np.where(has_several, columns.worker_indexes, -1))
+        open_counts = np.bincount(groups, is_open)[groups]
+        self.has_known_weights &= bool((open_counts[is_part] == 1).all())
+        replicates = number_pairs(groups, sets)
+        part_weights = is_part / np.maximum(1, np.bincount(replicates, is_part))[replicates]
+
+        def sum_parts(values: Floats) -> Floats:
+            return sum_by_group(groups, part_weights * values)[groups]
+
+        sample_counts = sum_parts(self.sample_counts)
+        means = sum_parts(self.sample_counts * self.means) / np.maximum(1e-9, sample_counts)
+        squares = self.squared_deviations + self.sample_counts * np.square(self.means - means)
+        present_counts = np.rint(sum_parts(self.present_test_counts))
+        missing_counts = (
+            np.maximum(0, columns.view_sizes[TEST_CASE_MASK] - present_counts) * is_open
+        )
+        # If parts overlap or have unplanned tests, they seem to lack less than their owner does.
+        found_cells = sum_by_group(owners, missing_counts * repeats, row_count + 1)
+        self.has_known_weights &= bool((found_cells >= expected_cells).all())
+        self.missing_score_count += int(expected_cells.sum())
+        is_incomplete = missing_counts > 0
+        for target, values in (
+            (self.squared_deviations, sum_parts(squares)),
+            (self.means, means),
+            (self.sample_counts, sample_counts),
+            (self.present_test_counts, present_counts),
+            (self.missing_test_counts, missing_counts),
+        ):
+            target[is_incomplete] = values[is_incomplete]
+        self.is_counted &= ~(is_part & (np.bincount(groups, is_incomplete)[groups] > 0))
+        self.is_counted |= is_incomplete
+
+
+def find_missing_scores(reported: ReportedMeans, counted_rows: Integers) -> IncompleteRun | None:
+    """Return the run of `counted_rows` and the roster, or None if it lacks no score."""
+    columns, planned = reported.columns, reported.columns.with_placeholders
+    if not (planned or reported.missing_score_count):
+        return None
+    planned = planned or columns
+    rows, has_episodes = np.arange(len(columns.estimates)), columns.sample_counts.max() == 1
+    test_counts = build_view(columns, TEST_CASE_MASK, rows).sizes - reported.missing_test_counts
+
+    def expand_column(values: Array) -> Array:
+        expanded = np.zeros(len(planned.estimates), values.dtype)
+        expanded[~planned.is_placeholder] = values
+        return expanded
+
+    run = IncompleteRun(
+        columns=replace(
+            planned,
+            estimates=expand_column(columns.estimates),
+            precisions=expand_column(columns.precisions),
+            sample_counts=expand_column(columns.sample_counts),
+        ),
+        is_counted=expand_column(np.bincount(counted_rows, minlength=len(rows)) > 0),
+        means=expand_column(columns.estimates),
+        sample_counts=expand_column(columns.sample_counts.astype(np.float64)),
+        squared_deviations=expand_column(sum_squared_deviations(columns)),
+        present_test_counts=expand_column(
+            test_counts if has_episodes else np.minimum(test_counts, columns.sample_counts)
+        ),
+        missing_test_counts=expand_column(reported.missing_test_counts.astype(np.float64)),
+        missing_score_count=reported.missing_score_count,
+        has_known_weights=not reported.has_incomplete_repeats,
+        has_episodes=has_episodes,
+    )
+    if planned.count_missing_cells:
+        counts, trials = planned.count_missing_cells(), planned.trial_indexes
+        run.add_placeholders(trials, *counts)
+        is_trial_entry = planned.is_placeholder & (trials >= 0)
+        run.add_placeholders(np.where(is_trial_entry, -1, planned.worker_indexes), *counts)
+    is_complete = run.has_known_weights and not run.missing_test_counts[run.is_counted].any()
+    return None if is_complete else run

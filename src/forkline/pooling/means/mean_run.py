@@ -1,0 +1,130 @@
+"""Chooses the record sets that are fitted: the counted records, and those with imputed scores."""
+
+from dataclasses import dataclass, replace
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+
+from forkline.pooling.means.declarations import assign_cells, select_lowest_retries
+from forkline.pooling.means.fit import Fit, fit_records
+from forkline.pooling.means.imputation import ReportedMeans, find_missing_scores
+from forkline.pooling.means.interval import MeanEstimate, compute_estimate
+from forkline.pooling.means.record_subsets import RecordSubset
+from forkline.pooling.means.statistics import (
+    build_result,
+    describe_workers,
+    has_informative_sizes,
+)
+from forkline.pooling.queries import (
+    PlannedEvidenceQuery,
+    RecordColumns,
+    Rounds,
+    gather_rounds,
+    map_queries,
+)
+from forkline.results import MissingScores, Result
+from forkline.schema import MethodOptions
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class FittedRecords:
+    """A fit whose rows are those of `subset`."""
+
+    subset: RecordSubset
+    cells: RecordColumns  # `subset.columns` after `assign_cells`
+    fit: Fit
+
+
+@dataclass(frozen=True)
+class MeanRun:
+    """A run that is pooled as means."""
+
+    present: FittedRecords  # the reported records that count
+    headline: FittedRecords  # the same, unless `missing_score` is a number
+    result: Result
+    imputed_estimates: tuple[MeanEstimate, ...] = ()  # as `Result.filled_estimates`
+
+
+def route_run_queries(subset: RecordSubset, rounds: Rounds[T]) -> Rounds[T]:
+    """Answer `rounds` about a subset of a run's records, or of its records and placeholders."""
+    rounds = subset.route_queries(rounds)
+    if subset.source.is_placeholder.any():
+        return map_queries(PlannedEvidenceQuery, rounds)
+    return rounds
+
+
+def pool_means(reported: ReportedMeans, options: MethodOptions, metric: str) -> Rounds[MeanRun]:
+    """Pool at least one record with a score into a provisional result without a run ID.
+
+    If a missing score has no known weight, the result has `missing_scores` without a share,
+    whatever `missing_score` is.
+    """
+    columns, missing_score = reported.columns, options.get_missing_score(metric)
+    has_score = columns.sample_counts > 0
+    rows = np.flatnonzero(has_score | (missing_score != "random"))
+    rows = yield from select_lowest_retries(columns, rows)
+    if not len(present_rows := rows[has_score[rows]]):  # Every first attempt is null.
+        present_rows = yield from select_lowest_retries(columns, np.flatnonzero(has_score))
+    present = yield from _fit_subset(RecordSubset(columns, present_rows), options)
+    incomplete, scale = find_missing_scores(reported, rows), present.fit.scale
+    if not incomplete:
+        return (yield from _build_run(columns, present, present, options))
+    if incomplete.has_known_weights and not isinstance(missing_score, str):
+        headline = yield from _fit_subset(incomplete.impute_scores(missing_score, scale), options)
+        return (yield from _build_run(columns, present, headline, options))
+    run = yield from _build_run(columns, present, present, options)
+    missing = MissingScores(count=incomplete.missing_score_count)
+    if not (incomplete.has_known_weights and scale.bounds):
+        return replace(run, result=msgspec.structs.replace(run.result, missing_scores=missing))
+    imputed = yield from gather_rounds(
+        _fit_subset(incomplete.impute_scores(end, scale), options) for end in scale.bounds
+    )
+    return _add_imputed_fits(run, missing, [item.fit for item in imputed], options.confidence)
+
+
+def _fit_subset(subset: RecordSubset, options: MethodOptions) -> Rounds[FittedRecords]:
+    cells = assign_cells(subset.columns, options.branch_depth)
+    fit = yield from route_run_queries(subset, fit_records(cells, options))
+    return FittedRecords(subset, cells, fit)
+
+
+def _build_run(
+    columns: RecordColumns, present: FittedRecords, headline: FittedRecords, options: MethodOptions
+) -> Rounds[MeanRun]:
+    subset, fit = headline.subset, headline.fit
+    result = yield from route_run_queries(subset, build_result(columns, subset, fit, options))
+    if columns.needs_worker_layout:
+        layout = describe_workers(columns, subset.columns, fit, options)
+        result = msgspec.structs.replace(result, worker_layout=layout)
+    return MeanRun(present, headline, result)
+
+
+def _add_imputed_fits(
+    run: MeanRun, missing: MissingScores, fits: list[Fit], confidence: float
+) -> MeanRun:
+    """Return `run` with the `fits` of its missing scores at the lowest and the highest score."""
+    scale, (low, high) = run.present.fit.scale, (fit.moments.mean for fit in fits)
+    assert scale.bounds
+    share = min(1.0, max(0.0, (high - low) / scale.width))
+    present = compute_estimate(run.present.fit, confidence)
+    # A placeholder names no prompt or model, so the effects of those show only in `present`.
+    estimates = tuple(
+        compute_estimate(fit, confidence).cover_margins(present, 1 - share, scale.bounds)
+        for fit in fits
+    )
+    present_mean = present.estimate
+    if share < 1:
+        present_mean = sorted([*scale.bounds, (low - share * scale.bounds[0]) / (1 - share)])[1]
+    warnings = run.result.warnings
+    if not any(map(has_informative_sizes, fits)):  # Missing workers shrink the forks that fail.
+        warnings = tuple(name for name in warnings if name != "informative_branch_size")
+    result = msgspec.structs.replace(
+        run.result,
+        warnings=warnings,
+        missing_scores=msgspec.structs.replace(missing, share=share, present_mean=present_mean),
+        filled_estimates=tuple(item.build_filled_estimate() for item in estimates),
+    )
+    return replace(run, result=result, imputed_estimates=estimates)

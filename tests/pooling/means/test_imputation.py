@@ -1,0 +1,161 @@
+"""Rosters, nulls and `missing_score` in runs that are pooled as means."""
+
+import numpy as np
+import pytest
+
+import forkline
+from forkline.errors import InvalidRequestError, RunIncompleteError
+from forkline.pooling.methods import compute_explanation, compute_result
+from forkline.pooling.pool import LocalReduction, encode_records
+from forkline.records.placeholders import ValidRoster
+from forkline.schema import PoolingOptions
+from tests.pooling.means.builders import RecordDict, list_figures, summarize_shard
+
+PASSES = np.random.default_rng(0).random((20, 50)) < 0.8
+PASSES[:2], PASSES[2:5, 30:] = False, False
+OWNERS = [("worker_id",), ("trial",), ("trial", "worker_id")]
+
+
+def build_shards(passes: np.ndarray = PASSES, owner: tuple[str, ...] = ()) -> list[RecordDict]:
+    """A trial that the roster does not pair with workers has one shard."""
+    trials = [None if "trial" not in owner else f"t{n * (len(owner) == 1)}" for n in range(20)]
+    return [summarize_shard(n, row, trial=trials[n]) for n, row in enumerate(passes)]
+
+
+def build_roster(records: list[RecordDict], owner: tuple[str, ...] = OWNERS[0]) -> list[dict]:
+    return [
+        {"tests": record["evidence"]["test_case"]} | {name: record[name] for name in owner}
+        for record in records
+    ]
+
+
+def omit_failures(owner: tuple[str, ...] = ()) -> list[RecordDict]:
+    """Two workers are missing, and three omit their last tests."""
+    return build_shards(PASSES[:, :30], owner)[2:5] + build_shards(PASSES, owner)[5:]
+
+
+@pytest.mark.parametrize("owner", OWNERS, ids="-".join)
+def test_lowest_estimate_is_that_of_the_run_with_its_omitted_failures(owner: tuple) -> None:
+    complete = build_shards(owner=owner)
+    roster, expected = build_roster(complete, owner), list_figures(forkline.pool(complete))
+
+    result = forkline.pool(omit_failures(owner), roster=roster)
+    with_zeros = forkline.pool(omit_failures(owner), roster=roster, missing_score=0)
+
+    assert list_figures(result.filled_estimates[0]) == pytest.approx(expected)
+    assert (result.missing_scores.count, result.missing_scores.share) == (160, pytest.approx(0.16))
+    assert list_figures(with_zeros) == pytest.approx(expected)
+    assert (with_zeros.missing_scores, with_zeros.record_count) == (None, 18)
+    assert list_figures(forkline.pool(complete, roster=roster)) == expected
+    assert forkline.pool(complete, roster=roster).missing_scores is None
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({"at_least": 0.5}, "pass"),
+        ({"at_least": 0.72}, "inconclusive"),
+        ({"at_least": 0.72, "missing_score": "random"}, "inconclusive"),
+        ({"at_least": 0.72, "missing_score": "random", "max_missing_share": 0.2}, "pass"),
+        ({"at_least": 0.82, "missing_score": 0}, "fail"),
+    ],
+    ids=str,
+)
+def test_gate_imputes_the_roster(options: dict, expected: str) -> None:
+    report = forkline.evaluate_gate(omit_failures(), roster=build_roster(build_shards()), **options)
+
+    assert report.decision == expected
+
+
+@pytest.mark.parametrize("missing_score", ["unknown", 0])
+@pytest.mark.parametrize(("baseline_rate", "expected"), [(0.7, "inconclusive"), (0.4, "a_higher")])
+def test_comparison_imputes_the_roster(baseline_rate, expected, missing_score) -> None:
+    baseline = build_shards(np.random.default_rng(1).random((20, 50)) < baseline_rate)
+    options = {"roster": build_roster(baseline), "missing_score": missing_score}
+
+    assert forkline.compare(omit_failures(), baseline, **options).verdict == expected
+
+
+def test_omitted_private_tests_have_their_planned_weight() -> None:
+    records = [summarize_shard(0, np.arange(50) > n % 5, worker_id=f"w{n}") for n in range(40)]
+    roster = build_roster([summarize_shard(0, np.ones(500)), *records[1:]])
+
+    assert forkline.pool(records, roster=roster).missing_scores.share > 0.8
+
+
+@pytest.mark.parametrize("sample_count", [1, 400])
+def test_missing_worker_has_the_sample_count_of_the_reported_ones(sample_count: int) -> None:
+    records = [record | {"sample_count": sample_count} for record in build_shards()]
+
+    result = forkline.pool(records[2:], roster=build_roster(records), score_range=(0, 1))
+
+    assert result.missing_scores.share == pytest.approx(0.1)
+
+
+def build_scored_shard(shard: int, scores: list, **fields: object) -> RecordDict:
+    scores_by_test = {f"t{50 * shard + index}": score for index, score in enumerate(scores)}
+    return {"worker_id": f"w{shard}", "scores": scores_by_test, **fields}
+
+
+def test_nulls_and_unscored_tests_beside_means_are_imputed() -> None:
+    records, expected = build_shards(), list_figures(forkline.pool(build_shards()))
+    records[0] = build_scored_shard(0, [None] * 50)
+    records[2] = build_scored_shard(2, PASSES[2, :30].tolist() + [None] * 20)
+    records[3] = omit_failures()[1] | {"evidence": records[3]["evidence"]}
+
+    result = forkline.pool(records)
+
+    assert (result.missing_scores.count, result.missing_scores.share) == (90, pytest.approx(0.09))
+    assert list_figures(result.filled_estimates[0]) == pytest.approx(expected)
+    assert list_figures(forkline.explain(records, missing_score=0).result) == pytest.approx(
+        expected
+    )
+
+
+@pytest.mark.parametrize(("missing_score", "expected"), [("unknown", 50), ("random", None)])
+def test_retry_replaces_only_random_nulls(missing_score: str, expected: int | None) -> None:
+    records = [build_scored_shard(0, [None] * 50), *(r | {"retry": 1} for r in build_shards())]
+
+    missing = forkline.pool(records, missing_score=missing_score).missing_scores
+
+    assert (missing and missing.count) == expected
+
+
+@pytest.mark.parametrize(("repeats", "expected"), [("unknown", 0.25), ("planned", 0.375)])
+def test_only_planned_repeats_all_count(repeats: str, expected: float) -> None:
+    records = [build_scored_shard(0, [[0, 1], [0]]), summarize_shard(1, [0, 1])]
+
+    assert forkline.pool(records, repeats=repeats).estimate == expected
+
+
+@pytest.mark.parametrize(
+    ("records", "roster"),
+    [
+        ([build_scored_shard(0, [[1, None]] * 50), *build_shards()[5:]], None),
+        (  # The parts overlap, so their sizes do not show what the trial lacks.
+            [summarize_shard(0, PASSES[9, :n], worker_id=f"w{n}", trial="a") for n in (30, 40)],
+            [{"trial": "a", "tests": [f"t{index}" for index in range(50)]}],
+        ),
+    ],
+)
+def test_missing_scores_of_unknown_weight_are_refused_and_sealable(records, roster) -> None:
+    options = PoolingOptions(missing_score=0)
+    reduction = LocalReduction(encode_records(records), roster=roster and ValidRoster(roster))
+
+    with pytest.raises(RunIncompleteError, match="weight in the estimate is unknown"):
+        forkline.evaluate_gate(records, roster=roster, at_least=0.1)
+    with pytest.raises(InvalidRequestError, match=r"missing_score needs the weight .* got 0 "):
+        forkline.pool(records, roster=roster, missing_score=0)
+    result = reduction.run_rounds(compute_result(reduction.columns, options))
+    assert (result.estimate, result.warnings) == (None, ("invalid_weights",))
+    assert reduction.run_rounds(compute_explanation(reduction.columns, options)).result == result
+
+
+def test_imputed_result_is_the_same_for_any_partition_count() -> None:
+    roster, results = ValidRoster(build_roster(build_shards())), []
+    for partition_count in 1, 4:
+        buffers = encode_records(omit_failures()[:: 1 if partition_count > 1 else -1])
+        reduction = LocalReduction(buffers, partition_count=partition_count, roster=roster)
+        results.append(reduction.run_rounds(compute_result(reduction.columns, PoolingOptions())))
+
+    assert results[0] == results[1]
