@@ -2,9 +2,9 @@
 
 import itertools
 from collections.abc import Hashable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from scipy import optimize, sparse
@@ -61,6 +61,7 @@ class Scenario:
     max_width_ratio: float = 1.3
     clone_jitter: float = 0.0  # standard deviation of a clone around its original
     score_range: tuple[float, float] | None = None  # as declared to the method
+    declarations: dict[str, Any] = field(default_factory=dict)  # further method options
     max_bias: float = np.inf  # of the estimate, in its standard errors
     expected_failure: str = ""  # why the coverage is known to be below its bound
 

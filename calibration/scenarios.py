@@ -1,7 +1,9 @@
 """Scenario families. Each entry builds its design on demand."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
+from functools import partial
+from typing import Any
 
 from calibration.designs import (
     REPOSITORY_SIZES,
@@ -32,7 +34,7 @@ from calibration.designs import (
 )
 from calibration.model import Scenario
 
-FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
+_BASE_FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
     "overlap": {
         "independent": lambda: Scenario(build_independent(200)),
         "shared_50_percent": lambda: Scenario(build_group(200, 25, 25)),
@@ -226,7 +228,9 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             build_shards([20] * 50, 0.03, 20),
             "gaussian",
             max_width_ratio=2.5,
-            expected_failure="workers with equal means give nearly the same records",
+        ),
+        "weak_costs_400_workers": lambda: Scenario(
+            build_shards([20] * 400, 0.01, 100), "gaussian", max_width_ratio=5.5
         ),
         "weak_costs_in_range": lambda: Scenario(
             build_shards([20] * 50, 0.03, 20),
@@ -404,4 +408,34 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
     },
 }
+# These scenarios meet their width bounds only with a declaration. The number applies without it.
+_INDEPENDENT, _SHARDS = {"precisions": "independent"}, {"branch_depth": 0}
+_DECLARATIONS: dict[str, tuple[dict[str, Any], float]] = {
+    "noisy_unequal_workers": (_INDEPENDENT, 2.8),
+    "precision_ratio_1e18": (_INDEPENDENT, 4e7),
+    "one_imprecise_worker": (_INDEPENDENT, 200),
+    "noisy_400_unequal": (_INDEPENDENT, 1.9),
+    "precision_ratio_100": (_INDEPENDENT, 2.9),
+    "groups_at_95": (_SHARDS, 2.1),
+    "40000_pass_rates": (_SHARDS, 2),
+}
+
+
+def _build_variant(build: Callable[[], Scenario], **changes: Any) -> Scenario:
+    return replace(build(), **changes)
+
+
+def _iterate_variants(
+    family: dict[str, Callable[[], Scenario]],
+) -> Iterator[tuple[str, Callable[[], Scenario]]]:
+    for name, build in family.items():
+        if name in _DECLARATIONS:
+            declarations, max_width_ratio = _DECLARATIONS[name]
+            yield name, partial(_build_variant, build, max_width_ratio=max_width_ratio)
+            yield f"{name}_declared", partial(_build_variant, build, declarations=declarations)
+        else:
+            yield name, build
+
+
+FAMILIES = {title: dict(_iterate_variants(family)) for title, family in _BASE_FAMILIES.items()}
 SCENARIOS = {name: build for family in FAMILIES.values() for name, build in family.items()}

@@ -75,7 +75,7 @@ def measure_scenario(
 ) -> list[Measurement]:
     """Return one measurement for each of `confidences`, all from the same trials."""
     indexed, rng = IndexedScenario(scenario), np.random.default_rng(seed)
-    options = PoolingOptions(score_range=scenario.score_range)
+    options = PoolingOptions(score_range=scenario.score_range, **scenario.declarations)
     bounds = np.empty((len(confidences), trial_count, 2))
     estimates = np.empty(trial_count)
     for trial in range(trial_count):

@@ -28,9 +28,16 @@ RECORD_COUNT_HEADER = "Forkline-Record-Count"  # a whole export has at least thi
 REQUEST_ID_HEADER = "Forkline-Request-Id"
 CLUSTER_ID_HEADER = "Forkline-Cluster-Id"
 # These options describe the workers of one run, so they never apply to the run it is compared with.
-SIDE_OPTION_NAMES = ("branch_depth", "fixed_kinds", "missing_score", "max_missing_share", "repeats")
+SIDE_OPTION_NAMES = (
+    "branch_depth",
+    "fixed_kinds",
+    "missing_score",
+    "max_missing_share",
+    "repeats",
+    "precisions",
+)
 # Those of them that do not change what is estimated, so two compared runs may declare other values.
-DESIGN_OPTION_NAMES = ("branch_depth", "max_missing_share", "repeats")
+DESIGN_OPTION_NAMES = ("branch_depth", "max_missing_share", "repeats", "precisions")
 
 _Name = Annotated[str, Meta(min_length=1, max_length=1024)]
 _Labels = Annotated[
@@ -75,6 +82,8 @@ class MethodOptions(
     stratify_by: _Name | None = None  # the tag whose values are fixed strata
     stratum_weights: _StratumWeights | None = None  # by value of that tag. None: equal weights
     weight_by: _Name | None = None  # the tag that holds each test's positive weight
+    # Of means. "independent": a worker's variance is unrelated to its expected score.
+    precisions: Literal["unknown", "independent"] | None = None
 
     def __post_init__(self) -> None:
         force_setattr(self, "fixed_kinds", tuple(sorted(set(self.fixed_kinds))))
@@ -131,6 +140,7 @@ class OptionArguments(TypedDict, total=False):
     stratify_by: str | None
     stratum_weights: Mapping[str, float] | None
     weight_by: str | None
+    precisions: str | None
 
 
 class PoolingOptions(MethodOptions, frozen=True, kw_only=True):

@@ -211,6 +211,13 @@ class MethodSelection:
     weight_by: Annotated[
         str | None, typer.Option(metavar="TAG", help="The tag or column with each test's weight.")
     ] = None
+    precisions: Annotated[
+        str | None,
+        typer.Option(
+            metavar="unknown|independent",
+            help="independent: the variance of a worker's mean is unrelated to its expected score.",
+        ),
+    ] = None
 
     def build_arguments(self, where: list[str] | None = None) -> dict[str, Any]:
         """Return the options that were given, as validated keyword arguments of `pool`."""

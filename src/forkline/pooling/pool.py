@@ -74,6 +74,8 @@ def pool(
         stratify_by: The tag whose values are fixed strata, such as `domain`.
         stratum_weights: The weight of each value of `stratify_by`; by default they are equal.
         weight_by: The tag that holds each test's positive weight.
+        precisions: "independent" if the variance of a worker's mean is unrelated to its expected
+            score. The interval then need not cover the mean that is weighted by sample count.
         where: The tag values of the tests to pool, such as `{"language": "go"}`.
 
     Raises:

@@ -27,6 +27,7 @@ class PoolingQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     stratify_by: str | None = None
     stratum_weights: str | None = None  # JSON
     weight_by: str | None = None
+    precisions: str | None = None
     where: tuple[str, ...] = ()  # each is NAME=VALUE or a JSON object
 
     def parse_overrides(self) -> dict[str, object]:

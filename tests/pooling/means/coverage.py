@@ -13,10 +13,12 @@ MIN_COVERAGE = 0.91  # three standard errors below 95%
 
 
 def measure_mean_coverage(
-    draw_result: Callable[[np.random.Generator], Result | Comparison], true_value: float
+    draw_result: Callable[[np.random.Generator], Result | Comparison],
+    true_value: float,
+    field: str = "interval",
 ) -> float:
     rng = np.random.default_rng(0)
-    intervals = [draw_result(rng).interval for _ in range(TRIAL_COUNT)]
+    intervals = [getattr(draw_result(rng), field) for _ in range(TRIAL_COUNT)]
     return float(np.mean([item.lower <= true_value <= item.upper for item in intervals]))
 
 

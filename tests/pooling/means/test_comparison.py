@@ -4,7 +4,13 @@ import numpy as np
 import pytest
 
 import forkline
-from tests.pooling.means.builders import RecordDict, build_record, get_half_width, list_ids
+from tests.pooling.means.builders import (
+    RecordDict,
+    build_record,
+    flatten_evidence,
+    get_half_width,
+    list_ids,
+)
 
 
 def build_paired_runs(correlation: float) -> list[list[RecordDict]]:
@@ -93,3 +99,24 @@ def test_run_does_not_differ_from_itself() -> None:
 def test_empty_run_is_an_error_that_names_it() -> None:
     with pytest.raises(forkline.InvalidRecordError, match="records_b must hold at least one"):
         forkline.compare([build_record("a", 0.5)], [])
+
+
+@pytest.mark.parametrize(("has_kinds", "expected"), [(False, "inconclusive"), (True, "a_higher")])
+def test_only_kinds_tell_observations_from_omitted_tests(has_kinds: bool, expected: str) -> None:
+    def build_side(pass_count: int, last_size: int, last_observations: list[str]) -> list[dict]:
+        shapes = [(40, []), *[(45, ["log"])] * 18, (last_size, last_observations)]
+        records = [
+            forkline.Record.from_scores(
+                [offset < pass_count for offset in range(size)],
+                {"test_case": tests, "observation": observations},
+                worker_id=f"w{index}",
+            ).to_dict()
+            for index, (size, observations) in enumerate(shapes)
+            for tests in [[f"t{(index * 10 + offset) % 200}" for offset in range(size)]]
+        ]
+        return records if has_kinds else list(map(flatten_evidence, records))
+
+    comparison = forkline.compare(build_side(38, 44, ["log"]), build_side(10, 45, []))
+
+    assert comparison.verdict == expected
+    assert has_kinds or "--allow-different-tests" in comparison.verdict_reason

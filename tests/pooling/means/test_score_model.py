@@ -15,6 +15,7 @@ from tests.pooling.means.builders import (
     get_half_width,
     list_ids,
 )
+from tests.pooling.means.coverage import summarize_rows
 
 SAMPLE_COUNT = 50
 PASS_COUNTS = (44, 46, 45, 47, 43, 48, 45, 42, 50, 41)
@@ -81,16 +82,18 @@ def test_epsilon_at_a_bound_is_not_a_precision(pass_counts: tuple[int, ...]) -> 
 def test_round_numbers_follow_a_shift(
     estimates: Sequence[float], precision: float, sample_count: int
 ) -> None:
-    original, shifted = (
+    original, shifted, further = (
         forkline.pool(
             build_record(f"w{index}", estimate + shift, precision, sample_count=sample_count)
             for index, estimate in enumerate(estimates)
         )
-        for shift in (0, 3)
+        for shift in (0, 3, 6)
     )
 
     assert shifted.score_model == original.score_model == "unbounded"
-    assert shifted.interval.upper - 3 == pytest.approx(original.interval.upper)
+    assert further.interval.upper - 3 == pytest.approx(shifted.interval.upper)
+    # Near 0, the scores may be costs with a long tail.
+    assert shifted.interval.upper - 3 <= original.interval.upper + 1e-9
 
 
 def summarize_shards(
@@ -119,7 +122,7 @@ def test_costs_give_the_same_interval_in_any_unit(scale: float) -> None:
 
     result, cents = (forkline.pool(summarize_shards(dollars * s, shards)) for s in (scale, 100))
 
-    assert (result.method, result.score_model) == ("forkline/4", "unbounded")
+    assert (result.method, result.score_model) == ("forkline/5", "unbounded")
     assert get_half_width(result) / scale == pytest.approx(get_half_width(cents) / 100, rel=1e-6)
     assert get_half_width(result) / scale == pytest.approx(Z_95 * stats.sem(dollars), rel=0.3)
 
@@ -243,3 +246,29 @@ def test_single_costs_in_a_declared_range_give_the_same_interval_in_any_unit() -
         return forkline.pool(records, score_range=bounds)
 
     assert get_half_width(pool_costs(1)) == pytest.approx(get_half_width(pool_costs(100)) / 100)
+
+
+@pytest.mark.parametrize("shape", [(500, 1), (10, 50)])
+def test_means_of_single_costs_give_the_same_interval_in_any_unit(shape: tuple[int, int]) -> None:
+    costs = np.random.default_rng(0).uniform(0.02, 0.05, shape)
+
+    dollars, cents = (forkline.pool(summarize_rows(costs * unit)) for unit in (1, 100))
+
+    assert get_half_width(dollars) == pytest.approx(get_half_width(cents) / 100, rel=1e-6)
+    assert get_half_width(dollars) >= 1.959 * dollars.distinct_evidence.standard_error
+
+
+@pytest.mark.parametrize(("mean", "count"), [(0.5, 30), (0.2, 400), (0.5, 100)])
+def test_mean_of_signed_scores_allows_for_costs_unless_declared(mean: float, count: int) -> None:
+    scores = stats.zscore(np.random.default_rng(0).normal(size=count)) + mean
+    records, margin = (
+        summarize_rows(scores[None]),
+        stats.sem(scores) * stats.t.ppf(0.975, count - 1),
+    )
+
+    undeclared, declared = forkline.pool(records), forkline.pool(records, score_range=(-4, 4))
+
+    assert undeclared.interval.lower <= mean - 0.999 * margin
+    assert undeclared.interval.upper >= mean + 1.4 * margin
+    assert declared.interval.upper < mean + 1.5 * margin
+    assert margin <= get_half_width(declared) < (1.25 if count > 30 else 1.5) * margin

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import forkline
-from tests.pooling.means.builders import build_record, get_half_width
+from tests.pooling.means.builders import build_record, get_half_width, summarize_shard
 
 SUITE = [f"test-{index}" for index in range(164)]
 
@@ -95,3 +95,30 @@ def test_record_of_private_tests_does_not_hide_its_workers_shared_tests(first_co
     result = forkline.pool(complete + first_attempts)
 
     assert get_half_width(result) >= 0.95 * get_half_width(forkline.pool(complete))
+
+
+@pytest.mark.parametrize(
+    ("fork_count", "shard_count", "clone_count"), [(3, 1, 3), (3, 5, 3), (3, 5, 1), (8, 5, 8)]
+)
+def test_clones_of_forks_whose_records_tie_by_chance_do_not_narrow_the_interval(
+    fork_count: int, shard_count: int, clone_count: int
+) -> None:
+    def build_forks(prefix: str, passes: np.ndarray) -> list:
+        return [
+            summarize_shard(shard, row, worker_id=f"{name}-{shard}", lineage=["root", name])
+            for fork, rows in enumerate(passes)
+            for shard, row in enumerate(rows)
+            for name in [f"{prefix}{fork}"]
+        ]
+
+    rng = np.random.default_rng(0)
+    for _ in range(10):
+        passes = (
+            rng.normal(rng.normal(0, 0.3, (fork_count, 1, 1)), 1, (fork_count, shard_count, 20)) > 0
+        )
+        originals = build_forks("fork", passes)
+
+        interval = forkline.pool(originals + build_forks("clone", passes[:clone_count])).interval
+
+        expected = forkline.pool(originals).interval
+        assert interval.lower - 1e-9 <= expected.lower < expected.upper <= interval.upper + 1e-9

@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
+import forkline
 from forkline import Record, pool
 from forkline.cli.result_views import list_warnings
+from tests.pooling.means.builders import flatten_evidence, get_half_width, summarize_private_scores
 from tests.pooling.scores.score_builders import get_width
 
 
@@ -33,3 +35,20 @@ def test_result_names_the_option_that_narrows_unequal_flat_lists(confidence):
 
 def test_flat_lists_that_add_no_width_have_no_advice():
     assert pool(draw_records(0)).width_advice is None
+
+
+@pytest.mark.parametrize("has_kinds", [False, True])
+def test_worker_that_lacks_a_common_id_adds_width_only_to_flat_lists(has_kinds: bool) -> None:
+    """In unequal flat lists, a private ID may be a setting that replaces the common one."""
+
+    def draw_record(index: int) -> dict:
+        observations = [f"{index}-{n}" for n in range(rng.integers(1, 6))] + ["cache"] * (index > 0)
+        record = summarize_private_scores(index, rng.random(20) < 0.7, [], observation=observations)
+        return record if has_kinds else flatten_evidence(record)
+
+    rng = np.random.default_rng(0)
+    results = [forkline.pool(map(draw_record, range(40))) for _ in range(20)]
+
+    assert (2 * np.median(list(map(get_half_width, results))) < 0.131) == has_kinds
+    assert sum(item.interval.lower < 0.7 < item.interval.upper for item in results) >= 17
+    assert any(item.width_advice for item in results) != has_kinds

@@ -22,7 +22,6 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.numerics.cluster_design import DOMINANT_WEIGHT, compute_cluster_design
-from forkline.pooling.numerics.group_spread import GroupSpread
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.branches import is_stray_count
 from forkline.records.record_layout import UNSPECIFIED_KIND_MASK
@@ -42,15 +41,15 @@ class Effect:
     degrees_of_freedom: float
     # The part of `observed` that the branch effect also counts, at its own degrees of freedom.
     repeated: float = 0.0
-    # The next two are set if the groups are disjoint.
-    spread: GroupSpread | None = None
+    # The next three are set if the groups are disjoint.
+    group_count: int = 0
+    square_sum: float = 0.0  # of the groups' weights
     own_variance: float = 0.0  # of the mean, if the groups shared no evidence and had no effects
 
     @property
-    def square_sum(self) -> float:
-        """The sum of the squared weights of the groups."""
-        assert self.spread
-        return sum_ordered(np.square(self.spread.weights))
+    def excess(self) -> float:
+        """The variance that neither the evidence nor the branches explain."""
+        return max(0.0, self.observed - self.expected - self.repeated)
 
     @property
     def is_evident(self) -> bool:
@@ -75,12 +74,12 @@ def measure_branch_effect(moments: Moments) -> Effect | None:
     leverages = np.square(weights) / divisors
     # The residual variance of a dominant branch is lost to cancellation. Omitting it is safe.
     null_variances = np.where(weights < DOMINANT_WEIGHT, moments.residual_variances, 0.0)
-    spread = GroupSpread(weights, moments.branch_residuals, leverages)
     return Effect(
-        observed=spread.variance,
+        observed=sum_ordered(leverages * np.square(moments.branch_residuals)),
         expected=sum_ordered(leverages * null_variances),
         degrees_of_freedom=degrees_of_freedom,
-        spread=spread,
+        group_count=len(weights),
+        square_sum=sum_ordered(np.square(weights)),
         own_variance=sum_ordered(np.square(weights) * moments.branch_variances),
     )
 

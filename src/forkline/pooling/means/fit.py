@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from forkline.pooling.means.cloned_branches import omit_cloned_branches
 from forkline.pooling.means.copies import list_readings
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.discount import compute_discounts
@@ -27,6 +28,7 @@ from forkline.pooling.means.score_model import (
     count_degrees_of_freedom,
     estimate_score_variances,
     estimate_variance_slope,
+    replace_derived_precisions,
     select_score_model,
 )
 from forkline.pooling.means.undeclared import Agreement, measure_agreement
@@ -37,6 +39,7 @@ from forkline.pooling.means.worker_sizes import EqualWorkers, fit_equal_workers
 from forkline.pooling.numerics.arithmetic import (
     compute_fixed_point_scale,
     compute_mean,
+    normalize_weights,
     sum_by_group,
     sum_ordered,
 )
@@ -81,7 +84,6 @@ class Fit:
     branch_effect: Effect | None
     sample_effect: Effect | None
     kind_effects: dict[str, KindEffects]
-    suspected_bias: float  # to be added to the estimate, if precisions depend on estimates
     variance_slope: float  # relative change of the variance per unit of score
     distinct_evidence: DistinctEvidence
     floor_error: float  # that of the distinct evidence of `units`
@@ -89,6 +91,7 @@ class Fit:
     siblings: SiblingFit | None  # the same from the root down, if weights may predict scores
     equal_workers: EqualWorkers | None  # if the workers' sample counts may predict their scores
     attempt_shifts: list[float]  # by which the mean may be lower and higher, given its attempts
+    count_weighted: "Fit | None"  # if the weights are by precision, and so may be biased
     readings: tuple["Fit", ...] = ()  # with other originals, workers or branches
     # By confidence, without the readings. A result needs them several times.
     cached_margins: dict[float, tuple[float, ...]] = field(default_factory=dict, init=False)
@@ -107,7 +110,11 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     # A clone that the estimate leaves out may have IDs of its own.
     sets, distinct_evidence = columns.test_set_indexes, fit.distinct_evidence
     if len(rows := np.flatnonzero(np.isin(sets, sets[fit.units.records]))) > len(fit.units.records):
-        distinct_evidence = yield from _count_distinct_evidence(columns, rows)
+        measured = replace_derived_precisions(columns, fit.scale, fit.score_variances)
+        distinct_evidence = yield from _count_distinct_evidence(measured, rows)
+    if subset := (yield from omit_cloned_branches(columns, fit.units, fit.design.branches)):
+        original = yield from subset.route_queries(fit_records(subset.columns, options))
+        readings += [replace(original, readings=()), *original.readings]
     return replace(fit, readings=tuple(readings), distinct_evidence=distinct_evidence)
 
 
@@ -147,7 +154,11 @@ def _fit_readings(
 
 
 def _fit_units(
-    columns: RecordColumns, units: Units, unit_nodes: Integers, options: MethodOptions
+    columns: RecordColumns,
+    units: Units,
+    unit_nodes: Integers,
+    options: MethodOptions,
+    is_by_count: bool = False,
 ) -> Rounds[Fit]:
     scale = select_score_model(columns, get_estimate_range(options.score_range, options.metric))
     masks = list_sample_masks(columns, units)
@@ -157,7 +168,12 @@ def _fit_units(
         columns, units, scale, discounts * units.sample_counts
     )
     variances = score_variances.used / units.sample_counts
-    weights, suspected_bias = choose_weights(units, variances, discounts)
+    by_count, count_weighted = normalize_weights(discounts * units.sample_counts), None
+    weights = by_count if is_by_count else choose_weights(units, variances, discounts)
+    # If every record is one sample, only the precisions say how much evidence each has.
+    is_declared = options.precisions == "independent" or units.sample_counts.max() < 2
+    if not is_declared and (weights != by_count).any():
+        count_weighted = yield from _fit_units(columns, units, unit_nodes, options, True)
 
     is_branch_node = np.bincount(unit_nodes) > 0
     branches = (np.cumsum(is_branch_node) - 1)[unit_nodes]
@@ -171,7 +187,9 @@ def _fit_units(
     leveled = yield from level_branches(design, moments)
     kinds = {kind: KIND_MASKS[kind] for kind in GROUPING_KINDS} | {FLAT_KIND: UNSPECIFIED_KIND_MASK}
     tasks: list[Rounds[Any]] = [
-        _count_distinct_evidence(columns, units.records),
+        _count_distinct_evidence(
+            replace_derived_precisions(columns, scale, score_variances), units.records
+        ),
         measure_sample_effect(design, leveled),
         *(
             measure_kind_effects(columns, mask, masks[0], design, leveled)
@@ -221,13 +239,13 @@ def _fit_units(
         branch_effect=branch_effect,
         sample_effect=sample_effect,
         kind_effects=dict(zip(kinds, kind_effects, strict=True)),
-        suspected_bias=suspected_bias,
         variance_slope=estimate_variance_slope(units, score_variances, weights),
         distinct_evidence=distinct_evidence,
         floor_error=distinct_evidence.standard_error,
         forks=forks,
         siblings=siblings,
         equal_workers=equal_workers,
+        count_weighted=count_weighted,
         attempt_shifts=np.maximum(
             bound_retries(columns, units, weights) + bound_merged_attempts(columns, units, weights),
             bound_carried_scores(columns, units, weights),

@@ -8,16 +8,16 @@ import numpy as np
 
 from forkline.pooling.differences import combine_margins
 from forkline.pooling.means.fit import Fit
+from forkline.pooling.means.skewed_effects import compute_pseudo_weight, compute_skewed_margins
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_inflation,
     compute_long_tail_extension,
+    compute_mean,
     sum_ordered,
 )
 from forkline.pooling.numerics.bounded_interval import (
-    EffectSize,
     compute_bounded_interval,
-    compute_skewed_margins,
 )
 from forkline.pooling.structure.fork_sizes import SiblingFit
 from forkline.results import FilledEstimate, Interval
@@ -28,7 +28,6 @@ _FLOOR_MARGIN = 1 + 1e-12
 _SHIFT_FACTOR = 1.5
 _MAX_RELATIVE_ERROR = 1.01  # of a mean of non-negative scores, with an allowance for rounding
 _MIN_SKEWNESS_UNIT_COUNT = 30
-_MAX_LIGHT_TAIL_VARIATION = 1.15  # exponential scores have a coefficient of variation of 1
 # The limit on the long-tail extension, in margins, falls with this slope to its minimum as the
 # coefficient of variation nears this multiple of the fourth root of the sample count.
 _EXTENSION_LIMIT_SLOPE, _MIN_EXTENSION_LIMIT, _OUTLIER_VARIATION = 7.5, 0.45, 1.6
@@ -142,7 +141,7 @@ def _compute_group_margins(fit: Fit, confidence: float) -> Margins:
     width, variance = fit.scale.width, fit.agreement.total_variance
     rate = min(1.0, max(0.0, (fit.leveled.mean - fit.scale.bounds[0]) / width))
     count = min(fit.score_variance / variance, *(1 / effect.square_sum for effect in effects))
-    variance += sum(max(0.0, x.observed - x.expected - x.repeated) for x in effects)
+    variance += sum(effect.excess for effect in effects)
     lower, upper = compute_bounded_interval(rate, variance / width / width, count, confidence)
     margins = Margins((rate - lower) * width, (upper - rate) * width)
     margins = _cover_shifted([(0.0, margins), (fit.leveled.mean - fit.moments.mean, margins)])
@@ -186,7 +185,11 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
         margin = value * math.sqrt(siblings.variance)
         alternatives.append((siblings.shift, Margins(max(below, margin), max(above, margin))))
     hull = _cover_shifted(alternatives)
-    return Margins(hull.below + fit.attempt_shifts[0], hull.above + fit.attempt_shifts[1])
+    hull = Margins(hull.below + fit.attempt_shifts[0], hull.above + fit.attempt_shifts[1])
+    if other := fit.count_weighted:
+        margins = _get_effect_margins(other, confidence)
+        return _cover_shifted([(0.0, hull), (other.moments.mean - mean, margins)])
+    return hull
 
 
 def compute_effect_terms(
@@ -226,27 +229,65 @@ def _compute_margins(
     fit: Fit, confidence: float, mean: float, variance: float, effect_term: float | None = None
 ) -> Margins:
     """Return the margins of the evidence alone if `effect_term` is None."""
-    effects = [] if effect_term is None else _list_effect_sizes(fit, variance)
-    has_branches, effect_term = effect_term is not None and fit.branch_effect, effect_term or 0.0
     value = compute_critical_value(confidence, fit.degrees_of_freedom)
-    floor = compute_critical_value(confidence) * fit.floor_error
-    floor *= _FLOOR_MARGIN
+    floor = compute_critical_value(confidence) * fit.floor_error * _FLOOR_MARGIN
+    total_variance = variance + (effect_term / (value * value) if effect_term and value else 0.0)
     if fit.scale.bounds:
-        count = fit.score_variance / variance
-        width = fit.scale.width
+        count, width, weight = fit.score_variance / variance, fit.scale.width, 1.0
         rate = min(1.0, max(0.0, (mean - fit.scale.bounds[0]) / width))
-        variance += effect_term / (value * value) if value else 0.0
-        weight = _compute_pseudo_weight(fit, count, rate) if has_branches else 1.0
+        pseudo_weight = 1.0 if effect_term is None else compute_pseudo_weight(fit, count, rate)
         lower, upper = compute_bounded_interval(
-            rate, variance / width / width, count, confidence, weight
+            rate, total_variance / width / width, count, confidence, pseudo_weight
         )
         below, above = (rate - lower) * width, (upper - rate) * width
         # The rest of the floor goes where the range has room for it.
         shortfall = max(0.0, 2 * floor - below - above)
         share = lower / (lower + 1 - upper) if lower + 1 - upper > 0 else rate
-        below, above = below + shortfall * share, above + shortfall * (1 - share)
-        skewed = compute_skewed_margins(rate, variance / width / width, count, confidence, effects)
-        return Margins(max(below, skewed[0] * width), max(above, skewed[1] * width))
+        margins = Margins(below + shortfall * share, above + shortfall * (1 - share))
+    else:
+        margins = _compute_unbounded_margins(fit, confidence, mean, variance, effect_term, floor)
+        width, weight = _infer_range(fit, mean)
+        rate = min(1.0, mean / width)
+    if effect_term is None or not weight:
+        return margins
+    skewed = compute_skewed_margins(fit, confidence, rate, total_variance / width / width, variance)
+    return Margins(
+        margins.below + weight * max(0.0, skewed[0] * width - margins.below),
+        margins.above + weight * max(0.0, skewed[1] * width - margins.above),
+    )
+
+
+def _may_be_non_negative(fit: Fit, mean: float) -> bool:
+    return bool(fit.degrees_of_freedom < math.inf and mean > 0 <= fit.units.estimates.min())
+
+
+def _infer_range(fit: Fit, mean: float) -> tuple[float, float]:
+    """Return the highest score of unbounded scores that may lie in a range from 0, and a weight.
+
+    That score is the least with which each unit can have its variance. The weight rises from 0 to
+    1 as the units' variances follow their means in the way that those of pass/fail scores do.
+    """
+    if not _may_be_non_negative(fit, mean):
+        return 1.0, 0.0
+    if fit.scale.is_graded:
+        return 1.0, 1.0
+    estimates, variances = fit.units.estimates, fit.score_variances
+    highest = float((estimates + variances.measured / np.where(estimates, estimates, mean)).max())
+    rate = min(1.0, mean / highest)
+    ratio = fit.variance_slope * mean * (1 - rate) / ((1 - 2 * rate) or 1.0)
+    return highest, min(1.0, max(2 * variances.ceiling_share, 2 * ratio - 0.5))
+
+
+def _compute_unbounded_margins(
+    fit: Fit,
+    confidence: float,
+    mean: float,
+    variance: float,
+    effect_term: float | None,
+    floor: float,
+) -> Margins:
+    has_effects, effect_term = effect_term is not None, effect_term or 0.0
+    value = compute_critical_value(confidence, fit.degrees_of_freedom)
     margin = max(floor, value * math.sqrt(variance))
     # As in Wilson's interval, a bound uses the variance that scores would have there:
     # distance^2 = reach^2 * (1 + slope * distance). The skewness is limited to sqrt(sample count).
@@ -257,58 +298,45 @@ def _compute_margins(
     extension = reach * (offset + math.sqrt(1 + offset * offset) - 1)
     if effect_term:
         margin = math.sqrt(margin * margin + effect_term)
-    shifts = (math.copysign(extension, fit.variance_slope), fit.suspected_bias, 0.0)
-    below, above = margin - min(shifts), margin + max(shifts)
-    if fit.degrees_of_freedom < math.inf and fit.units.estimates.min() >= 0 and mean > 0:
-        # Allow for an unseen 0, in the shortest range from 0 that can have this mean and variance.
-        highest, count = mean + fit.score_variance / mean, fit.score_variance / variance
-        rate, error = mean / highest, math.sqrt(variance) / highest
-        # Scores at a ceiling get the lower margin of passes, in which a branch may fail whole.
-        share = min(1.0, 2 * fit.score_variances.ceiling_share)
-        weight = _compute_pseudo_weight(fit, count, 1.0 if fit.score_variances.is_unknown else rate)
-        weight = 1 + share * (weight - 1) if has_branches else 1.0
-        lower, _ = compute_bounded_interval(rate, error * error, count, confidence, weight)
-        reach = (rate - lower) * highest
-        below = max(below, min(mean, math.sqrt(reach * reach + effect_term)))
-        if fit.scale.is_graded:  # Allow for an unseen 1.
-            reach = compute_bounded_interval(mean, variance, count, confidence)[1] - mean
-            above = max(above, math.sqrt(reach * reach + effect_term))
-            # As the effects grow, the margins rise to those of the range from 0 to 1.
-            variance += effect_term / (value * value) if value else 0.0
-            skewed = compute_skewed_margins(mean, variance, count, confidence, effects)
-            share = max((effect.share for effect in effects), default=0.0)
-            below += share * max(0.0, skewed[0] - below)
-            above += share * max(0.0, skewed[1] - above)
-        elif not _has_negative_scores(fit, mean, variance):
-            extension = _compute_tail_margin(fit, value * math.sqrt(variance), mean, count)
-            above = max(above, margin + extension)
+    below, above = (margin + extension * (sign * fit.variance_slope > 0) for sign in (-1, 1))
+    if not _may_be_non_negative(fit, mean):
+        return Margins(below, above)
+    # Allow for an unseen 0, in the shortest range from 0 that can have this mean and variance.
+    highest, count = mean + fit.score_variance / mean, fit.score_variance / variance
+    rate, error = mean / highest, math.sqrt(variance) / highest
+    # Scores at a ceiling get the lower margin of passes, in which a branch may fail whole.
+    share = min(1.0, 2 * fit.score_variances.ceiling_share) * has_effects
+    weight = compute_pseudo_weight(fit, count, 1.0 if fit.score_variances.is_unknown else rate)
+    weight = 1 + share * (weight - 1)
+    lower, _ = compute_bounded_interval(rate, error * error, count, confidence, weight)
+    # They also keep the floor that passes without a failure have at their derived precisions.
+    failure_rate = 0.5 / (compute_mean(fit.moments.weights, fit.units.sample_counts) + 1)
+    perfect_error = math.sqrt(failure_rate * (1 - failure_rate) / count)
+    lower = min(lower, 1 - share * 2 * compute_critical_value(confidence) * perfect_error)
+    reach = (rate - lower) * highest
+    below = max(below, min(mean, math.sqrt(reach * reach + effect_term)))
+    if fit.scale.is_graded:  # Allow for an unseen 1.
+        reach = compute_bounded_interval(mean, variance, count, confidence)[1] - mean
+        above = max(above, math.sqrt(reach * reach + effect_term))
+    elif not _has_negative_scores(fit, mean, variance):
+        extension = _compute_tail_margin(fit, confidence, value * math.sqrt(variance), mean, count)
+        above = max(above, margin + extension)
     return Margins(below, above)
 
 
-def _list_effect_sizes(fit: Fit, variance: float) -> list[EffectSize]:
-    """Return the effects of the branches and the settings, for the evidence's `variance`."""
-    factors = (effect for kind in fit.kind_effects.values() for effect in kind.factors)
-    return [
-        EffectSize(
-            (effect.observed - effect.expected - effect.repeated) / variance,
-            effect.degrees_of_freedom,
-        )
-        for effect in filter(None, [fit.branch_effect, *factors])
-    ]
-
-
-def _compute_tail_margin(fit: Fit, margin: float, mean: float, count: float) -> float:
+def _compute_tail_margin(
+    fit: Fit, confidence: float, margin: float, mean: float, count: float
+) -> float:
     """Return the long-tail extension of `margin`, for `count` independent scores.
 
-    As `count` grows, it starts at a higher coefficient of variation. It falls again at one that
-    non-negative scores reach only with an outlier, and so only if they did not miss their tail.
+    It falls at a coefficient of variation that non-negative scores reach only with an outlier, and
+    so only if they did not miss their tail.
     """
     variation = math.sqrt(fit.score_variance) / mean
-    min_variation = min(_MAX_LIGHT_TAIL_VARIATION, max(0.5, count / 80))
-    weight = min(1.0, max(0.0, 2 * (variation - min_variation)))
+    weight = min(1.0, max(0.0, 2 * variation - 1))
     distance = _OUTLIER_VARIATION - variation / math.sqrt(math.sqrt(count))
     limit = margin * max(_MIN_EXTENSION_LIMIT, _EXTENSION_LIMIT_SLOPE * distance)
-    return min(limit, weight * compute_long_tail_extension(margin, mean))
+    return min(limit, compute_long_tail_extension(margin, mean, variation, confidence, weight))
 
 
 def _has_negative_scores(fit: Fit, mean: float, variance: float) -> bool:
@@ -327,16 +355,6 @@ def _has_negative_scores(fit: Fit, mean: float, variance: float) -> bool:
         return False
     max_skewness = fit.variance_slope * stddev + 3 * math.sqrt(2 / unit_count)
     return max_skewness < stddev / mean - mean / stddev
-
-
-def _compute_pseudo_weight(fit: Fit, count: float, rate: float) -> float:
-    """Return how many of `count` scores an unseen branch may fail together.
-
-    With at most one failure it is all of a branch's. More failures make that less likely.
-    """
-    branch_size = max(1.0, count * sum_ordered(np.square(fit.leveled.branch_weights)))
-    evidence = max(1.0, sum_ordered(fit.units.sample_counts) * rate * (1 - rate))
-    return 1 + (branch_size - 1) / (evidence * evidence)
 
 
 def build_interval(estimate: float, margins: Margins, confidence: float) -> Interval:

@@ -1,7 +1,7 @@
 """Steps 2 and 5: name the score model, and derive each unit's variance under it."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,10 +42,12 @@ class ScoreVariances:
 
     used: Floats  # positive
     observed: Floats  # from the unit alone; may be 0
+    measured: Floats  # within the unit, without Bessel's correction; 0 for a placeholder
     is_placeholder: NDArray[np.bool_]  # of each record: its precision measures no spread
     has_spread: bool  # false if all scores are equal, so that no variance is measured
     ceiling_share: float  # the weight of the units whose scores all equal the highest such score
     is_unknown: bool = False  # the scores are unbounded and equal, so the placeholders are used
+    pooled: float = 0.0  # replaces the placeholders
 
 
 def select_score_model(columns: RecordColumns, bounds: tuple[float, ...] | None) -> NamedModel:
@@ -118,7 +120,7 @@ def estimate_score_variances(
     mean, sample_count = compute_mean(sample_weights, estimates), sum_ordered(sample_weights)
     is_highest = lacks_spread & (estimates == estimates.max(where=lacks_spread, initial=0.0))
     ceiling_share = compute_mean(sample_weights, 1.0 * (is_highest & (estimates >= mean)))
-    observed = reported
+    observed, measured = reported, units.variances * (counts - 1) * ~lacks_spread
     if scale.bounds and scale.is_binomial:  # The limit then removes only a formula's smoothing.
         lowest, highest = scale.bounds
         limits = np.maximum(0.0, (estimates - lowest) * (highest - estimates))
@@ -136,12 +138,33 @@ def estimate_score_variances(
     if not has_spread:
         if not scale.bounds:
             is_replaced, is_unknown = np.zeros_like(is_placeholder), bool(lacks_spread.all())
-            return ScoreVariances(reported, reported, is_replaced, False, ceiling_share, is_unknown)
+            return ScoreVariances(
+                reported, reported, measured, is_replaced, False, ceiling_share, is_unknown
+            )
         pooled = max(1e-100, scale.width * scale.width * 0.5 / (sample_count + 1))
     # Where some workers' scores are all equal, the other workers' variances are selected upward.
     is_pooled = bool(scale.bounds or (lacks_spread & (counts > 1)).any())
     used = np.where(lacks_spread | is_pooled, pooled, reported)
-    return ScoreVariances(used, observed, is_placeholder, has_spread, ceiling_share)
+    return ScoreVariances(
+        used, observed, measured, is_placeholder, has_spread, ceiling_share, pooled=pooled
+    )
+
+
+def replace_derived_precisions(
+    columns: RecordColumns, scale: NamedModel, variances: ScoreVariances
+) -> RecordColumns:
+    """Return `columns` with the precisions that the floor uses.
+
+    The precision that is derived for equal scores assumes a range of at least 1. That suits grades
+    and scores that are mostly at a ceiling. For others, such as costs, it depends on their unit, so
+    the pooled variance replaces it.
+    """
+    has_range = scale.bounds or scale.is_graded or variances.ceiling_share > 0.5
+    if has_range or not variances.is_placeholder.any():
+        return columns
+    is_derived = _find_derived_precisions(columns, 0.0)
+    precisions = np.where(is_derived, columns.sample_counts / variances.pooled, columns.precisions)
+    return replace(columns, precisions=precisions)
 
 
 def _find_derived_precisions(columns: RecordColumns, scale_width: float) -> NDArray[np.bool_]:

@@ -16,21 +16,16 @@ from forkline.pooling.queries import Floats
 # as much for skewed scores.
 _NOISE_ALLOWANCE = 16.0
 _MAX_Z_SCORE = 2.5
-_MIN_SLOPE_Z_SCORE = 0.7
-_MAX_BIAS_PER_Z_SCORE = 2.0  # in standard errors
 _MAX_PRECISION_RATIO = 4.0  # of the most precise unit to the next, per sample
 
 
-def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[Floats, float]:
-    """Return the weights, and the correction that they would need if they were biased.
-
-    `variances` are those of the units' estimates.
-    """
+def choose_weights(units: Units, variances: Floats, discounts: Floats) -> Floats:
+    """Return the weights of the estimate. `variances` are those of the units' estimates."""
     counts = units.sample_counts
     by_count = normalize_weights(discounts * counts)
     score_variances = variances * counts
     if np.ptp(score_variances) <= 1e-9 * score_variances.max():
-        return by_count, 0.0
+        return by_count
     if len(counts) > 2:
         # No single worker can take the weight by claiming a precision.
         second_smallest = np.partition(score_variances, 1)[1]
@@ -47,7 +42,7 @@ def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[
     # The more that shards of several samples differ in mean, the more bias a small gain can bring.
     heterogeneity = compute_mean(by_precision, (counts > 1) * (1 - score_variances / totals))
     if gain <= 1 + _NOISE_ALLOWANCE * noise + heterogeneity:
-        return by_count, 0.0
+        return by_count
     # Hausman's test, with each unit as an independent `discounts` fraction of a worker.
     contrast = by_count - by_precision
     residuals = units.estimates - compute_mean(by_precision, units.estimates)
@@ -64,27 +59,8 @@ def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[
     tail_z_score = -compute_mean(discounts, t * t * t) * math.sqrt(sum_ordered(discounts) / 6)
     joint_z_score = abs(bias_z_score + tail_z_score) / math.sqrt(2)
     if max(z_score, abs(tail_z_score), joint_z_score) > _MAX_Z_SCORE:
-        return by_count, 0.0
-    variance = sum_ordered(np.square(by_precision) * totals / (counts * discounts))
-    return by_precision, _estimate_bias(by_precision, by_count, ranks, residuals, variance)
-
-
-def _estimate_bias(
-    weights: Floats, by_count: Floats, ranks: Floats, residuals: Floats, variance: float
-) -> float:
-    """Extrapolate the slope of `residuals` in the `ranks` of the variances to weights `by_count`.
-
-    That has less noise than the difference of the two means. `variance` is that with `weights`.
-    """
-    ranks = ranks - compute_mean(weights, ranks)
-    if not (spread := sum_ordered(weights * np.square(ranks))):
-        return 0.0
-    product, error = sum_ordered(weights * ranks * residuals), math.sqrt(variance)
-    z_score = abs(product) / math.sqrt(spread) / error
-    bias = product / spread * sum_ordered(by_count * ranks)
-    # One very imprecise worker can suggest any bias, but only at a small z score.
-    limit = _MAX_BIAS_PER_Z_SCORE * z_score * error
-    return min(limit, max(-limit, bias)) * min(1.0, max(0.0, 2 * (z_score - _MIN_SLOPE_Z_SCORE)))
+        return by_count
+    return by_precision
 
 
 def _estimate_effect_variance(estimates: Floats, variances: Floats, discounts: Floats) -> float:

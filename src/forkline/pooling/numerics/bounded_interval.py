@@ -1,28 +1,19 @@
 """The confidence interval for a mean of scores between 0 and 1."""
 
 import math
-from collections.abc import Iterable
-from dataclasses import dataclass
 
 from scipy import special
 
-from forkline.pooling.numerics.arithmetic import round_quantile
+from forkline.pooling.numerics.arithmetic import (
+    compute_normal_probability,
+    compute_normal_quantile,
+    compute_unseen_share,
+    round_quantile,
+)
 
 # The beta quantile loses its accuracy for shape parameters near 1e16.
 _MAX_COUNT = 1e12
-
-
-@dataclass(frozen=True)
-class EffectSize:
-    """The measured effects of one division of the scores into groups, such as forks."""
-
-    variance_ratio: float = 0.0  # the variance that they add to the mean, over that without them
-    degrees_of_freedom: float = 0.0
-
-    @property
-    def share(self) -> float:
-        """Their share of a squared margin. Few groups understate it, so a half counts as all."""
-        return min(1.0, max(0.0, self.variance_ratio))
+MAX_EFFECT_STDDEV = 0.8  # on the probit scale; the assumption of the default interval
 
 
 def compute_bounded_interval(
@@ -49,34 +40,12 @@ def compute_bounded_interval(
     return min(lower, mean), max(upper, mean)
 
 
-def compute_skewed_margins(
-    mean: float, variance: float, count: float, confidence: float, effects: Iterable[EffectSize]
-) -> tuple[float, float]:
-    """Return the minimum lower and upper margin, given the `effects` that `variance` includes.
-
-    Near an end of the range, a sample that lacks its outlying groups also has a small spread. So
-    the margin toward 1/2 exceeds that of `compute_bounded_interval`. The other one is 0.
-    """
-    effects = [effect for effect in effects if effect.share]
-    if not (effects and 0 < mean < 1):
-        return 0.0, 0.0
-    max_variance, side, distance = mean * (1 - mean), int(mean < 0.5), 0.0
-    # A pseudo-weight allows for an unseen group too, so it is left out.
-    margin = abs(compute_bounded_interval(mean, variance, count, confidence)[side] - mean)
-    for effect in effects:
-        # Far below the variance of pass/fail scores, `margin` is mostly that of the pseudo-score.
-        share = effect.share * min(1.0, count * variance / max_variance)
-        # `margin` allows for a variance in proportion to mean * (1 - mean). That of effects on the
-        # log odds is in proportion to its square. With `growth` times that product at the bound,
-        # distance^2 = margin^2 * (1 - share + share * growth), which is quadratic in the distance.
-        weight = max_variance / (max_variance + share * margin * margin)
-        offset = abs(mean - 0.5) * (1 - weight)
-        root = offset + math.sqrt(offset * offset + weight * margin * margin)
-        # No effects are more skewed than those of groups that pass or fail whole.
-        group_count = effect.degrees_of_freedom + 1
-        limits = compute_bounded_interval(mean, max_variance / group_count, group_count, confidence)
-        distance = max(distance, min(root, abs(limits[side] - mean)))
-    return (0.0, distance) if side else (distance, 0.0)
+def compute_effect_offset(rate: float, group_count: float, confidence: float) -> float:
+    """Return how far the mean can be below `rate` if `group_count` groups all reach that rate."""
+    share = compute_unseen_share(confidence, group_count)
+    probit = compute_normal_quantile(rate) - MAX_EFFECT_STDDEV * compute_normal_quantile(share)
+    probit /= math.sqrt(1 + MAX_EFFECT_STDDEV * MAX_EFFECT_STDDEV)
+    return max(0.0, compute_normal_probability(-probit) - (1 - rate))
 
 
 def compute_lower_bound(mean: float, variance: float, count: float, tail: float) -> float:

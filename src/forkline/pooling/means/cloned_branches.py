@@ -1,0 +1,45 @@
+"""Step 1: finds clones of whole branches, among records whose ties could each be chance."""
+
+import numpy as np
+
+from forkline.pooling.means.declarations import split_by_trial
+from forkline.pooling.means.record_subsets import RecordSubset
+from forkline.pooling.means.units import Units
+from forkline.pooling.numerics.arithmetic import hash_keys
+from forkline.pooling.queries import Integers, RecordColumns, Rounds
+from forkline.pooling.structure.tie_breaks import TieBreaker
+
+# Branches with fewer distinct records are often equal by chance.
+_MIN_DISTINCT_RECORD_COUNT = 3
+
+
+def omit_cloned_branches(
+    columns: RecordColumns, units: Units, unit_branches: Integers
+) -> Rounds[RecordSubset | None]:
+    """Return the run without the branches that may be clones of others, or None if it has none.
+
+    Of equal branches, one remains. If they may be equal by chance, all such classes shrink by their
+    greatest common divisor, which undoes a cloning of every branch and cannot move the estimate.
+    """
+    rows, branches = units.records, unit_branches[units.record_units]
+    sets = split_by_trial(columns, units.test_sets)
+    if np.bincount(sets[units.rows]).max() == 1:
+        return None
+    statistics = columns.estimates, columns.precisions, columns.sample_counts
+    keys = hash_keys(sets[rows], *(column[rows].view(np.int64) for column in statistics))
+    contents = np.zeros(branches.max() + 1, np.uint64)
+    np.add.at(contents, branches, keys)
+    _, classes, sizes = np.unique(contents, return_inverse=True, return_counts=True)
+    if sizes.max() == 1:
+        return None
+    _, firsts = np.unique(hash_keys(branches, keys), return_index=True)
+    may_be_chance = np.bincount(branches[firsts]) < _MIN_DISTINCT_RECORD_COUNT
+    divisor = max(1, np.gcd.reduce(sizes[classes[may_be_chance]]))
+    kept_counts = np.where(may_be_chance, sizes[classes] // divisor, 1)
+    if (kept_counts == sizes[classes]).all():
+        return None
+    ranks = np.zeros_like(classes)
+    np.maximum.at(ranks, branches, (yield from TieBreaker(columns).rank_records())[rows])
+    positions = np.argsort(np.lexsort((ranks, classes))) - (np.cumsum(sizes) - sizes)[classes]
+    omitted_rows = rows[(positions >= kept_counts)[branches]]
+    return RecordSubset(columns, np.delete(np.arange(len(sets)), omitted_rows))
