@@ -105,7 +105,7 @@ class MissingScores(msgspec.Struct, frozen=True, kw_only=True):
     """
 
     count: int
-    # The rest is None if the records are pooled as means.
+    # Means have no `test_count`, and the last two only if the weights and the range are known.
     test_count: int | None = None  # distinct tests that have no score at all
     share: float | None = None  # of the estimate's weight, if all repeats counted
     present_mean: float | None = None  # of the tests, weighted by their fraction that is present
@@ -197,7 +197,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Only with the warning `possible_worker_effects`. It equals `interval`, and is wider in results
     # of forkline-scores/2.
     worker_effects_interval: Interval | None = None
-    # Only SCORE_METHOD_VERSION sets the rest.
+    # Only SCORE_METHOD_VERSION sets the rest, apart from `distribution_free_interval`.
     metric: str | None = None  # of `estimate` and `interval`
     # The lowest and the highest estimate without undeclared retries, if they differ.
     estimate_range: tuple[float, ...] | None = None
@@ -393,7 +393,8 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     # As in `Result`, for `difference`: set if the workers of either run may have effects on it.
     worker_effects_interval: Interval | None = None
     # The rest is set if both runs use SCORE_METHOD_VERSION. `difference` is then over their common
-    # tests, or over all tests if they have none in common.
+    # tests, or over all tests if they have none in common. Means set only
+    # `distribution_free_interval` and `filled_estimates`.
     distribution_free_interval: Interval | None = None  # this and the next two are as in `Result`
     fixed_tags: dict[str, int] = {}
     new_values_interval: Interval | None = None

@@ -15,7 +15,7 @@ from forkline.server.query_parameters import PoolingQuery
 from forkline.server.routing import parse_query
 
 DECLARATIONS = [
-    {"missing_score": 0},
+    {"missing_score": 0, "precisions": "independent"},
     {"missing_score": "random", "max_missing_share": 0, "repeats": "planned"},
     {"missing_score": {"score": -1.5, "cost": "random"}},
     {"stratify_by": "domain", "stratum_weights": {"a, b": 2, "c": 0.5}, "weight_by": "minutes"},
@@ -55,6 +55,7 @@ def test_stratum_weights_flag_has_equivalent_forms(texts):
         ({"missing_score": {"grade": -1}, "score_range": (0, 1)}, r"missing_score .* got -1"),
         ({"max_missing_share": 10}, "max_missing_share=10"),
         ({"repeats": 4}, "repeats=4"),
+        ({"precisions": "known"}, "precisions=.known."),
         ({"stratum_weights": {"a": 1}}, "requires stratify_by"),
         ({"stratify_by": "domain", "stratum_weights": {"a": 0}}, "stratum_weights={'a': 0}"),
     ],

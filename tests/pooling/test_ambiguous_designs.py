@@ -74,7 +74,7 @@ def test_means_that_carry_passes_over_are_covered(retrying_count):
 
 
 @pytest.mark.parametrize("repeating_count", [1, 20])
-def test_means_of_epochs_name_lists_of_repeats_if_those_would_narrow_them(repeating_count):
+def test_means_of_epochs_name_trials_if_those_would_narrow_them(repeating_count):
     passes = np.random.default_rng(0).random((20, 5, 50)) < 0.7
     records = [
         build_shard(n, 50 * n, row, is_mean=True)
@@ -84,8 +84,8 @@ def test_means_of_epochs_name_lists_of_repeats_if_those_would_narrow_them(repeat
 
     explanation = explain(records)
 
-    assert ("unequal_repeats" in explanation.result.warnings) == (repeating_count > 1)
-    assert ("list of repeats" in explanation.recommendations[0].message) == (repeating_count > 1)
+    assert ("undeclared_trials" in explanation.result.warnings) == (repeating_count > 1)
+    assert ("trial and retry" in explanation.recommendations[0].message) == (repeating_count > 1)
 
 
 def test_lone_prompt_among_unequal_inputs_in_flat_lists_is_covered():

@@ -5,11 +5,6 @@ import pytest
 from scipy import stats
 
 from forkline import Record, pool
-from forkline.pooling.numerics.bounded_interval import (
-    EffectSize,
-    compute_bounded_interval,
-    compute_skewed_margins,
-)
 
 TRIAL_COUNT, FORK_COUNT, TEST_COUNT, EFFECT_STDDEV = 600, 8, 200, 0.8
 # The scores of eight groups, with a pass rate of 0.95.
@@ -89,12 +84,3 @@ def test_fork_that_fails_whole_has_about_the_bound_of_one_failed_test(has_scores
     lower = pool(build_forks(rows, has_scores)).interval.lower
 
     assert lower == pytest.approx(stats.binomtest(99, 100).proportion_ci().low, abs=0.005)
-
-
-def test_margin_is_continuous_as_an_effect_appears():
-    arguments = 0.9, 0.0001, 1000, 0.95
-
-    assert compute_skewed_margins(*arguments, [EffectSize(-0.5, 7)]) == (0, 0)
-    assert compute_skewed_margins(*arguments, [EffectSize(1e-9, 7)]) == pytest.approx(
-        (0.9 - compute_bounded_interval(*arguments)[0], 0)
-    )

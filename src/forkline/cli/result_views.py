@@ -49,7 +49,7 @@ WARNINGS: dict[str, str] = {
         "one fork differs from the others by more than the interval assumes, so forks may fail "
         "whole; the distribution-free interval allows for that"
     ),
-    "invalid_weights": "the tests cannot have the weights of --stratify-by or --weight-by",
+    "invalid_weights": "--stratify-by, --weight-by or --missing-score cannot apply to this run",
     "missing_metric": "records have no score in this metric",
     "ambiguous_metric": "the records have several metrics; choose one with --metric",
     "possible_worker_effects": (

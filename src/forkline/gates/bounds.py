@@ -196,9 +196,7 @@ def _cover_missing_scores(
 def _get_interval(item: Result | Comparison | FilledEstimate, name: IntervalName) -> Interval:
     interval: Interval | None = getattr(item, name)
     if interval is None and name == "distribution_free_interval":
-        raise InvalidRequestError(
-            "--distribution-free needs scores in every record and a known range; pass --score-range"
-        )
+        raise InvalidRequestError("--distribution-free needs a known range; pass --score-range")
     interval = interval or item.interval
     assert interval is not None
     return interval
@@ -215,7 +213,8 @@ def _describe_null_scores(evidence: GateEvidence, side: int) -> MissingShare:
     if missing.share is None:
         raise RunIncompleteError(
             f"{description}, whose weight in the estimate is unknown; pass --missing-score random "
-            "or --allow-incomplete if that is unrelated to the scores"
+            "and a --max-missing-share that covers them, or --allow-incomplete, if that is "
+            "unrelated to the scores"
         )
     if not evidence.document.filled_estimates:
         raise _build_range_error(description, "--allow-incomplete")

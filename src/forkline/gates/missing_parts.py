@@ -94,8 +94,7 @@ class _RunCounts:
         self._is_scored = bool(result.metrics)
         self._is_compared = isinstance(evidence.document, Comparison)
         self._has_planned_repeats = evidence.options.select_side(side).repeats == "planned"
-        # Only the method for scores imputes the planned scores of a roster.
-        imputed_count = result.planned_missing_worker_count if self._is_scored else 0
+        imputed_count = result.planned_missing_worker_count
         self._missing_count = max(0, count_missing_workers(result) - imputed_count)
         # This run's tests, those of either run, and those over which the estimate is a mean.
         self._test_count = self.named_test_count = self._gated_test_count = self._design.test_count
@@ -250,8 +249,6 @@ class _RunCounts:
 
     def bound_attempts(self, other: "_RunCounts") -> MissingPart | None:
         """Count the (worker, test) pairs that reported workers omit."""
-        if self._result.missing_cell_count and not self._is_scored:
-            return self._bound_planned_attempts(self._result.missing_cell_count)
         if self._result.has_planned_tests:
             return None
         if expected_size := self._options.expected_worker_tests:
@@ -266,17 +263,6 @@ class _RunCounts:
             return None
         option = "--allow-different-tests" if self._is_compared else "--repeats planned"
         return self._build_attempt_part(self._count_absent_pairs(other), option)
-
-    def _bound_planned_attempts(self, cell_count: int) -> MissingPart | None:
-        """Give each missing cell of means a test of its own, unless `bound_workers` covers it."""
-        mean_size = self._design.pair_count // self._result.worker_count
-        count = cell_count - self._missing_count * mean_size
-        part = self._build_attempt_part(
-            count, "--allow-incomplete" if self._is_closed else "--assume-random-order"
-        )
-        if not part or self._options.assume_same_overlap:
-            return part
-        return replace(part, added_weight=count / min(self._test_count, self._design.pair_count))
 
     def _count_absent_pairs(self, other: "_RunCounts") -> int:
         """Return the attempts that overlapping workers lack, given that all tests are one suite."""

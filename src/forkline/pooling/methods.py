@@ -6,6 +6,7 @@ Records that all have scores are pooled by test (`scores`), and any others as me
 from dataclasses import replace
 
 import msgspec
+import numpy as np
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.pooling.empty_result import build_empty_result
@@ -314,17 +315,21 @@ def _summarize_records(
     # every record is one sample, such as an episode that must pass all of its tests.
     missing_counts = (columns.view_sizes[KIND_MASKS["test_case"]] - sample_counts).clip(min=0)
     missing_counts *= (metrics.test_counts == 0) & (sample_counts.max() > 1)
-    missing_count = int(missing_counts.sum())
+    lacks_repeats = np.zeros(len(sample_counts), np.bool_)
     if not metrics.test_counts.any():
-        return ReportedMeans(columns, missing_counts, missing_count)
+        return ReportedMeans(columns, missing_counts, missing_counts, lacks_repeats)
     estimates, precisions = columns.estimates.copy(), columns.precisions.copy()
-    sample_counts, incomplete_count = sample_counts * (metrics.test_counts == 0), 0
+    sample_counts = sample_counts * (metrics.test_counts == 0)
     missing_counts += metrics.test_counts
-    missing_count += metrics.count_missing_scores(metric)
+    missing_score_counts = missing_counts.copy()
     if column := metrics.by_name.get(metric):
         rows, (lowest, highest) = column.positions, options.get_score_range(metric) or (0.0, 0.0)
+        repeat_counts = column.count_missing_repeats(options.repeats == "planned")
+        null_test_counts = column.attempted_test_counts - column.test_counts
         missing_counts[rows] -= column.test_counts
-        incomplete_count = column.count_incomplete_repeats()
+        missing_score_counts[rows] += repeat_counts - column.attempted_test_counts
+        list_lengths = 1 if options.repeats == "planned" else column.max_repeat_counts
+        lacks_repeats[rows] = repeat_counts > null_test_counts * list_lengths
         sample_counts[rows] = columns.sample_counts[rows]
         if options.metric is not None or first_only:
             estimates[rows] = column.compute_estimates(first_only)
@@ -333,7 +338,7 @@ def _summarize_records(
     means = replace(
         columns, estimates=estimates, precisions=precisions, sample_counts=sample_counts
     )
-    return ReportedMeans(means, missing_counts, missing_count, incomplete_count > 0)
+    return ReportedMeans(means, missing_counts, missing_score_counts, lacks_repeats)
 
 
 def _check_score_range(columns: RecordColumns, options: PoolingOptions) -> None:

@@ -53,7 +53,7 @@ def test_undeclared_epochs_of_one_worker_may_carry_passes_over() -> None:
     result = forkline.pool(omit_trials(build_epochs(np.maximum.accumulate(PASSES))))
 
     assert result.interval.lower < 0.7 < 0.85 < result.estimate
-    assert result.warnings == ("unequal_repeats",)
+    assert result.warnings == ("undeclared_trials",)
 
 
 def test_equal_epochs_all_count() -> None:

@@ -125,7 +125,26 @@ def test_retry_replaces_only_random_nulls(missing_score: str, expected: int | No
 def test_only_planned_repeats_all_count(repeats: str, expected: float) -> None:
     records = [build_scored_shard(0, [[0, 1], [0]]), summarize_shard(1, [0, 1])]
 
-    assert forkline.pool(records, repeats=repeats).estimate == expected
+    result = forkline.pool(records, repeats=repeats)
+
+    assert result.estimate == expected
+    assert (result.missing_scores is None) == (repeats == "planned")
+
+
+@pytest.mark.parametrize(
+    ("sample_count", "trials", "expected"),
+    [(50, "a", None), (200, "a", None), (150, "a", 0.25), (50, "abcd", None), (50, "abc", 0.25)],
+)
+def test_sample_counts_and_trials_show_missing_repeats(sample_count, trials, expected) -> None:
+    roster = [entry | {"repeats": 4} for entry in build_roster(build_shards())]
+    fields = [{"sample_count": sample_count, "trial": trial} for trial in trials]
+    records = [record | item for record in build_shards() for item in fields]
+
+    missing = forkline.pool(records, roster=roster, score_range=(0, 1)).missing_scores
+
+    assert (missing and (missing.count, missing.share)) == (
+        expected and pytest.approx((1000, expected))
+    )
 
 
 @pytest.mark.parametrize(

@@ -62,7 +62,7 @@ LOWEST, HIGHEST, FINGERPRINT, MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(
 # The same as the last three, of each test's first score.
 FIRST_SUM, FIRST_SQUARED_DEVIATIONS, FIRST_SPREAD = range(11, 14)
 # LIST_FINGERPRINT hashes every attempt, and is 0 without nulls and repeats.
-LIST_FINGERPRINT, SCORED_TEST_COUNT = range(14, 16)
+LIST_FINGERPRINT, ATTEMPT_COUNT, SCORED_TEST_COUNT = range(14, 17)
 # Indexes of the arrays whose lengths the kernels advance, and of the other sizes of a chunk.
 _SEGMENTS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _NAMES = range(6)
 _LISTED_KEY_COUNT, _METRIC_NAMES_SIZE, _MAX_KEY_COUNT, _MAX_VALUE_COUNT = range(6, 10)
@@ -330,6 +330,7 @@ def _append_records(
             segment[SUBJECT] = intern_text(texts, 0, data, name_offset, name_end)
             _count_attempts(counts, values, has_null, summary)
             summary[ATTEMPTED_TEST_COUNT] *= record[RETRY] != PLACEHOLDER_RETRY
+            summary[ATTEMPT_COUNT] = value_count
             summary[IS_PASS_FAIL] = (
                 _is_pass_fail(values[:value_count]) if has_null else is_pass_fail
             )

@@ -13,7 +13,7 @@ from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.declarations import number_pairs
 from forkline.pooling.means.record_subsets import RecordSubset
 from forkline.pooling.means.score_model import NamedModel, sum_squared_deviations
-from forkline.pooling.numerics.arithmetic import sum_by_group
+from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 from forkline.records.record_layout import TEST_CASE_MASK
 from forkline.records.score_summary import compute_precision
@@ -25,8 +25,8 @@ class ReportedMeans:
 
     columns: RecordColumns  # a record whose scores are all null has the sample count 0
     missing_test_counts: Integers  # tests that the record names without any score
-    missing_score_count: int = 0  # as `MissingScores.count`, without the roster
-    has_incomplete_repeats: bool = False  # some test has both a score and a missing one
+    missing_score_counts: Integers  # the attempts of those tests, and other missing repeats
+    lacks_repeats: Array  # some test may have both a score and a missing one
 
 
 @dataclass
@@ -71,6 +71,38 @@ class IncompleteRun:
         ]
         return RecordSubset(columns, np.flatnonzero(self.is_counted))
 
+    def add_missing_repeats(self, owners: Integers, repeats: Integers) -> None:
+        """Count the planned repeats that the sample counts and the trials of means lack.
+
+        If no owner has more samples than tests, each sample is the mean of a test's repeats, and
+        none is taken to be missing. The arguments are as in `add_placeholders`.
+        """
+        columns, owners = self.columns, owners + 1
+        if not (repeats[is_entry := columns.is_placeholder & (owners > 0)] > 1).any():
+            return
+        repeat_counts, max_sizes = np.full(len(owners) + 1, np.inf), np.zeros(len(owners) + 1)
+        np.minimum.at(repeat_counts, owners[is_entry], repeats[is_entry])
+        np.maximum.at(max_sizes, owners[is_entry], columns.view_sizes[TEST_CASE_MASK][is_entry])
+        is_mean = self.is_counted & (columns.metrics.test_counts == 0) & (max_sizes[owners] > 0)
+        if not len(rows := np.flatnonzero(is_mean)):
+            return
+        owners, sample_counts = owners[rows], self.sample_counts[rows]
+        test_counts = np.minimum(self.present_test_counts[rows], max_sizes[owners])
+        sets = number_pairs(owners, columns.test_set_indexes[rows])
+        cells = number_pairs(sets, columns.trial_indexes[rows])
+        own_repeats = np.maximum(1, sample_counts / test_counts)
+        total_repeats = sum_by_group(sets, own_repeats / np.bincount(cells)[cells])[sets].round(9)
+        if total_repeats.max() == 1:
+            return
+        shares = np.minimum(1, total_repeats / repeat_counts[owners])
+        missing_counts = test_counts * (1 - shares)
+        self.present_test_counts[rows] = test_counts - missing_counts
+        self.missing_test_counts[rows] += missing_counts
+        # Further trials on the same tests would add no weight, so these keep their sample counts.
+        self.sample_counts[rows] *= np.where(total_repeats > own_repeats.round(9), shares, 1)
+        missing_cells = missing_counts * repeat_counts[owners] / np.bincount(sets)[sets]
+        self.missing_score_count += round(sum_ordered(missing_cells))
+
     def add_placeholders(
         self, owners: Integers, missing_cells: Integers, repeats: Integers
     ) -> None:
@@ -108,12 +140,14 @@ class IncompleteRun:
         sample_counts = sum_parts(self.sample_counts)
         means = sum_parts(self.sample_counts * self.means) / np.maximum(1e-9, sample_counts)
         squares = self.squared_deviations + self.sample_counts * np.square(self.means - means)
-        present_counts = np.rint(sum_parts(self.present_test_counts))
+        present_counts = np.rint(sum_parts(self.present_test_counts) * repeats) / np.maximum(
+            1, repeats
+        )
         missing_counts = (
             np.maximum(0, columns.view_sizes[TEST_CASE_MASK] - present_counts) * is_open
         )
         # If parts overlap or have unplanned tests, they seem to lack less than their owner does.
-        found_cells = sum_by_group(owners, missing_counts * repeats, row_count + 1)
+        found_cells = sum_by_group(owners, np.rint(missing_counts * repeats), row_count + 1)
         self.has_known_weights &= bool((found_cells >= expected_cells).all())
         self.missing_score_count += int(expected_cells.sum())
         is_incomplete = missing_counts > 0
@@ -132,7 +166,7 @@ class IncompleteRun:
 def find_missing_scores(reported: ReportedMeans, counted_rows: Integers) -> IncompleteRun | None:
     """Return the run of `counted_rows` and the roster, or None if it lacks no score."""
     columns, planned = reported.columns, reported.columns.with_placeholders
-    if not (planned or reported.missing_score_count):
+    if not (planned or reported.missing_score_counts.any()):
         return None
     planned = planned or columns
     rows, has_episodes = np.arange(len(columns.estimates)), columns.sample_counts.max() == 1
@@ -158,14 +192,15 @@ def find_missing_scores(reported: ReportedMeans, counted_rows: Integers) -> Inco
             test_counts if has_episodes else np.minimum(test_counts, columns.sample_counts)
         ),
         missing_test_counts=expand_column(reported.missing_test_counts.astype(np.float64)),
-        missing_score_count=reported.missing_score_count,
-        has_known_weights=not reported.has_incomplete_repeats,
+        missing_score_count=int(reported.missing_score_counts[counted_rows].sum()),
+        has_known_weights=not reported.lacks_repeats[counted_rows].any(),
         has_episodes=has_episodes,
     )
     if planned.count_missing_cells:
-        counts, trials = planned.count_missing_cells(), planned.trial_indexes
-        run.add_placeholders(trials, *counts)
-        is_trial_entry = planned.is_placeholder & (trials >= 0)
-        run.add_placeholders(np.where(is_trial_entry, -1, planned.worker_indexes), *counts)
+        (missing_cells, repeats), trials = planned.count_missing_cells(), planned.trial_indexes
+        workers = np.where(planned.is_placeholder & (trials >= 0), -1, planned.worker_indexes)
+        for owners in trials, workers:
+            run.add_missing_repeats(owners, repeats)
+            run.add_placeholders(owners, missing_cells, repeats)
     is_complete = run.has_known_weights and not run.missing_test_counts[run.is_counted].any()
     return None if is_complete else run

@@ -272,7 +272,8 @@ def _infer_range(fit: Fit, mean: float) -> tuple[float, float]:
     if fit.scale.is_graded:
         return 1.0, 1.0
     estimates, variances = fit.units.estimates, fit.score_variances
-    highest = float((estimates + variances.measured / np.where(estimates, estimates, mean)).max())
+    divisors = np.maximum(estimates, np.sqrt(variances.measured / fit.units.sample_counts))
+    highest = float((estimates + variances.measured / np.where(divisors, divisors, 1)).max())
     rate = min(1.0, mean / highest)
     ratio = fit.variance_slope * mean * (1 - rate) / ((1 - 2 * rate) or 1.0)
     return highest, min(1.0, max(2 * variances.ceiling_share, 2 * ratio - 0.5))

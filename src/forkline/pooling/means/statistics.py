@@ -67,7 +67,7 @@ def build_result(
     warnings: dict[ResultWarning, bool] = {
         "unknown_spread": fit.score_variances.is_unknown,
         "informative_branch_size": has_informative_sizes(fit),
-        "unequal_repeats": compute_attempt_share(fit, 0.95) > _MAX_UNREPORTED_SHARE,
+        "undeclared_trials": compute_attempt_share(fit, 0.95) > _MAX_UNREPORTED_SHARE,
     }
     intervals = compute_estimate(fit, confidence).build_filled_estimate()
     return msgspec.structs.replace(

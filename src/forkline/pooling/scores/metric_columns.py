@@ -76,10 +76,17 @@ class MetricColumn:
         has_score = self.summaries[:, score_index.SCORE_COUNT] > 0
         return int(self.max_repeat_counts[has_score].min(initial=MAX_REPEATS))
 
-    def count_incomplete_repeats(self) -> int:
-        """Return the scores that the tests with a score lack, by their record's longest list."""
-        score_count = int(self.summaries[:, score_index.SCORE_COUNT].sum())
-        return int((self.test_counts * self.max_repeat_counts).sum()) - score_count
+    def count_missing_repeats(self, is_planned: bool) -> Array:
+        """Return each record's null attempts and, unless `is_planned`, those of its short lists."""
+        attempt_counts = self.summaries[:, score_index.ATTEMPT_COUNT]
+        if not is_planned:
+            attempt_counts = self.attempted_test_counts * self.max_repeat_counts
+        return np.array(attempt_counts - self.summaries[:, score_index.SCORE_COUNT], np.int64)
+
+    @property
+    def attempted_test_counts(self) -> Array:
+        """Each record's tests with a score or a null."""
+        return self.summaries[:, score_index.ATTEMPTED_TEST_COUNT].astype(np.int64)
 
     def compute_estimates(self, first_only: bool = False) -> Array:
         """Return each record's mean over its tests' means, or over their first scores."""

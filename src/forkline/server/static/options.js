@@ -15,6 +15,7 @@ export const METHOD_OPTIONS = [
   "stratify_by",
   "stratum_weights",
   "weight_by",
+  "precisions",
   "where",
 ];
 export const GATE_OPTIONS = [

@@ -13,7 +13,7 @@ const WARNINGS = new Map(
       "Some tests lack the tag of cluster_by, and count as independent. Without that option, a tag with many values widens the interval, unless you declare cluster_by=none.",
     outlying_fork:
       "One fork differs from the others by more than the interval assumes, so forks may fail whole. The distribution-free interval allows for that.",
-    invalid_weights: "The tests cannot have the weights of stratify_by or weight_by.",
+    invalid_weights: "stratify_by, weight_by or missing_score cannot apply to these records.",
     missing_metric: "Records have no score in this metric.",
     ambiguous_metric:
       "The records have several metrics, and no option says which one the estimate is of. Choose a metric.",
