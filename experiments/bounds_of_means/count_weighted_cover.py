@@ -12,7 +12,14 @@ from forkline.pooling.means.interval import compute_margins
 from forkline.schema import PoolingOptions
 
 TRIAL_COUNT = 1000
-RULES = ["None", "Its point", "Shift by its distance", "0.5 margins", "0.75 margins", "Its interval"]
+RULES = [
+    "None",
+    "Its point",
+    "Shift by its distance",
+    "0.5 margins",
+    "0.75 margins",
+    "Its interval",
+]
 SCENARIOS = {
     "Equal means, 400": Scenario(vary_stddev(build_independent(400, 50), 16)),
     "Spread 0.005, 400": Scenario(build_shards([20] * 400, 0.005, 200), "gaussian"),

@@ -215,7 +215,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     tag_conflict_count: int = 0  # (test, tag) pairs with several values, of the options' tags
     undeclared_cluster_tag: str | None = None  # causes `missing_cluster_tag` without `cluster_by`
     weight_error: str | None = None  # why the tests cannot have their declared weights
-    # Of means: what narrows an interval that shared IDs of flat lists widen by a quarter.
+    # Of means: what narrows an interval that flat lists or undeclared `precisions` widen by 25%.
     # It is no warning, because the client of 0.3.0 rejects a result with an unknown one.
     width_advice: str | None = None
 

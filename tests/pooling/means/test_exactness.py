@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "602faf65f7e56740e9622b13c5ceb0c3c1e63e453a50fac91b7f8b5ea113c79c"
+    "forkline/5": "9b8259c97121fe7e8a059b817baae249ba7f990cbdf0e2834821844458fd674d"
 }
 
 

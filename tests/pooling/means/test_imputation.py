@@ -1,5 +1,8 @@
 """Rosters, nulls and `missing_score` in runs that are pooled as means."""
 
+import random
+
+import msgspec
 import numpy as np
 import pytest
 
@@ -10,6 +13,7 @@ from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.records.placeholders import ValidRoster
 from forkline.schema import PoolingOptions
 from tests.pooling.means.builders import RecordDict, list_figures, summarize_shard
+from tests.pooling.means.test_properties import list_numbers
 
 PASSES = np.random.default_rng(0).random((20, 50)) < 0.8
 PASSES[:2], PASSES[2:5, 30:] = False, False
@@ -178,3 +182,65 @@ def test_imputed_result_is_the_same_for_any_partition_count() -> None:
         results.append(reduction.run_rounds(compute_result(reduction.columns, PoolingOptions())))
 
     assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("has_entry_per_worker", [False, True])
+def test_records_that_all_lack_tests_keep_the_effects_of_their_forks(has_entry_per_worker) -> None:
+    def build_forks(test_count: int) -> list[RecordDict]:
+        return [
+            summarize_shard(
+                n, np.arange(test_count) < 10 + 8 * (n % 4), trial="a", lineage=[f"f{n % 4}"]
+            )
+            for n in range(20)
+        ]
+
+    roster = [{"trial": "a", "tests": [f"t{index}" for index in range(1000)]}]
+    roster = build_roster(build_forks(50)) if has_entry_per_worker else roster
+
+    result = forkline.pool(build_forks(45), roster=roster, missing_score=0)
+
+    estimate, lower, upper = list_figures(forkline.pool(build_forks(50)))
+    assert result.estimate == pytest.approx(estimate)
+    assert lower - 0.05 < result.interval.lower < lower + 0.01
+    assert upper - 0.01 < result.interval.upper < upper + 0.05
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_any_records_and_roster_give_a_finite_result() -> None:
+    rng = random.Random(0)
+
+    def draw_fields() -> dict:
+        fields = {"worker_id": rng.choice("uvw"), "trial": rng.choice([None, "a", "b"])}
+        return {name: value for name, value in fields.items() if value}
+
+    def draw_record(is_scored: bool) -> RecordDict:
+        fields = draw_fields() | {
+            "retry": rng.randrange(2),
+            "lineage": rng.sample("fg", rng.randrange(2)),
+        }
+        shard, count = rng.randrange(2), rng.randint(1, 3)
+        if is_scored:
+            return build_scored_shard(
+                shard, rng.choices([0, 1, None, None, [0, 1]], k=count), **fields
+            )
+        record = summarize_shard(shard, rng.choices([0, 1, 1, 0.3], k=count), **fields)
+        return record | {"sample_count": rng.choice([count, count, 1, 5])}
+
+    for _ in range(150):
+        records = [draw_record(n > 0 and rng.random() < 0.3) for n in range(rng.randint(1, 6))]
+        entries = [draw_fields() | {"repeats": rng.choice([1, 1, 3])} for _ in range(3)]
+        owners = {entry.get("trial", entry["worker_id"]): entry for entry in entries}
+        tests = ["t0", "t1", "t2", "t50", "t51"]
+        roster = [entry | {"tests": tests[: rng.randint(1, 5)]} for entry in owners.values()]
+        options = PoolingOptions(
+            missing_score=rng.choice(["unknown", "random", 0, 0.5]),
+            score_range=rng.choice([None, (0, 1)]),
+            repeats=rng.choice([None, "planned"]),
+            branch_depth=rng.choice([None, 0, 1]),
+        )
+        reduction = LocalReduction(encode_records(records), roster=ValidRoster(roster))
+
+        explanation = reduction.run_rounds(compute_explanation(reduction.columns, options))
+
+        assert np.isfinite(list_numbers(msgspec.to_builtins(explanation))).all()
+        assert explanation.result.interval or explanation.result.weight_error

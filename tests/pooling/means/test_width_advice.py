@@ -6,7 +6,12 @@ import pytest
 import forkline
 from forkline import Record, pool
 from forkline.cli.result_views import list_warnings
-from tests.pooling.means.builders import flatten_evidence, get_half_width, summarize_private_scores
+from tests.pooling.means.builders import (
+    build_record,
+    flatten_evidence,
+    get_half_width,
+    summarize_private_scores,
+)
 from tests.pooling.scores.score_builders import get_width
 
 
@@ -52,3 +57,19 @@ def test_worker_that_lacks_a_common_id_adds_width_only_to_flat_lists(has_kinds: 
     assert (2 * np.median(list(map(get_half_width, results))) < 0.131) == has_kinds
     assert sum(item.interval.lower < 0.7 < item.interval.upper for item in results) >= 17
     assert any(item.width_advice for item in results) != has_kinds
+
+
+def test_unequal_precisions_widen_the_interval_unless_they_are_declared_independent():
+    errors = np.geomspace(0.01, 0.16, 400)
+    estimates = np.random.default_rng(0).normal(-1, errors)
+    records = [
+        build_record(f"w{n}", estimates[n], errors[n] ** -2, sample_count=10) for n in range(400)
+    ]
+
+    undeclared, declared = pool(records), pool(records, precisions="independent")
+
+    assert undeclared.estimate == declared.estimate
+    assert get_half_width(declared) < 1.15 * 1.96 * declared.naive.standard_error
+    assert get_half_width(undeclared) > 2.5 * get_half_width(declared)
+    assert "precisions" in undeclared.width_advice
+    assert declared.width_advice is None

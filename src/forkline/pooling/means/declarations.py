@@ -11,7 +11,7 @@ from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.record_subsets import renumber_indexes
 from forkline.pooling.queries import Integers, OverlapQuery, RecordColumns, Rounds, gather_rounds
-from forkline.pooling.structure.declared_tree import merge_declared_workers, place_placeholders
+from forkline.pooling.structure.declared_tree import merge_declared_workers
 from forkline.records.record_layout import TEST_CASE_MASK
 
 
@@ -65,7 +65,6 @@ def _find_superseded(columns: RecordColumns, rows: Integers, groups: Integers) -
 
 def assign_cells(columns: RecordColumns, branch_depth: int | None) -> RecordColumns:
     """Return `columns` in which each declared cell of a fork is a worker, and is no branch."""
-    columns, _ = place_placeholders(columns)
     if (has_trial := columns.trial_indexes >= 0).any():
         columns = merge_declared_workers(columns, branch_depth)
         cells = number_pairs(columns.trial_indexes, columns.test_set_indexes)

@@ -3,7 +3,7 @@
 import itertools
 import math
 from dataclasses import dataclass, field, replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -91,8 +91,11 @@ class Fit:
     siblings: SiblingFit | None  # the same from the root down, if weights may predict scores
     equal_workers: EqualWorkers | None  # if the workers' sample counts may predict their scores
     attempt_shifts: list[float]  # by which the mean may be lower and higher, given its attempts
-    count_weighted: "Fit | None"  # if the weights are by precision, and so may be biased
+    count_weighted: "Fit | None" = None  # if the weights are by precision, and so may be biased
     readings: tuple["Fit", ...] = ()  # with other originals, workers or branches
+    # If some scores are imputed: the fit of the others, and their share of the weight. It has the
+    # forks and settings of the records that a placeholder replaces, so its margins are a minimum.
+    present_part: tuple["Fit", float] | None = None
     # By confidence, without the readings. A result needs them several times.
     cached_margins: dict[float, tuple[float, ...]] = field(default_factory=dict, init=False)
 
@@ -100,6 +103,18 @@ class Fit:
         """Return the effects of disjoint groups: the branches first, and then the settings."""
         factors = (effect for kind in self.kind_effects.values() for effect in kind.factors)
         return list(filter(None, [self.branch_effect, *factors]))
+
+
+class _Setup(NamedTuple):
+    """The inputs of a `Fit` that no weights change."""
+
+    units: Units
+    unit_nodes: Integers  # the tree node of each unit's branch
+    scale: NamedModel
+    score_variances: ScoreVariances
+    design: Design
+    relevance: float
+    sample_mask: int
 
 
 def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
@@ -154,11 +169,7 @@ def _fit_readings(
 
 
 def _fit_units(
-    columns: RecordColumns,
-    units: Units,
-    unit_nodes: Integers,
-    options: MethodOptions,
-    is_by_count: bool = False,
+    columns: RecordColumns, units: Units, unit_nodes: Integers, options: MethodOptions
 ) -> Rounds[Fit]:
     scale = select_score_model(columns, get_estimate_range(options.score_range, options.metric))
     masks = list_sample_masks(columns, units)
@@ -168,12 +179,6 @@ def _fit_units(
         columns, units, scale, discounts * units.sample_counts
     )
     variances = score_variances.used / units.sample_counts
-    by_count, count_weighted = normalize_weights(discounts * units.sample_counts), None
-    weights = by_count if is_by_count else choose_weights(units, variances, discounts)
-    # If every record is one sample, only the precisions say how much evidence each has.
-    is_declared = options.precisions == "independent" or units.sample_counts.max() < 2
-    if not is_declared and (weights != by_count).any():
-        count_weighted = yield from _fit_units(columns, units, unit_nodes, options, True)
 
     is_branch_node = np.bincount(unit_nodes) > 0
     branches = (np.cumsum(is_branch_node) - 1)[unit_nodes]
@@ -183,20 +188,42 @@ def _fit_units(
     if is_declared_fork(np.flatnonzero(is_branch_node), columns.node_parents):
         relevance = 1.0
     design = Design(units.estimates, variances, discounts, branches, views)
+    setup = _Setup(units, unit_nodes, scale, score_variances, design, relevance, masks[0])
+    by_count = normalize_weights(discounts * units.sample_counts)
+    weights = choose_weights(units, variances, discounts)
+    fit = yield from _fit_weights(columns, setup, weights, options)
+    # If every record is one sample, only the precisions say how much evidence each has.
+    is_declared = options.precisions == "independent" or units.sample_counts.max() < 2
+    if is_declared or (weights == by_count).all():
+        return fit
+    count_weighted = yield from _fit_weights(columns, setup, by_count, options, fit)
+    return replace(fit, count_weighted=count_weighted)
+
+
+def _fit_weights(
+    columns: RecordColumns,
+    setup: _Setup,
+    weights: Floats,
+    options: MethodOptions,
+    first: Fit | None = None,
+) -> Rounds[Fit]:
+    """A `first` fit with other weights supplies the floor and the test for undeclared sharing."""
+    units, unit_nodes, scale, score_variances, design, relevance, sample_mask = setup
     moments = yield from compute_moments(design, weights)
     leveled = yield from level_branches(design, moments)
     kinds = {kind: KIND_MASKS[kind] for kind in GROUPING_KINDS} | {FLAT_KIND: UNSPECIFIED_KIND_MASK}
     tasks: list[Rounds[Any]] = [
-        _count_distinct_evidence(
-            replace_derived_precisions(columns, scale, score_variances), units.records
-        ),
         measure_sample_effect(design, leveled),
         *(
-            measure_kind_effects(columns, mask, masks[0], design, leveled)
+            measure_kind_effects(columns, mask, sample_mask, design, leveled)
             for mask in kinds.values()
         ),
     ]
-    distinct_evidence, sample_effect, *kind_effects = yield from gather_rounds(tasks)
+    if not first:
+        measured = replace_derived_precisions(columns, scale, score_variances)
+        tasks.append(_count_distinct_evidence(measured, units.records))
+    sample_effect, *kind_effects = yield from gather_rounds(tasks)
+    distinct_evidence = first.distinct_evidence if first else kind_effects.pop()
     branch_effect = measure_branch_effect(leveled)
     if branch_effect and sample_effect and design.is_flat:
         # A group of copies is one more replicate, which the many light branches do not show.
@@ -205,7 +232,8 @@ def _fit_units(
 
     agreement = Agreement(moments.variance, 0.0, 1.0, moments.variance)
     # Scores that are all equal have no measured variance for their spread to fall short of.
-    if score_variances.has_spread or not (scale.bounds or score_variances.is_unknown):
+    has_variance = score_variances.has_spread or not (scale.bounds or score_variances.is_unknown)
+    if has_variance and (not first or first.agreement.total_variance > first.moments.variance):
         score_step = 1.0 if scale.model == "pass_fail" else 0.0
         agreement = yield from measure_agreement(columns, units, design, moments, score_step)
     score_variance = compute_mean(weights, score_variances.used)
@@ -220,7 +248,7 @@ def _fit_units(
         if (
             forks
             and leveled is not moments
-            and [count for _, count in forks.correlations] == [branches.max()]
+            and [count for _, count in forks.correlations] == [design.branches.max()]
         ):
             forks = None
         equal_workers = fit_equal_workers(columns.node_indexes[units.rows], units, weights)
@@ -229,7 +257,7 @@ def _fit_units(
         scale=scale,
         score_variances=score_variances,
         design=design,
-        branch_nodes=np.flatnonzero(is_branch_node),
+        branch_nodes=np.flatnonzero(np.bincount(unit_nodes)),
         moments=moments,
         leveled=leveled,
         agreement=agreement,
@@ -245,7 +273,6 @@ def _fit_units(
         forks=forks,
         siblings=siblings,
         equal_workers=equal_workers,
-        count_weighted=count_weighted,
         attempt_shifts=np.maximum(
             bound_retries(columns, units, weights) + bound_merged_attempts(columns, units, weights),
             bound_carried_scores(columns, units, weights),

@@ -11,10 +11,12 @@ import numpy as np
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.declarations import number_pairs
+from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.record_subsets import RecordSubset
 from forkline.pooling.means.score_model import NamedModel, sum_squared_deviations
 from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.structure.declared_tree import place_placeholders
 from forkline.records.record_layout import TEST_CASE_MASK
 from forkline.records.score_summary import compute_precision
 
@@ -48,7 +50,7 @@ class IncompleteRun:
         """Return the counted records, as they would be if every missing score were `score`."""
         is_present = self.is_counted & (self.present_test_counts > 0)
         samples_per_test = self.sample_counts / np.where(is_present, self.present_test_counts, 1)
-        samples_per_test[~is_present] = samples_per_test[is_present].max()
+        samples_per_test[~is_present] = samples_per_test[is_present].max(initial=1)
         rows = np.flatnonzero(self.is_counted & (self.missing_test_counts > 0))
         test_counts = (self.present_test_counts + self.missing_test_counts)[rows]
         shares, means = self.missing_test_counts[rows] / test_counts, self.means[rows]
@@ -70,6 +72,13 @@ class IncompleteRun:
             for count, total, square in moments
         ]
         return RecordSubset(columns, np.flatnonzero(self.is_counted))
+
+    def compute_missing_share(self, fit: Fit) -> float:
+        """Return the weight of the missing scores in the `fit` of `impute_scores`."""
+        rows = np.flatnonzero(self.is_counted)[fit.units.records]
+        weights = fit.moments.weights[fit.units.record_units] * fit.units.record_shares
+        test_counts = (self.present_test_counts + self.missing_test_counts)[rows]
+        return min(1.0, sum_ordered(weights * self.missing_test_counts[rows] / test_counts))
 
     def add_missing_repeats(self, owners: Integers, repeats: Integers) -> None:
         """Count the planned repeats that the sample counts and the trials of means lack.
@@ -168,7 +177,7 @@ def find_missing_scores(reported: ReportedMeans, counted_rows: Integers) -> Inco
     columns, planned = reported.columns, reported.columns.with_placeholders
     if not (planned or reported.missing_score_counts.any()):
         return None
-    planned = planned or columns
+    planned, _ = place_placeholders(planned or columns)
     rows, has_episodes = np.arange(len(columns.estimates)), columns.sample_counts.max() == 1
     test_counts = build_view(columns, TEST_CASE_MASK, rows).sizes - reported.missing_test_counts
 

@@ -53,19 +53,6 @@ class MeanEstimate:
     confidence: float
     margins: list[Margins]
 
-    def cover_margins(
-        self, other: "MeanEstimate", factor: float, bounds: tuple[float, ...]
-    ) -> "MeanEstimate":
-        """Return a copy whose margins are at least `factor` times those of `other`, in `bounds`."""
-        margins = [
-            Margins(
-                max(own.below, min(factor * each.below, self.estimate - bounds[0])),
-                max(own.above, min(factor * each.above, bounds[1] - self.estimate)),
-            )
-            for own, each in zip(self.margins, other.margins, strict=False)
-        ]
-        return replace(self, margins=margins)
-
     def subtract(self, other: "MeanEstimate", correlation: float) -> "MeanEstimate":
         """Return the difference. Pairing does not cancel a fork that fails whole."""
         correlations = correlation, min(0.0, correlation)
@@ -129,14 +116,18 @@ def _cover_readings(fit: Fit, compute_own_margins: Callable[[Fit], Margins]) -> 
     for reading in fit, *fit.readings:
         own = compute_own_margins(reading)
         intervals += [(0.0, own), (reading.moments.mean - mean, own)]
+    if fit.present_part:
+        present, share = fit.present_part
+        own = _cover_readings(present, compute_own_margins)
+        factor = math.sqrt(share)  # as if the missing scores were further samples
+        intervals.append((0.0, Margins(factor * own.below, factor * own.above)))
     hull, (lowest, highest) = _cover_shifted(intervals), fit.scale.bounds or (-math.inf, math.inf)
     return Margins(min(hull.below, mean - lowest), min(hull.above, highest - mean))
 
 
 def _compute_group_margins(fit: Fit, confidence: float) -> Margins:
     """Return Gaffke's margins if one more branch or setting may have any mean in the range."""
-    assert fit.scale.bounds
-    if not (effects := fit.list_group_effects()):
+    if not (fit.scale.bounds and (effects := fit.list_group_effects())):
         return Margins(0.0, 0.0)
     width, variance = fit.scale.width, fit.agreement.total_variance
     rate = min(1.0, max(0.0, (fit.leveled.mean - fit.scale.bounds[0]) / width))

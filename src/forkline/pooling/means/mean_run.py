@@ -8,9 +8,10 @@ import numpy as np
 
 from forkline.pooling.means.declarations import assign_cells, select_lowest_retries
 from forkline.pooling.means.fit import Fit, fit_records
-from forkline.pooling.means.imputation import ReportedMeans, find_missing_scores
+from forkline.pooling.means.imputation import IncompleteRun, ReportedMeans, find_missing_scores
 from forkline.pooling.means.interval import MeanEstimate, compute_estimate
 from forkline.pooling.means.record_subsets import RecordSubset
+from forkline.pooling.means.score_model import select_score_model
 from forkline.pooling.means.statistics import (
     build_result,
     describe_workers,
@@ -73,14 +74,14 @@ def pool_means(reported: ReportedMeans, options: MethodOptions, metric: str) -> 
     if not incomplete:
         return (yield from _build_run(columns, present, present, options))
     if incomplete.has_known_weights and not isinstance(missing_score, str):
-        headline = yield from _fit_subset(incomplete.impute_scores(missing_score, scale), options)
+        headline = yield from _fit_imputed(incomplete, missing_score, present.fit, options)
         return (yield from _build_run(columns, present, headline, options))
     run = yield from _build_run(columns, present, present, options)
     missing = MissingScores(count=incomplete.missing_score_count)
     if not (incomplete.has_known_weights and scale.bounds):
         return replace(run, result=msgspec.structs.replace(run.result, missing_scores=missing))
     imputed = yield from gather_rounds(
-        _fit_subset(incomplete.impute_scores(end, scale), options) for end in scale.bounds
+        _fit_imputed(incomplete, end, present.fit, options) for end in scale.bounds
     )
     return _add_imputed_fits(run, missing, [item.fit for item in imputed], options.confidence)
 
@@ -89,6 +90,18 @@ def _fit_subset(subset: RecordSubset, options: MethodOptions) -> Rounds[FittedRe
     cells = assign_cells(subset.columns, options.branch_depth)
     fit = yield from route_run_queries(subset, fit_records(cells, options))
     return FittedRecords(subset, cells, fit)
+
+
+def _fit_imputed(
+    run: IncompleteRun, score: float, present: Fit, options: MethodOptions
+) -> Rounds[FittedRecords]:
+    subset = run.impute_scores(score, present.scale)
+    is_in_range = present.scale.model == "pass_fail" and 0 <= score <= 1
+    if is_in_range and not select_score_model(subset.columns, None).bounds:
+        options = msgspec.structs.replace(options, score_range=(0.0, 1.0), missing_score=None)
+    fitted = yield from _fit_subset(subset, options)
+    present_part = present, 1 - run.compute_missing_share(fitted.fit)
+    return replace(fitted, fit=replace(fitted.fit, present_part=present_part))
 
 
 def _build_run(
@@ -106,16 +119,11 @@ def _add_imputed_fits(
     run: MeanRun, missing: MissingScores, fits: list[Fit], confidence: float
 ) -> MeanRun:
     """Return `run` with the `fits` of its missing scores at the lowest and the highest score."""
-    scale, (low, high) = run.present.fit.scale, (fit.moments.mean for fit in fits)
+    scale, low, present_mean = run.present.fit.scale, fits[0].moments.mean, run.result.estimate
     assert scale.bounds
-    share = min(1.0, max(0.0, (high - low) / scale.width))
-    present = compute_estimate(run.present.fit, confidence)
-    # A placeholder names no prompt or model, so the effects of those show only in `present`.
-    estimates = tuple(
-        compute_estimate(fit, confidence).cover_margins(present, 1 - share, scale.bounds)
-        for fit in fits
-    )
-    present_mean = present.estimate
+    assert fits[0].present_part
+    share = 1 - fits[0].present_part[1]
+    estimates = tuple(compute_estimate(fit, confidence) for fit in fits)
     if share < 1:
         present_mean = sorted([*scale.bounds, (low - share * scale.bounds[0]) / (1 - share)])[1]
     warnings = run.result.warnings

@@ -7,6 +7,7 @@ from forkline.pooling.design_summary import build_design, build_layout, sum_work
 from forkline.pooling.empty_result import build_empty_result
 from forkline.pooling.means.attribution import (
     compute_attempt_share,
+    compute_cause_share,
     compute_variance_shares,
     find_limiting_factor,
 )
@@ -122,6 +123,14 @@ def describe_workers(
 
 
 def _build_width_advice(fit: Fit) -> str | None:
+    if (
+        fit.count_weighted
+        and compute_cause_share(fit, 0.95, count_weighted=None) > _MAX_UNREPORTED_SHARE
+    ):
+        return (
+            "The interval allows for workers whose noise depends on their score. If it does not,"
+            " declare the option precisions as independent."
+        )
     share = compute_variance_shares(fit, 0.95)[1].get(FLAT_KIND, 0.0)
     return describe_kind_change(FLAT_KIND) if share > _MAX_UNREPORTED_SHARE else None
 
