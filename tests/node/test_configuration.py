@@ -52,6 +52,8 @@ def test_environment_sets_every_setting(monkeypatch: pytest.MonkeyPatch) -> None
         "FORKLINE_LOG_LEVEL": "DEBUG",
         "FORKLINE_RECOVER_METADATA": "1",
         "FORKLINE_ALLOW_MISSING_NODES": "1",
+        "FORKLINE_ALLOW_UNCLEAN_UPGRADE": "1",
+        "FORKLINE_AUTO_INIT": "0",
     }
     environment = {"FORKLINE_SECRET": "secret"}
     for parameter in typer.main.get_command(app).params:

@@ -14,6 +14,7 @@ from forkline.service.cluster_service import ClusterService
 def test_only_a_forming_cluster_advises_a_recovery(layout_version):
     service = ClusterService.__new__(ClusterService)
     service._context = context = AsyncMock()
+    service._quota_probe = Mock(get_value=AsyncMock(return_value=False))
     context.directory.nodes = {}
     context.registry.read_layout.return_value = Layout(version=layout_version), 1
     context.transport.call.return_value = Mock(
