@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from forkline import compare, explain, pool
+from forkline import InvalidRequestError, compare, explain, pool
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.pooling.scores import metric_design
@@ -203,6 +203,23 @@ def test_declared_run_executes_no_undeclared_bound(monkeypatch):
         pool(planned, roster=[item["worker_id"] for item in planned])
 
 
+@pytest.mark.parametrize("has_roster", [False, True])
+def test_retries_that_no_plan_lists_keep_their_bounds(has_roster):
+    records = [
+        build_record(f"{test}-{retry}", {f"t{test}": score}, retry=retry)
+        for test, row in enumerate(draw_rows(400, 3))
+        for retry, score in enumerate(row)
+        if not any(row[:retry])
+    ]
+    firsts = [record for record in records if not record["retry"]]
+    roster = [{"worker_id": item["worker_id"], "tests": [*item["scores"]]} for item in firsts]
+
+    result = pool(records, roster=roster) if has_roster else pool(records, repeats="planned")
+
+    assert result.interval.lower < pool(firsts).estimate
+    assert "undeclared_trials" in result.warnings
+
+
 def test_declared_reruns_of_the_worst_shards_do_not_bias_the_estimate():
     rng, errors = np.random.default_rng(0), []
     for _ in range(200):
@@ -318,6 +335,21 @@ def test_missing_score_applies_by_metric():
 
 def test_run_of_only_nulls_has_the_declared_missing_score():
     assert pool(build_log([None] * 3), missing_score=0).estimate == 0
+
+
+@pytest.mark.parametrize("metric", ["misspelled", "score"])
+def test_missing_score_does_not_create_a_metric_that_no_record_names(metric):
+    with pytest.raises(InvalidRequestError, match="metric must be one of"):
+        pool(build_log([{"solved": 1}, None]), metric=metric, missing_score=0)
+
+
+def test_pass_rates_cover_the_imputed_scores_above_max_missing_share():
+    records = build_log(draw_rows(null_rate=0.2))
+    rates, tolerant_rates = (
+        pool(records, missing_score="random", max_missing_share=share).repeated_pass_rates
+        for share in (0.1, 0.5)
+    )
+    assert rates == pool(records).repeated_pass_rates != tolerant_rates
 
 
 def test_missing_score_that_no_null_takes_changes_nothing():

@@ -53,8 +53,10 @@ def _find_settled_entries(columns: RecordColumns, trials: Integers, is_by_worker
     # A record of a planned worker may also meet the placeholder of its trial.
     is_planned_trial = np.bincount(trials, is_placeholder & (columns.trial_indexes >= 0)) > 0
     is_open |= (is_planned_trial & (np.bincount(trials, is_by_worker) > 0))[trials]
-    is_settled: Array = np.bincount(owners, is_open)[owners] == 0
-    return is_settled
+    is_settled: Array = (np.bincount(owners, is_open) == 0) & (
+        np.bincount(owners, is_placeholder) > 0
+    )
+    return is_settled[owners]
 
 
 def _find_copies(columns: RecordColumns) -> Array:

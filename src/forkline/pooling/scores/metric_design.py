@@ -157,7 +157,10 @@ def find_hypotheses(
     all_bounds: Sequence[RetryBounds | None] = [None] * len(subsets)
     first_records: list[RecordSet] = []
     if may_have_retries:
-        has_planned_slots = is_declared or options.repeats == "planned"
+        # A retry that counts without a trial has a new worker ID, so it is no planned repeat.
+        retries = (run.columns.retries * (run.columns.trial_indexes < 0))[run.positions]
+        has_retries = retries[~run.columns.is_placeholder[run.positions]].any()
+        has_planned_slots = is_declared or (options.repeats == "planned" and not has_retries)
         all_bounds, first_records = yield from bound_retries(
             subsets, metric, is_declared, has_planned_slots
         )

@@ -22,6 +22,7 @@ from forkline.pooling.scores.missing_scores import measure_missing_scores
 from forkline.pooling.scores.pass_rates import list_pass_rates
 from forkline.pooling.scores.score_queries import TagConflictsQuery
 from forkline.pooling.scores.tag_clusters import ClusterTags, find_cluster_tags
+from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD
 from forkline.results import (
     NO_CLUSTERS,
@@ -92,7 +93,11 @@ def design_run(columns: RecordColumns, options: PoolingOptions, metric: str) -> 
     """
     resolved = resolve_declarations(columns.with_placeholders or columns, options.branch_depth)
     others = [name for name in columns.metrics.by_name if name != metric]
-    names = [*others[: MAX_METRICS_PER_RECORD - 1], metric]
+    # A declared missing score must not turn a misspelled metric into a constant. A bare null names
+    # the default metric, but stands for the metrics that have scores.
+    is_named = metric in columns.metrics.attempted_test_counts and metric != DEFAULT_METRIC
+    is_known = is_named or not others or metric in columns.metrics.by_name
+    names = others[: MAX_METRICS_PER_RECORD - 1] + [metric] * is_known
     designs = yield from map_metrics(partial(find_design, *resolved, options), names, columns)
     return ScoredRun(columns, options, metric, designs)
 
@@ -150,7 +155,11 @@ def pool_scores(run: ScoredRun) -> Rounds[PooledRun]:
     rows = yield from gather_rounds(cover_samples([item], [item.sample], tags) for item in designs)
     imputed_fits = [item for [item] in rows if item]
     rated_runs = [(headline.design, covered)]
-    if options.get_missing_score(run.metric) != "random":
+    missing_share = headline.build_summary().missing_share or 0
+    if (
+        options.get_missing_score(run.metric) != "random"
+        or missing_share > options.get_max_missing_share()
+    ):
         rated_runs += zip(designs, imputed_fits, strict=False)
     pass_rates = yield from list_pass_rates(rated_runs, tags)
     fit, counts = covered.fit, build_empty_result(run.columns)
