@@ -8,7 +8,7 @@ import pytest
 
 from forkline import compare, pool
 from forkline.pooling.comparison import compare_stored
-from forkline.pooling.index.score_index import FIRST_SUM, MEAN_SUM
+from forkline.pooling.index.score_index import FIRST_SUM, LIST_FINGERPRINT, MEAN_SUM
 from forkline.pooling.pool import DEFAULT_OPTIONS, LocalReduction, encode_records
 from tests.gates.builders import gate_records
 from tests.pooling.scores.score_builders import build_record, get_bounds, name_scores
@@ -122,7 +122,7 @@ def test_sums_of_a_record_are_correctly_rounded_under_any_names(repeat_count):
     for first_test in FIRST_TESTS:
         records = encode_records([build_record(0, name_scores(scores.tolist(), first_test))])
         column = LocalReduction(records).columns.metrics.by_name["score"]
-        summaries.append(column.summaries[0, MEAN_SUM:].tolist())
+        summaries.append(column.summaries[0, MEAN_SUM:LIST_FINGERPRINT].tolist())
 
         assert column.summaries[0, FIRST_SUM] == math.fsum(scores[:, 0])
     assert summaries == [summaries[0]] * len(summaries)
