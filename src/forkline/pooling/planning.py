@@ -6,7 +6,7 @@ import msgspec
 from scipy import special
 
 from forkline.errors import InvalidRequestError
-from forkline.results import Explanation, Interval, Result
+from forkline.results import Explanation, Result
 
 _REPEAT_COUNTS = (1, 2, 4, 8)
 # Fewer branches cost more in degrees of freedom than they save.
@@ -81,15 +81,15 @@ def plan(
             branch_count += 1 + branch_count // 1000
         budget = _compute_variance_budget(confidence, power, branch_count - 1)
         budget -= branch_variance / branch_count
-    # A bounded interval allows for a test at the far end of the range, which costs about this much.
+    # A comparison's margin allows for an unseen test at the far end of the range. That part must
+    # leave half of the difference to the noise.
     lowest, highest = result.score_range or (0.0, 0.0)
-    allowance = 2 * (highest - lowest) / abs(difference)
+    min_test_count = -2 * math.log((1 - confidence) / 2) * (highest - lowest) / abs(difference)
     sizes = []
     for repeat_count, variance in _list_test_variances(
         result, difference, correlation, noise_share
     ):
-        size = variance / budget
-        test_count = (math.sqrt(size) + math.sqrt(size + 4 * allowance)) ** 2 / 4
+        test_count = max(variance / budget, min_test_count)
         test_count = _round_up(test_count, max(_MIN_TEST_COUNT, branch_count or 0), difference)
         sizes.append(
             RunSize(test_count=test_count, repeat_count=repeat_count, branch_count=branch_count)
@@ -127,9 +127,7 @@ def _list_test_variances(
     variance = test_count * _divide_squared(result.distinct_evidence.standard_error, difference)
     design_effect = 1.0
     if result.cluster_count is not None or "missing_cluster_tag" in result.warnings:
-        design_effect = _divide_squared(
-            _get_width(result.evidence_interval), _get_width(result.floor_interval)
-        )
+        design_effect = _estimate_design_effect(result)
     if not result.repeated_pass_rates:
         return [
             (None, 2 * variance * (design_effect - correlation * (design_effect - noise_share)))
@@ -144,6 +142,19 @@ def _list_test_variances(
     return [(count, 2 * (stable * (1 - correlation) + noise / count)) for count in _REPEAT_COUNTS]
 
 
-def _get_width(interval: Interval | None) -> float:
-    assert interval
-    return interval.upper - interval.lower
+def _estimate_design_effect(result: Result) -> float:
+    """Return the factor by which clusters raise the variance.
+
+    It is read from the margin toward the nearer end of the range. The other one has the allowances
+    for skewed and unseen clusters, which vanish as clusters are added.
+    """
+    estimate, floor, evidence = result.estimate, result.floor_interval, result.evidence_interval
+    assert estimate is not None
+    assert floor
+    assert evidence
+    if bounds := result.score_range:
+        end = int(2 * estimate > bounds[0] + bounds[1])
+        floor_bound, bound = ((item.lower, item.upper)[end] for item in (floor, evidence))
+        if bound != bounds[end]:  # Otherwise the range has cut that margin.
+            return _divide_squared(bound - estimate, floor_bound - estimate)
+    return _divide_squared(evidence.upper - evidence.lower, floor.upper - floor.lower)

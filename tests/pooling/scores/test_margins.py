@@ -164,3 +164,9 @@ def test_distribution_free_difference_allows_for_a_broken_fork_and_needs_a_range
     assert comparison.distribution_free_interval.lower < -0.2 < -0.01 < comparison.interval.lower
     assert compare(costs, costs).distribution_free_interval is None
     assert pool(costs).distribution_free_interval is None
+
+
+@pytest.mark.parametrize("fork_count", [7, 24])
+def test_many_tests_in_forks_that_agree_give_a_narrow_interval(fork_count):
+    rows = np.random.default_rng(0).random((fork_count, 200_000 // fork_count)) < 0.9
+    assert pool(build_forks(rows, has_scores=True)).interval.lower > 0.89

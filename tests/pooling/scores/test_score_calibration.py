@@ -2,12 +2,18 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
+from scipy import stats
 
+from calibration import one_sided
 from calibration.plans import PLAN_DESIGNS, measure_power
 from calibration.repeated_looks import LOOK_DESIGNS, measure_looks
 from calibration.score_scenarios import SCORE_SCENARIOS
 from calibration.scores import is_within_bounds, measure_design
+from forkline import explain, plan
+from forkline.pooling.scores.margins import Bound
+from tests.pooling.test_skewed_effects import draw_passes
 
 TRIAL_COUNT = 150
 
@@ -51,3 +57,23 @@ def test_only_the_sequential_interval_covers_at_every_look():
 def test_planned_runs_detect_the_difference():
     measurement, _ = measure_power(PLAN_DESIGNS["stochastic"], 80, seed=0)
     assert measurement.min_coverage <= measurement.coverage < 0.97
+
+
+def test_plan_does_not_depend_on_the_allowance_for_skewness(monkeypatch):
+    def plan_test_count(seed):
+        rows = draw_passes(np.random.default_rng(seed), 0.97, 0.4)
+        scores = {f"t{index}": passed for index, passed in enumerate(rows.ravel().tolist())}
+        tags = {test: {"repo": str(index // rows.shape[1])} for index, test in enumerate(scores)}
+        records = [{"worker_id": "w", "scores": scores, "tags": tags}]
+        return plan(explain(records, cluster_by="repo"), 0.02).sizes[0].test_count
+
+    test_counts = np.array(list(map(plan_test_count, range(20))))
+    monkeypatch.setattr(Bound, "_compute_skew_allowance", lambda *_: 0.0)
+    assert np.median(test_counts / list(map(plan_test_count, range(20)))) < 1.25
+
+
+@pytest.mark.parametrize("is_paired", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_each_bound_of_a_random_design_misses_rarely(seed, is_paired):
+    miss_count, _ = one_sided.measure_design(one_sided.draw_design(seed, is_paired), 100, seed)
+    assert miss_count <= stats.binom.isf(0.001, 100, one_sided.MAX_MISS_RATE)

@@ -240,7 +240,8 @@ def sum_parts(
     (branch_slots, cell_weights), start, cell_count = scratch, 0, 0
     while start < len(part_branches):
         end = find_run_end(part_branches, start)
-        for part in range(start, end):
+        is_split = end > start + 1
+        for part in range(start, end if is_split else start):
             keys, slots = load_group(cells, part)[0], load_weights(cells, part)
             for cell in range(len(keys)):
                 state = branch_slots[keys[cell]]  # the branch's slots, and its last part
@@ -250,7 +251,8 @@ def sum_parts(
             weight_sum = residual_sum = own_sum = 0
             for cell in range(len(keys)):
                 key = keys[cell]
-                divisor = branch_slots[key, 0] * holders[key, GROUP_COUNT]
+                divisor = branch_slots[key, 0] if is_split else slots[cell]
+                divisor *= holders[key, GROUP_COUNT]
                 weight = _get_weight(weights, key) * slots[cell] / divisor
                 residual = (values[key] - mean + (cell_values[cell] - means[key])) * inverse_unit
                 weight_sum += int(weight * scale)

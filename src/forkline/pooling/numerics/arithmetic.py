@@ -139,6 +139,7 @@ def compute_critical_value(confidence: float, degrees_of_freedom: float = math.i
     return round_quantile(abs(float(special.stdtrit(degrees_of_freedom, tail))))
 
 
+@functools.lru_cache(maxsize=64)
 def compute_normal_quantile(probability: float) -> float:
     """Return the probit of `probability`. It is finite at 0 and 1."""
     return round_quantile(float(special.ndtri(min(max(probability, 2**-53), 1 - 2**-53))))
@@ -149,6 +150,7 @@ def compute_normal_probability(quantile: float) -> float:
     return round_quantile(float(special.ndtr(quantile)))
 
 
+@functools.lru_cache(maxsize=64)
 def compute_unseen_share(confidence: float, count: float) -> float:
     """Return the upper bound on the probability of an event that none of `count` draws showed."""
     return round_quantile(-math.expm1(math.log((1 - confidence) / 2) / count))

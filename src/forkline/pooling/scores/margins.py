@@ -5,7 +5,7 @@ in multiples of the fit's unit. journal/score-interval.md has the measurements b
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Literal
@@ -19,13 +19,17 @@ from forkline.pooling.numerics.arithmetic import (
 from forkline.pooling.numerics.bounded_interval import compute_lower_bound
 from forkline.pooling.scores.factors import FactorKind
 from forkline.pooling.scores.group_spread import GroupSpread
+from forkline.pooling.scores.reduction_search import minimize_total_margin
 
 TermKind = FactorKind | Literal["clusters"]
 
 MAX_EFFECT_STDDEV = 0.8  # on the probit scale; the assumption of the default interval
 # A sample that misses a long tail's mean also understates its skewness.
 _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
+# These are fitted, so that each bound misses in at most 3.5% of runs with the largest effects.
 _ASSUMED_SKEWNESS_FACTOR, _HALF_VISIBLE_FAILURE_COUNT = 2, 0.55
+_MAX_OFFSET_RATIO, _MONOTONE_OFFSET_SHARE = 2, 0.75
+# The same for 100 or more log-normal costs. The second is a multiple of their margin.
 _COST_TAIL_FACTOR, _MAX_COST_EXTENSION = 1.1, 3
 # If few tests differ, and by the whole range, t is too narrow. The variance then has two more such
 # tests. They fade beyond this many that differ.
@@ -38,9 +42,6 @@ _MIN_MONOTONE_DEGREES_OF_FREEDOM = 3.9
 _MONOTONE_INFLATION = 7
 # Of the margin for an unseen cluster that fails whole, the share that a monotone bound keeps.
 _UNSEEN_CLUSTER_SHARE = 0.6
-_GOLDEN_SECTION, _SEARCH_STEP_COUNT = (3 - math.sqrt(5)) / 2, 36
-_SCAN_STEP_SHARE, _MIN_SCAN_SHARE = 1 / 16, 0.01
-_PROBE_SHARE = 2**-20  # of the margin; far above the rounding errors of quantiles
 
 
 @dataclass(frozen=True)
@@ -124,7 +125,9 @@ class Bound:
         """
         if not (self.is_monotone and self.position):
             return self._evaluate_formula(0.0)
-        return _minimize_total(self._evaluate_formula, self.position.rate * self.position.width)
+        return minimize_total_margin(
+            self._evaluate_formula, self.position.rate * self.position.width
+        )
 
     def compute_distribution_free_margin(self) -> float:
         """Return the margin with Gaffke's bound for each factor, whose groups may fail whole."""
@@ -237,36 +240,48 @@ class Bound:
         return max(total, largest)
 
     def _compute_skew_allowance(
-        self,
-        term: FactorTerm,
-        position: Position,
-        variance: float,
-        critical_value: float,
+        self, term: FactorTerm, position: Position, variance: float, critical_value: float
     ) -> float:
         """Return the allowance for effects that are skewed, because the mean is above the middle.
 
         Most groups are then near the top, and a sample often lacks the few low ones. Its skewness
         does not show that, so Johnson's correction uses that of the largest assumed effects.
         """
-        rate, width = position.rate, position.width
+        rate, error = position.rate, math.sqrt(variance) / position.width
         if rate <= 0.5 or not self._normal_critical_value:
             return 0.0
         score_variance = rate * (1 - rate)
         # Effects hardly skew the means of groups that expect less than one failure.
         failure_count = score_variance * term.square_sum / term.cell_square_sum
         visibility = failure_count / (failure_count + _HALF_VISIBLE_FAILURE_COUNT)
-        count = term.group_count / (2 if len(self.run_positions) > 1 else 1 + visibility)
-        low_rate = rate * (1 - self._unseen_test_share)  # about the bound of pass/fail tests
-        low_rate -= self._normal_critical_value * math.sqrt(score_variance / self.tests.count)
-        offset = self._compute_offset(term, low_rate, count) * width
-        if not score_variance:
-            return offset
-        error, noise = math.sqrt(variance), width * math.sqrt(score_variance * term.cell_square_sum)
-        error = max(0.0, visibility * (error - noise / 2), error - noise)
-        skewness = _ASSUMED_SKEWNESS_FACTOR * (2 * rate - 1) * (2 * rate - 1)
-        skewness /= math.sqrt(score_variance * (term.degrees_of_freedom + 1))
-        error *= critical_value / self._normal_critical_value
-        return offset + self._johnson_factor * skewness * error
+        allowance = self._limit_offset(term, rate, error, critical_value, visibility)
+        if score_variance:
+            noise = math.sqrt(score_variance * term.cell_square_sum)
+            error = max(0.0, visibility * (error - noise / 2), error - noise)
+            error *= critical_value / self._normal_critical_value
+            skewness = _ASSUMED_SKEWNESS_FACTOR * (2 * rate - 1) * (2 * rate - 1)
+            skewness /= math.sqrt(score_variance * (term.degrees_of_freedom + 1))
+            allowance += self._johnson_factor * skewness * error
+        return allowance * position.width
+
+    def _limit_offset(
+        self, term: FactorTerm, rate: float, error: float, critical_value: float, visibility: float
+    ) -> float:
+        """Return the offset of noisy groups, which is up to that of half as many exact ones.
+
+        Large effects cannot agree closely, so a multiple of the groups' margin limits it. A
+        monotone bound may lower any groups until they agree, so its limit reads only the design.
+        """
+        rate, group_count = rate * (1 - self._unseen_test_share), term.group_count
+        divisor = 2 if len(self.run_positions) > 1 else 1 + visibility
+        offset = self._compute_offset(term, rate, group_count / divisor)
+        if self.is_monotone:
+            error = math.sqrt(rate * (1 - rate) * term.cell_square_sum)
+        scarcity = max(1.0, _MIN_MONOTONE_GROUP_COUNT / group_count)
+        limit = _MAX_OFFSET_RATIO * scarcity * scarcity * critical_value * error
+        if offset > limit and self.is_monotone:
+            limit += self._compute_offset(term, rate, _MONOTONE_OFFSET_SHARE * group_count)
+        return min(offset, limit)
 
     def _compute_offset(self, term: FactorTerm, rate: float, count: float) -> float:
         """Return how far the mean can be below `rate` if `count` groups all reach that rate."""
@@ -333,42 +348,3 @@ class Bound:
 
 def _lower_position(position: Position, reduction: float) -> Position:
     return Position(min(1.0, max(0.0, position.rate - reduction / position.width)), position.width)
-
-
-def _minimize_total(compute_margin: Callable[[float], float], limit: float) -> float:
-    """Return the minimum of reduction + margin over the reductions from 0 to `limit`.
-
-    A scan toward 0 brackets each local minimum. A smaller reduction leaves at least about the same
-    margin, so the scan skips those that cannot have a smaller total.
-    """
-    initial = compute_margin(0.0)
-    reduction, points = min(limit, initial), []
-    min_reduction, scan_end = reduction * _PROBE_SHARE, reduction * _MIN_SCAN_SHARE
-    step = reduction * _SCAN_STEP_SHARE
-    while reduction > 0:
-        margin = compute_margin(reduction)
-        points.append((reduction + margin, reduction))
-        if reduction == min_reduction:
-            break
-        reduction = min(max(reduction - step, reduction / 2), initial - margin)
-        reduction = reduction if reduction > scan_end else min_reduction
-    points.append((initial, 0.0))
-    minima = [
-        _refine_minimum(compute_margin, low[1], point, high[1])
-        for high, point, low in zip([points[0], *points], points, points[1:], strict=False)
-        if point <= high and point < low
-    ]
-    return min([initial, *minima])
-
-
-def _refine_minimum(
-    compute_margin: Callable[[float], float], low: float, start: tuple[float, float], high: float
-) -> float:
-    """Apply the golden-section search from `start`, a total and its reduction."""
-    best_total, best = start
-    for _ in range(_SEARCH_STEP_COUNT):
-        point = best + _GOLDEN_SECTION * ((high if high - best > best - low else low) - best)
-        if (total := point + compute_margin(point)) < best_total:
-            point, best, best_total = best, point, total
-        low, high = (low, point) if point > best else (point, high)
-    return best_total
