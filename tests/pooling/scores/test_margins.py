@@ -170,3 +170,16 @@ def test_distribution_free_difference_allows_for_a_broken_fork_and_needs_a_range
 def test_many_tests_in_forks_that_agree_give_a_narrow_interval(fork_count):
     rows = np.random.default_rng(0).random((fork_count, 200_000 // fork_count)) < 0.9
     assert pool(build_forks(rows, has_scores=True)).interval.lower > 0.89
+
+
+def test_difference_allows_for_a_long_tail_of_either_run():
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(1000):
+        a, b = (
+            [build_record(0, name_scores(rng.lognormal(-x * x / 2, x, 100).tolist()))]
+            for x in (1.4, 0.3)
+        )
+        interval = compare(a, b).interval
+        miss_count += interval.upper < 0
+    assert miss_count <= stats.binom.ppf(0.999, 1000, 0.025)
+    assert compare(b, a).interval.lower == pytest.approx(-interval.upper)

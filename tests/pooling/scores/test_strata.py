@@ -158,3 +158,19 @@ def test_weights_of_tests_need_scores():
     mean = {"worker_id": "w", "estimate": 1, "precision": 1, "sample_count": 1, "evidence": ["e"]}
     with pytest.raises(InvalidRequestError, match="stratify_by needs scores in every record"):
         pool([mean], stratify_by="domain")
+
+
+def test_swapping_stratified_runs_mirrors_the_interval():
+    a, b = np.random.default_rng(0).normal([5 * STRATA - 5, 0 * STRATA])
+    runs = build_run(a, np.arange(300) // 70), build_run(b, np.arange(300) // 90)
+
+    forward, backward = (compare(*x, stratify_by="domain").interval for x in (runs, runs[::-1]))
+
+    assert (forward.lower, forward.upper) == pytest.approx((-backward.upper, -backward.lower))
+
+
+@pytest.mark.parametrize("options", [{"stratify_by": "domain"}, {"weight_by": "weight"}])
+def test_weighted_costs_keep_the_allowance_for_a_long_tail(options):
+    runs = np.random.default_rng(0).lognormal(0, 1.5, (600, 300))
+    bounds = [pool(build_run(costs), **options).interval.upper for costs in runs]
+    assert np.sum(np.less(bounds, np.exp(1.5**2 / 2))) <= stats.binom.ppf(0.999, 600, 0.025)

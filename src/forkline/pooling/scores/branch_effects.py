@@ -17,11 +17,11 @@ from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
+from forkline.pooling.numerics.bounded_interval import MAX_EFFECT_STDDEV
 from forkline.pooling.queries import Floats, Integers, Rounds
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factors import Factor
 from forkline.pooling.scores.group_spread import design_for_effects
-from forkline.pooling.scores.margins import MAX_EFFECT_STDDEV
 from forkline.pooling.scores.sample_sums import FittedRun, SampleSums, has_branch_term, sum_sample
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.structure.branch_sizes import is_size_informative

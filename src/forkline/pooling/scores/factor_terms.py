@@ -67,6 +67,7 @@ class TermBuilder:
             degrees_of_freedom = min(degrees_of_freedom, count * (1 - leverage))
         return TestTerm(
             count=self.total_weight / sums.tests.max_weight,
+            effective_count=1 / square_sum,
             degrees_of_freedom=max(1.0, degrees_of_freedom),
             variance=self.get_test_sum(queries.SQUARES, 2) / max(1e-9, 1 - leverage),
             third_moment=self.get_test_sum(queries.CUBES, 3),
@@ -204,7 +205,7 @@ class TermBuilder:
             coefficients = coefficients / retained_share
             degrees_of_freedom = max(1.0, degrees_of_freedom * retained_share)
         else:
-            means = means + offsets
+            means = means - offsets if side else means + offsets
         divisor = self._scale * self.total_weight * self.total_weight
         noise = moments.noise_squares / divisor - square_sum * self.get_test_sum(queries.SQUARES, 2)
         noise_share = (1 - square_sum) * max(0.5, 1 - 1 / self._sums.totals[0].test_count)

@@ -105,9 +105,10 @@ def _build_bound(
 ) -> Bound:
     totals, mean, unit = sums.totals[0], sums.centerings[0].mean, sums.centerings[0].unit
     position = scale.locate_mean(sign, mean, (totals.lowest, totals.highest), unit)
+    side, cost_mean = int(sign > 0), 0.0  # High scores of run B lower a difference.
+    if side < len(sums.runs) and sums.runs[side].scale.unseen_low == 0:
+        cost_mean = max(0.0, sums.centerings[side].own_mean / unit)
     if len(sums.runs) == 1:
-        is_cost = sign < 0 and not scale.bounds and scale.unseen_low == 0 <= totals.lowest
-        cost_mean = max(0.0, mean / unit) if is_cost else 0.0
         return Bound(sign, confidence, bool(scale.bounds), position, [position], tests, cost_mean)
     run_positions = [
         run.scale.locate_mean(run_sign, own.own_mean, (item.lowest_cell, item.highest_cell), unit)
@@ -115,7 +116,7 @@ def _build_bound(
             sums.runs, (sign, -sign), sums.centerings, sums.totals, strict=True
         )
     ]
-    return Bound(sign, confidence, bool(scale.bounds), position, run_positions, tests)
+    return Bound(sign, confidence, bool(scale.bounds), position, run_positions, tests, cost_mean)
 
 
 def _allow_for_unseen_test(sums: SampleSums, confidence: float) -> float:

@@ -12,25 +12,22 @@ from typing import Literal
 
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
-    compute_normal_probability,
-    compute_normal_quantile,
+    compute_long_tail_extension,
     compute_unseen_share,
 )
-from forkline.pooling.numerics.bounded_interval import compute_lower_bound
+from forkline.pooling.numerics.bounded_interval import compute_effect_offset, compute_lower_bound
 from forkline.pooling.scores.factors import FactorKind
 from forkline.pooling.scores.group_spread import GroupSpread
 from forkline.pooling.scores.reduction_search import minimize_total_margin
 
 TermKind = FactorKind | Literal["clusters"]
 
-MAX_EFFECT_STDDEV = 0.8  # on the probit scale; the assumption of the default interval
 # A sample that misses a long tail's mean also understates its skewness.
 _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
 # These are fitted, so that each bound misses in at most 3.5% of runs with the largest effects.
 _ASSUMED_SKEWNESS_FACTOR, _HALF_VISIBLE_FAILURE_COUNT = 2, 0.55
 _MAX_OFFSET_RATIO, _MONOTONE_OFFSET_SHARE = 2, 0.75
-# The same for 100 or more log-normal costs. The second is a multiple of their margin.
-_COST_TAIL_FACTOR, _MAX_COST_EXTENSION = 1.1, 3
+_MAX_CANCELLED_SHARE = 0.5
 # If few tests differ, and by the whole range, t is too narrow. The variance then has two more such
 # tests. They fade beyond this many that differ.
 _PSEUDO_DIFFERENCE_COUNT, _MAX_SPARSE_DIFFERENCE_COUNT = 2, 8
@@ -59,6 +56,7 @@ class TestTerm:
     __test__ = False  # not a class of pytest
 
     count: float  # the inverse of the largest weight of a test
+    effective_count: float  # by Kish's formula
     degrees_of_freedom: float
     variance: float  # unbiased
     third_moment: float  # of the estimate
@@ -102,7 +100,8 @@ class Bound:
     position: Position | None  # of the estimate; None if its range has no end on this side
     run_positions: Sequence[Position | None]  # of the mean of each run
     tests: TestTerm
-    cost_mean: float = 0.0  # the estimate, for the upper bound of unbounded non-negative scores
+    # The mean of the run whose unbounded non-negative scores may have a long tail on this side.
+    cost_mean: float = 0.0
     terms: Sequence[FactorTerm] = ()
     test_weight_ratio: float = 1.0  # as `FactorTerm.weight_ratio`
 
@@ -177,7 +176,10 @@ class Bound:
                 if position := self.run_positions[side]:
                     position = _lower_position(position, reduction)
                     arguments = position, min(variance, run_variance), critical_value
-                    allowance = max(allowance, self._compute_skew_allowance(term, *arguments))
+                    share = 1 - self._compute_cancelled_share(side, position, run_variance)
+                    allowance = max(
+                        allowance, share * self._compute_skew_allowance(term, *arguments)
+                    )
                     min_margin = max(min_margin, self._compute_unseen_group_margin(term, position))
             margins.append(critical_value * math.sqrt(variance) + allowance)
         margin = math.sqrt(
@@ -264,6 +266,19 @@ class Bound:
             allowance += self._johnson_factor * skewness * error
         return allowance * position.width
 
+    def _compute_cancelled_share(self, side: int, position: Position, variance: float) -> float:
+        """Return the share of a run's allowance that like effects of the other run cancel."""
+        other = self.run_positions[1 - side] if len(self.run_positions) > 1 else None
+        if not (other and variance and other.rate < 0.5 < position.rate):
+            return 0.0
+        score_variance = other.rate * (1 - other.rate) * other.width * other.width
+        other_variance = math.fsum(
+            max(0.0, term.run_variances.get(1 - side, 0.0) - score_variance * term.cell_square_sum)
+            for term in self.terms
+        )
+        ratio = min(1.0, (1 - 2 * other.rate) / (2 * position.rate - 1))
+        return _MAX_CANCELLED_SHARE * min(1.0, ratio * ratio * other_variance / variance)
+
     def _limit_offset(
         self, term: FactorTerm, rate: float, error: float, critical_value: float, visibility: float
     ) -> float:
@@ -287,10 +302,8 @@ class Bound:
         """Return how far the mean can be below `rate` if `count` groups all reach that rate."""
         if rate <= 0.5:
             return 0.0
-        share = compute_unseen_share(self.confidence, max(_MIN_MONOTONE_GROUP_COUNT - 1, count))
-        probit = compute_normal_quantile(rate) - MAX_EFFECT_STDDEV * compute_normal_quantile(share)
-        probit /= math.sqrt(1 + MAX_EFFECT_STDDEV * MAX_EFFECT_STDDEV)
-        offset = max(0.0, compute_normal_probability(-probit) - (1 - rate))
+        count = max(_MIN_MONOTONE_GROUP_COUNT - 1, count)
+        offset = compute_effect_offset(rate, count, self.confidence)
         # Groups of one test need none, because the margin of the tests covers them.
         return offset * max(0.0, 1 - term.cell_square_sum / term.square_sum)
 
@@ -330,17 +343,23 @@ class Bound:
         if not (mean and tests.variance and critical_value):
             return 0.0
         error = math.sqrt(tests.variance)
-        variation = error * math.sqrt(tests.count) / mean
-        skewness = tests.third_moment / tests.variance / error * math.sqrt(tests.count)
+        variation = error * math.sqrt(tests.effective_count) / mean
+        skewness = (
+            -self.sign
+            * tests.third_moment
+            / tests.variance
+            / error
+            * math.sqrt(tests.effective_count)
+        )
         weight = min(1.0, max(0.0, 2 * variation - 1))
-        weight *= min(1.0, max(0.0, 2 * (skewness - variation + 1 / variation) - 1))
+        weight *= min(1.0, max(0.0, 2 * (skewness - max(0.0, variation - 1 / variation)) - 1))
         squared_margin = self._test_critical_value * self._test_critical_value * tests.variance
         # Effects are skewed as the scores are. Their allowance for few groups is not extended.
         effects = [critical_value * math.sqrt(term.spread.variance) for term in self.terms]
         margin = math.sqrt(squared_margin + self._add_terms(effects, math.inf))
-        error = margin / critical_value * (1 + margin / mean)  # if the mean is at the bound
-        shift = self._johnson_factor * (3 + variation * variation) * error * error / mean
-        extension = min(_MAX_COST_EXTENSION * margin, _COST_TAIL_FACTOR * weight * shift)
+        # Heavy tests skew the estimate more than their effective count implies.
+        weight *= math.sqrt(tests.effective_count / (tests.degrees_of_freedom + 1))
+        extension = compute_long_tail_extension(margin, mean, variation, self.confidence, weight)
         squared_margin += self._add_terms(margins, math.sqrt(squared_margin))
         squared_margin += extension * (2 * margin + extension)
         return math.sqrt(squared_margin)
