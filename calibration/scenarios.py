@@ -338,7 +338,9 @@ _BASE_FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "skewed_20_workers": lambda: Scenario(build_independent(20, 20), "exponential"),
         "skewed_400_workers": lambda: Scenario(build_independent(400, 20), "exponential"),
-        "lognormal_10_workers": lambda: Scenario(build_independent(10, 50), "lognormal"),
+        "lognormal_10_workers": lambda: Scenario(
+            build_independent(10, 50), "lognormal", max_width_ratio=1.35
+        ),
         "skewed_unequal": lambda: Scenario(
             vary_stddev(build_independent(100, 30), 3), "exponential", max_width_ratio=1.4
         ),

@@ -35,7 +35,7 @@ The last three columns are widths over the oracle's.
 | `forkline/4` | 3.7% | 4.7% | 12.1% | 1.23 | 1.20 | 1.10 |
 | The monotone bound of scores (`monotone_margins.py`) | 2.8% | 3.0% | 0.1% | 1.63 | 2.03 | 29.4 |
 | An assumed skewness, times the measured effects | 2.1% | 5.7% | 10.1% | 1.41 | about 1.2 | about 1.1 |
-| Half of that, plus a limited offset for unseen effects | 0.9% | 2.8% | 2.2% | 1.27 | 1.91 | 1.83 |
+| A steeper assumed skewness, plus a limited offset for unseen effects | 0.9% | 2.8% | 2.2% | 1.27 | 1.91 | 1.83 |
 
 Wrong guess: that means could simply share the bound of scores. Its offset for unseen effects does not fall with the number of tests, which monotonicity
 requires, so 800,000 tests in forks that agree were 29 times too wide. The chosen formula limits the offset to 1.2 margins. It is therefore not monotone. A

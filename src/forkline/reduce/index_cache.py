@@ -75,7 +75,7 @@ class IndexKey(NamedTuple):
     fixed_kinds: tuple[str, ...]
     partition: int
     partition_count: int
-    roster_digest: str | None = None  # of the roster whose placeholders the index has
+    roster_digest: str | None = None  # of each roster whose placeholders the index has
 
 
 _Sources = Sequence[tuple[IndexKey, Sequence[Selection]]]
@@ -546,7 +546,7 @@ def _list_keys(
     selections, keys = reduction.selections, []
     for group in [selections] if reduction.is_joint else [(item,) for item in selections]:
         stream_ids = tuple(selection.stream.stream_id for selection in group)
-        digest = None if reduction.is_joint else _get_planned_digest(group[0].config)
+        digest = "".join(_get_planned_digest(item.config) or "" for item in group) or None
         key = IndexKey(
             stream_ids, reduction.fixed_kinds, partition, reduction.partition_count, digest
         )

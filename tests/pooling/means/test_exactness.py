@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/5": "9b8259c97121fe7e8a059b817baae249ba7f990cbdf0e2834821844458fd674d"
+    "forkline/5": "1d2a55841de096f38c18d770fcad26d3d8ad26a876894104948c67e53f3a7ab9"
 }
 
 

@@ -9,6 +9,7 @@ import numpy as np
 from forkline.pooling.differences import combine_margins
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.skewed_effects import compute_pseudo_weight, compute_skewed_margins
+from forkline.pooling.means.weighting import standardize_values
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_inflation,
@@ -28,6 +29,8 @@ _FLOOR_MARGIN = 1 + 1e-12
 _SHIFT_FACTOR = 1.5
 _MAX_RELATIVE_ERROR = 1.01  # of a mean of non-negative scores, with an allowance for rounding
 _MIN_SKEWNESS_UNIT_COUNT = 30
+# Of the units' variances with those that a range implies.
+_MIN_RANGE_CORRELATION, _FULL_RANGE_CORRELATION = 0.75, 0.9
 # The limit on the long-tail extension, in margins, falls with this slope to its minimum as the
 # coefficient of variation nears this multiple of the fourth root of the sample count.
 _EXTENSION_LIMIT_SLOPE, _MIN_EXTENSION_LIMIT, _OUTLIER_VARIATION = 7.5, 0.45, 1.6
@@ -262,12 +265,20 @@ def _infer_range(fit: Fit, mean: float) -> tuple[float, float]:
         return 1.0, 0.0
     if fit.scale.is_graded:
         return 1.0, 1.0
+    if _has_negative_scores(fit, mean, fit.agreement.total_variance):
+        return 1.0, 0.0
     estimates, variances = fit.units.estimates, fit.score_variances
     divisors = np.maximum(estimates, np.sqrt(variances.measured / fit.units.sample_counts))
     highest = float((estimates + variances.measured / np.where(divisors, divisors, 1)).max())
-    rate = min(1.0, mean / highest)
-    ratio = fit.variance_slope * mean * (1 - rate) / ((1 - 2 * rate) or 1.0)
-    return highest, min(1.0, max(2 * variances.ceiling_share, 2 * ratio - 0.5))
+    expected, observed = (
+        standardize_values(values / highest / highest, fit.moments.weights)
+        for values in (estimates * (highest - estimates), variances.measured)
+    )
+    correlation = compute_mean(fit.moments.weights, expected * observed) * (len(estimates) > 2)
+    weight = (correlation - _MIN_RANGE_CORRELATION) / (
+        _FULL_RANGE_CORRELATION - _MIN_RANGE_CORRELATION
+    )
+    return highest, min(1.0, max(2 * variances.ceiling_share, weight))
 
 
 def _compute_unbounded_margins(

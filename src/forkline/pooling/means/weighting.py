@@ -55,7 +55,7 @@ def choose_weights(units: Units, variances: Floats, discounts: Floats) -> Floats
     z_score = max(abs(bias_z_score), abs(rank_z_score))
     # A long upper tail biases weights by sample variance downward. It skews the t statistics
     # downward too, however much the units' true variances differ.
-    t = _standardize_values(residuals * np.sqrt(counts / totals), discounts)
+    t = standardize_values(residuals * np.sqrt(counts / totals), discounts)
     tail_z_score = -compute_mean(discounts, t * t * t) * math.sqrt(sum_ordered(discounts) / 6)
     joint_z_score = abs(bias_z_score + tail_z_score) / math.sqrt(2)
     if max(z_score, abs(tail_z_score), joint_z_score) > _MAX_Z_SCORE:
@@ -73,7 +73,7 @@ def _estimate_effect_variance(estimates: Floats, variances: Floats, discounts: F
     return excess / slope if excess > 0 and slope > 0 else 0.0
 
 
-def _standardize_values(values: Floats, weights: Floats) -> Floats:
+def standardize_values(values: Floats, weights: Floats) -> Floats:
     """Return `values` with a weighted mean of 0 and, unless they are all equal, a variance of 1."""
     deviations = values - compute_mean(weights, values)
     return deviations / (math.sqrt(compute_mean(weights, np.square(deviations))) or 1.0)
@@ -81,4 +81,4 @@ def _standardize_values(values: Floats, weights: Floats) -> Floats:
 
 def _standardize_ranks(values: Floats) -> Floats:
     _, indexes, counts = np.unique(values, return_inverse=True, return_counts=True)
-    return _standardize_values((np.cumsum(counts) - counts / 2)[indexes], np.ones(len(values)))
+    return standardize_values((np.cumsum(counts) - counts / 2)[indexes], np.ones(len(values)))
