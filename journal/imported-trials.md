@@ -33,6 +33,11 @@ Separate submissions cannot see each other, and each round of retries is complet
 check on the run's records, and refuses. That also refuses sound runs whose sandboxes overlap without tests of their own, until they declare `repeats="planned"`.
 A test of the scores would spare most of them, but no design may depend on one.
 
+A rerun of 64 failures with two new tests escaped that rule, and passed a gate at 0.5 with 0.672 (0.604 to 0.734) for first attempts of 0.467.
+Its IDs are those of an overlapping shard. Keeping the first k there too would reduce the shared tests of sandboxes with private ones to one log,
+and refusing every overlap would refuse those sandboxes. So the scores are read, but only to refuse: if at least 10 tests have more trials,
+and each first scored below the median of the others. A rerun that also repeats a pass is not found.
+
 The epoch is in the name of an Inspect AI trial, and not an index in a list. A record of one sample and epoch then occupies the same cell as its log.
 A failed log's unfinished samples are nulls with the highest retry. A roster would say the same, but only a new run can take one.
 The log stays partial, because the content and tags of a sample that never started are unknown.
@@ -50,7 +55,14 @@ A design column is known by its name, or because it divides most tests' rows ali
 - Using it for `--where` let `status=ok` drop one timeout of each test without a trace. There, only a name counts now.
 
 `--where domain=airline` must drop the rows of other domains if they reuse IDs, and `--where name=correctness` must not drop tests.
-The two tables can have the same shape, so the column's name decides, and an unknown name gets the missing scores.
+The two tables can have the same shape. A column of unknown name gets the missing scores. For the others:
+
+| Option | Outcome |
+|---|---|
+| The name decides | Metrics under `task`, `dataset`, `eval_name`, `evaluation` or `step` lost 15 of 50 tests, and passed 0.8 |
+| Always missing scores | The tasks that only a larger domain has become nulls, and zeros under `--missing-score 0` |
+| Always refuse if attempts would be dropped | Refuses one domain of τ²-bench's table |
+| Refuse, unless the selected IDs count from 0 or 1 and the score column is named for its metric (chosen) | Still wrong if such a table holds metrics, and exactly its last tests lack the selected one |
 
 ## Settings and manifests
 

@@ -124,3 +124,9 @@ def test_commands_submit_no_cut_export(cluster, client, run_on_cluster, run_id, 
         sandbox_submit.main(arguments)
     assert CUT_MESSAGE in capsys.readouterr().err
     assert client.get_run(run_id).received_count == 0
+
+
+def test_cut_table_export_is_not_submitted(run_on_cluster, run_id, lines):
+    run_on_cluster("runs", "export", f"{run_id}-source", "-o", path := Path("export.csv"))
+    path.write_bytes(b"".join(path.read_bytes().splitlines(keepends=True)[:-1]))
+    run_on_cluster("runs", "submit", run_id, path, "--create", exit_code=4)

@@ -43,7 +43,8 @@ def write_samples(name, passing_count, count=200, subject=""):
     Path(name).parent.mkdir(exist_ok=True)
     Path(name).write_text("\n".join(map(json.dumps, samples)))
     task = Path(name).stem.removeprefix("samples_")
-    results = {"results": {task: {}}, "group_subtasks": {}}
+    scores = {"acc,none": passing_count / count, "f1,none": (count - 1) / count / 2}
+    results = {"results": {task: scores}, "group_subtasks": {}}
     Path(name).with_name(f"results_{task}.json").write_text(json.dumps(results))
     return name
 

@@ -133,3 +133,21 @@ def test_export_of_declared_records_has_their_ids(run_on_cluster, run_id, write_
     run_on_cluster("runs", "export", run_id, "-o", name)
     pooled = run_on_cluster("pool", name, "--json")
     assert pooled.parse_json()["record_set_digest"] == sealed.parse_json()["record_set_digest"]
+
+
+def test_submission_creates_its_run_with_a_roster(run_on_cluster, run_id, records, tmp_path):
+    submit = "runs", "submit", run_id, "records.jsonl", "--roster=roster.json"
+    assert "only with --create" in run_on_cluster(*submit, exit_code=2).stderr
+    for _ in range(2):
+        run_on_cluster(*submit, "--create")
+    (tmp_path / "roster.json").write_text(json.dumps(ROSTER[1:]))
+    assert "not the roster" in run_on_cluster(*submit, "--create", exit_code=4).stderr
+    result = run_on_cluster("runs", "seal", run_id, "--allow-incomplete", "--json").parse_json()
+    assert result["missing_cell_count"] == 35
+
+
+def test_run_that_is_created_for_an_export_has_its_roster(run_on_cluster, run_id, sealed_result):
+    run_on_cluster("runs", "export", run_id, "-o", "export.jsonl")
+    arguments = f"{run_id}-copy", "export.jsonl", "--create", "--seal", "--allow-incomplete"
+    result = run_on_cluster("runs", "submit", *arguments, "--json").parse_json()
+    assert result["missing_cell_count"] == 35

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from inspect_ai import Epochs
+from inspect_ai.log import write_eval_log
 from inspect_ai.scorer import includes, match, mean, scorer
 
 from forkline import Record, read_records
@@ -161,6 +162,8 @@ def test_expanded_harness_directory_needs_the_file_of_each_task(run_command):
 def test_tasks_with_different_metric_names_are_compared_with_their_run(run_on_cluster, run_id):
     _, path = write_harness_output(Path("logs"), {"arc": [0, 1] * 20, "gsm": [1, 0] * 20})
     path.write_text(path.read_text().replace('"acc"', '"exact_match"'))
+    (results,) = path.parent.glob("results*")
+    results.write_text(results.read_text().replace('"gsm": {"acc', '"gsm": {"exact_match'))
     run_on_cluster("runs", "create", run_id)
     run_on_cluster("runs", "submit", run_id, "./logs", "--seal")
     document = run_on_cluster("compare", "./logs", run_id, "--json").parse_json()
@@ -238,3 +241,33 @@ def test_table_export_keeps_trials_and_retries(run_on_cluster, run_id, write_rec
     imported = list(map(Record.from_stored, read_records(f"export.{suffix}")))
     assert {(record.trial, record.retry) for record in imported} == set(executions)
     assert [record.scores for record in imported] == [item["scores"] for item in records]
+
+
+def test_rerun_of_failures_that_adds_a_test_is_refused(run_on_cluster, run_id, write_log):
+    samples = make_samples(*[[0]] * 10, *[[1]] * 11)
+    passes = make_samples(*[[1]] * 10)
+    first_log = write_log(samples[:20])
+    first_log.eval.created = "2026-01-01T00:00:00+00:00"  # Logs of one second would tie.
+    write_eval_log(first_log)
+    logs = [first_log.location, write_log(passes + samples[20:]).location]
+    tables = [
+        write_table("a.csv", range(20), attempt=1, score=[0] * 10 + [1] * 10),
+        write_table("b.csv", [*range(10), 20], attempt=2, score=1),
+    ]
+    for name, (first, rerun) in ("logs", logs), ("tables", tables):
+        run_on_cluster("runs", "submit", run_id + name, first, "--create")
+        run_on_cluster("runs", "submit", run_id + name, rerun, "--seal")
+    for names in logs, [run_id + "logs"], [run_id + "tables"]:
+        gate = "check", *names, "--at-least=0"
+        assert "1 to 2 trials" in run_on_cluster(*gate, exit_code=4).stderr
+        run_on_cluster(*gate, "--repeats=planned")
+    advised = "runs", "submit", run_id, *logs, "--worker-id=job", "--create", "--seal", "--json"
+    assert run_on_cluster(*advised).parse_json()["estimate"] == pytest.approx(11 / 21)
+
+
+def test_submission_selects_a_model_of_a_table_but_no_slice(run_on_cluster, run_id):
+    columns = {"model": list("aaaabbbb"), "repo": list("xxyy") * 2, "score": [1] + [0] * 7}
+    write_table("a.csv", [*range(4)] * 2, **columns)
+    submit = "runs", "submit", run_id, "a.csv", "--create", "--seal", "--where=model=a"
+    assert "repo=x selects no" in run_on_cluster(*submit, "--where=repo=x", exit_code=2).stderr
+    assert run_on_cluster(*submit, "--json").parse_json()["estimate"] == 0.25

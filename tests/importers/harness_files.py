@@ -1,9 +1,15 @@
 """Output directories in the layout of lm-evaluation-harness, for any tasks and groups."""
 
 import json
+import math
 
 DATE = "2026-01-02T03-04-05.678901"
 NO_METRICS = "no metrics"  # as the value of a document
+
+
+def compute_nanmean(values):
+    numbers = [item for item in values if isinstance(item, int | float) and not math.isnan(item)]
+    return sum(numbers) / len(numbers) if numbers else math.nan
 
 
 def write_harness_output(
@@ -20,9 +26,10 @@ def write_harness_output(
             for index, value in enumerate(values)
         ]
         path.write_text("".join(json.dumps(row | {"filter": "none"}) + "\n" for row in rows))
-    scores = {name: {"acc,none": score} for name, score in (reported_scores or {}).items()}
+    scores = {task: compute_nanmean(values) for task, values in values_by_task.items()}
+    scores |= reported_scores or {}
     document = {
-        "results": {task: {} for task in values_by_task} | scores,
+        "results": {name: {"acc,none": score} for name, score in scores.items()},
         "group_subtasks": groups or {},
         "n-samples": {task: {"effective": len(item)} for task, item in values_by_task.items()},
     }

@@ -436,3 +436,12 @@ def test_seeds_are_the_trial_and_the_start_time_is_the_retry(write_samples):
     ]
     planned = open_files(*paths, has_planned_repeats=True).iterate_records()
     assert len({Record.from_stored(stored).trial for stored in planned}) == 3
+
+
+@pytest.mark.parametrize("score", [None, "N/A", math.nan])
+def test_results_file_without_the_score_confirms_nothing(write_samples, score):
+    path, _ = write_samples(["yes", "no"])
+    edit_results(path, results={"scripted": {"exact_match,strict": score} if score else {}})
+    with pytest.raises(InvalidRecordError, match="no number for exact_match,strict"):
+        import_samples(path)
+    assert import_samples(path, ignore_reported_score=True).estimate == 0.5

@@ -1,5 +1,6 @@
 """Every sample of an input becomes a score, a null or a refusal."""
 
+import cProfile
 import gzip
 import math
 import random
@@ -149,7 +150,7 @@ def test_harness_run_without_any_samples_file_is_partial_unless_it_was_repeated(
 
 @pytest.mark.parametrize("is_compressed", [True, False])
 def test_truncated_samples_file_is_partial_without_a_plain_results_file(is_compressed):
-    (path,) = write_harness_output(Path("output"), {"quiz": [1, 0]})
+    (path,) = write_harness_output(Path("output"), {"quiz": [1, 1]})
     path.write_text(path.read_text().splitlines()[0])
     (results,) = path.parent.glob("results*")
     if is_compressed:
@@ -290,3 +291,16 @@ def test_tables_with_different_metric_columns_need_a_declaration():
     with pytest.raises(ConflictError, match="the metrics resolved, timeout"):
         open_files("tables")
     assert pool_files("tables", metric="score").estimate == 0.5
+
+
+@pytest.mark.parametrize("test_format", ["q{}", "{}-case"])
+def test_function_calls_grow_linearly_with_the_number_of_tables(test_format):
+    def count_calls(file_count):
+        for index in range(file_count):
+            rows = [(test_format.format(bit), index >> bit & 1) for bit in range(8)]
+            write_table(f"output/{index}.csv", ["test_id", "score"], rows[index % 2 :])
+        with cProfile.Profile() as profile:
+            assert len(open_files("output", repeat_columns=[":file"]).logs) == file_count
+        return sum(entry.callcount for entry in profile.getstats())
+
+    assert 4.2 * count_calls(50) > count_calls(200)

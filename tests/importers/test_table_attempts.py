@@ -183,3 +183,19 @@ def test_appended_copy_of_unnumbered_attempts_is_refused():
 def test_score_value_of_nan_applies_to_every_missing_score(cell):
     write_table("a.csv", "test_id score", [("a", 1), ("b", cell)])
     assert list_records("a.csv", score_values={"nan": 0})[0].scores == {"a": 1, "b": 0}
+
+
+def test_retries_of_a_trial_follow_the_first_attempts_of_all_trials():
+    rows = [(test_id, trial, *cells) for test_id, *cells in RETRIED_ROWS for trial in range(2)]
+    assert pool_files(write_table("a.csv", "test_id trial attempt score", rows)).estimate == 0.5
+
+
+def test_two_rows_of_one_trial_are_first_advised_to_be_retries():
+    times = ORDERED_CELLS["request_time"]
+    rows = [(test_id, 0, times[retry], score) for test_id, retry, score in RETRIED_ROWS]
+    write_table("a.csv", "test_id trial at score", rows)
+    with pytest.raises(
+        InvalidRecordError, match=r"differ in at\. If one is a retry.*--retry-column"
+    ):
+        open_files("a.csv")
+    assert pool_files("a.csv", retry_column="at").estimate == 0.5

@@ -22,11 +22,41 @@ METRIC_ROWS = [(f"{index}-case", "format", int(index < 7)) for index in range(10
 METRIC_ROWS += [(f"{index}-case", "correct", 1) for index in range(7)]
 
 
-@pytest.mark.parametrize("column", ["name", "key", "metric", "scorer", "judge", "category"])
+@pytest.mark.parametrize("column", ["name", "key", "metric", "scorer", "judge"])
 def test_test_without_the_selected_metric_is_missing(column):
     write_table("a.csv", f"test_id {column} value", METRIC_ROWS)
     result = pool_files("a.csv", where={column: "correct"})
     assert (result.estimate, count_missing_scores(result)) == (1, 3)
+
+
+@pytest.mark.parametrize("column", ["task", "dataset", "domain", "category", "eval_name", "step"])
+@pytest.mark.parametrize(("id_format", "score_column"), [("{}-case", "passed"), ("{}", "score")])
+def test_column_of_metrics_or_test_sets_is_refused_if_it_drops_tests(
+    column, id_format, score_column
+):
+    rows = [(id_format.format(row[0][0]), *row[1:]) for row in METRIC_ROWS]
+    write_table("a.csv", f"test_id {column} {score_column}", rows)
+    where = {column: "correct"}
+    with pytest.raises(InvalidRecordError, match=f"3 attempts.*'metric'.*--test-column {column}"):
+        open_files("a.csv", where=where)
+    result = pool_files("a.csv", where=where, test_columns=[column, "test_id"])
+    assert (result.distinct_evidence.count, count_missing_scores(result)) == (7, 0)
+    assert pool_files("a.csv", where={column: "format"}).estimate == 0.7
+
+
+@pytest.mark.parametrize(("column", "first_id"), [("domain", 0), ("domain", 1), ("step", 5)])
+def test_numbered_test_set_or_step_lacks_no_test_of_a_larger_one(column, first_id):
+    rows = [(first_id + index, size, 1) for size in (4, 9) for index in range(size)]
+    write_table("a.csv", f"task_id {column} reward", rows)
+    result = pool_files("a.csv", where={column: "4"})
+    assert (result.distinct_evidence.count, count_missing_scores(result)) == (4, 0)
+
+
+@pytest.mark.parametrize("option", ["stratify_by", "weight_by"])
+def test_unscored_test_without_a_weight_is_refused(option):
+    write_table("a.csv", "id points score", [("a", 100, 1), ("b", 150, 1), ("c", "", "")])
+    with pytest.raises(ConflictError, match="without the field points"):
+        open_files("a.csv", **{option: "points"})
 
 
 def test_test_of_another_file_without_the_selected_metric_is_missing():
@@ -54,8 +84,8 @@ def test_selection_by_outcome_leaves_the_other_trials_missing():
     assert count_missing_scores(pool_files("a.csv", where={"status": "ok"})) == 10
 
 
-@pytest.mark.parametrize("column", ["model", "run_id", "worker", "domain"])
-def test_other_run_or_test_set_has_no_missing_tests(column):
+@pytest.mark.parametrize("column", ["model", "run_id", "worker"])
+def test_other_run_has_no_missing_tests(column):
     write_table("a.csv", f"test_id {column} value", METRIC_ROWS)
     result = pool_files("a.csv", where={column: "correct"})
     assert (result.distinct_evidence.count, count_missing_scores(result)) == (7, 0)
@@ -131,3 +161,9 @@ def test_unscored_test_without_a_tag_is_in_every_slice():
     parts = open_files("a.csv").list_defined_scores()
     with pytest.raises(ConflictError, match="may be in the slice"):
         check_pooled_scores(parts, ImportOptions(where={"language": "go"}))
+
+
+def test_equal_ids_of_two_other_slices_are_no_repeats():
+    rows = [(f"{index}-go", "go", 1) for index in range(15)] + [("q0", "c", 1), ("q0", "rust", 0)]
+    result = pool_files(write_table("a.csv", "id language score", rows), where={"language": "go"})
+    assert (result.distinct_evidence.count, count_missing_scores(result)) == (15, 0)

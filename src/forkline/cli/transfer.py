@@ -25,7 +25,7 @@ from forkline.cli.options import (
     parse_assignments,
 )
 from forkline.cli.output import print_outcome, print_result
-from forkline.cli.roster_files import write_sidecar
+from forkline.cli.roster_files import RosterPath, read_roster_file, read_sidecar, write_sidecar
 from forkline.cli.text import format_count, print_diagnostic
 from forkline.errors import (
     ConflictError,
@@ -41,7 +41,7 @@ if TYPE_CHECKING:
     from forkline.cli.sources import FileSource
     from forkline.client import Client
     from forkline.importers import ImportOptions
-    from forkline.schema import RunInfo
+    from forkline.schema import Roster, RunInfo
 
 MAX_EXPORT_ATTEMPTS = 3
 MAX_LABEL_LENGTH = 1024
@@ -67,6 +67,11 @@ def submit_files(
         list[str] | None,
         typer.Option("--label", metavar="NAME=VALUE", help="With --create. Repeatable."),
     ] = None,
+    roster: RosterPath = None,
+    where: Annotated[
+        list[str] | None,
+        typer.Option(metavar="COLUMN=VALUE", help="Select a table's model or run. Repeatable."),
+    ] = None,
     allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
@@ -82,17 +87,27 @@ def submit_files(
         raise InvalidRequestError(
             "--label applies only with --create; use `forkline runs label` for an existing run"
         )
+    if roster and not create:
+        raise InvalidRequestError(
+            "--roster applies only with --create; a run keeps the roster that it was created with"
+        )
     with connection.open_client() as client, contextlib.ExitStack() as stack:
         run = _find_target_run(client, run_id, create)
+        run_roster = read_roster_file(roster) if roster else None
         if run is not None:
-            _check_labels(run, run_labels)
+            _check_same_run(run, run_labels, run_roster)
+        elif create and run_roster is None:
+            run_roster = read_sidecar(files)
         run_arguments = get_run_arguments(run) if run else {}
-        options = selection.build_options(given, allow_incomplete, run_arguments)
+        options = selection.build_options(
+            method.build_arguments(where), allow_incomplete, run_arguments
+        )
         is_existing_run = run is not None or not create
         options = dataclasses.replace(options, allow_unscored=is_existing_run, worker_id=worker_id)
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
         _check_worker_id(source, worker_id, run)
+        _check_selection(source, options)
         if is_existing_run:
             _adapt_to_run(source, run, given, arguments, options)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
@@ -112,7 +127,7 @@ def submit_files(
                 raise InvalidRequestError(omission)
             print_diagnostic(f"{omission} to a gate on run {run_id}", "warning")
         if run is None and create:
-            _create_run(client, run_id, arguments, run_labels)
+            _create_run(client, run_id, arguments, run_labels, run_roster)
         if run is not None and source.files.logs:
             _check_against_records(client, run, source, options)
         _label_run(client, run_id, source, run)
@@ -149,6 +164,18 @@ def _check_worker_id(source: "FileSource", worker_id: str | None, run: "RunInfo 
         print_diagnostic("pass --worker-id if other submissions have tables of the same tests")
 
 
+def _check_selection(source: "FileSource", options: "ImportOptions") -> None:
+    """Refuse a `where` that is a slice, because the run would also get the tests outside it."""
+    for name, value in options.where.items():
+        logs = source.files.logs
+        values = {log.tags.get(key, {}).get(name) for log in logs for key in log.selected_scores}
+        if source.files.kinds != {"table"} or len(values) > 1:
+            raise InvalidRequestError(
+                f"--where {name}={value} selects no model or run of a table; submit all tests, "
+                "and pass that option to `check` or `compare`"
+            )
+
+
 def _check_against_records(
     client: "Client", run: "RunInfo", source: "FileSource", options: "ImportOptions"
 ) -> None:
@@ -181,8 +208,12 @@ def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInf
             ) from None
 
 
-def _check_labels(run: "RunInfo", labels: dict[str, str]) -> None:
-    """Refuse an existing run without the `labels`, which is then probably of another evaluation."""
+def _check_same_run(run: "RunInfo", labels: dict[str, str], roster: "Roster | None") -> None:
+    """Refuse an existing run without the `labels` or `roster`. It may be of another evaluation."""
+    from forkline.records.formats.roster_format import encode_roster
+
+    if roster is not None and encode_roster(roster).digest != run.roster_digest:
+        raise ConflictError(f"--roster is not the roster of run {run.run_id!r}; use a new run ID")
     for name, value in labels.items():
         if run.labels.get(name) != value:
             raise ConflictError(
@@ -192,16 +223,20 @@ def _check_labels(run: "RunInfo", labels: dict[str, str]) -> None:
 
 
 def _create_run(
-    client: "Client", run_id: str, arguments: dict[str, Any], labels: dict[str, str]
+    client: "Client",
+    run_id: str,
+    arguments: dict[str, Any],
+    labels: dict[str, str],
+    roster: "Roster | None",
 ) -> None:
     """Create a run that pools the files as `forkline pool` does."""
     from forkline.gates.exports import get_run_arguments
 
     try:
-        client.create_run(run_id, labels=labels, **arguments)
+        client.create_run(run_id, labels=labels, roster=roster, **arguments)
     except RunExistsError:
         # Another process created it after `_find_target_run`.
-        _check_labels(run := client.get_run(run_id), labels)
+        _check_same_run(run := client.get_run(run_id), labels, roster)
         if not arguments.items() <= get_run_arguments(run).items():
             raise
 

@@ -5,6 +5,7 @@ from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 from forkline.errors import ConflictError
 from forkline.importers.import_options import ImportOptions, format_names, format_options
 from forkline.importers.score_definition import DefinedScores
+from forkline.importers.trial_counts import build_rerun_error
 from forkline.records.record_layout import DEFAULT_METRIC
 
 # Shards of one task may differ in the settings that choose their samples, and in their host.
@@ -226,9 +227,10 @@ def check_pooled_scores(parts: Sequence[DefinedScores], options: ImportOptions) 
                 f"{format_names(names)}, which may be in the slice; gate the files, which counts "
                 "them as missing"
             )
-        if (counts := part.unequal_trial_counts) and not options.has_planned_repeats:
+        for name in {options.weight_by, options.stratify_by} & {*part.definition.partial_tags}:
             raise ConflictError(
-                f"the tests of {part.name} or other submissions have {counts[0]} to {counts[1]} "
-                "trials, so failures may have been rerun or omitted. Submit the files to a new "
-                "run in one command, or pass --repeats planned if no score chose these numbers"
+                f"{part.name} has tests without a score and without the field {name}, so their "
+                "weight is unknown; give every row that field"
             )
+        if (counts := part.unequal_trial_counts) and not options.has_planned_repeats:
+            raise build_rerun_error(f"{part.name} or other submissions", counts)

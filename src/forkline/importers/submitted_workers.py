@@ -51,7 +51,7 @@ class SubmittedWorkers:
         if trial is not None and not description.has_planned_repeats:
             task = definition.kind, definition.task
             counter = self._trial_counters.setdefault(task, TrialCounter())
-            counter.add_trial(worker_id, trial, retry, test_ids)
+            counter.add_trial(worker_id, trial, retry, {key: scores[key] for key in test_ids})
         if not description.shard_hash:
             return
         worker = self._derived_workers.setdefault(worker_id, _DerivedWorker(worker_id))
@@ -68,8 +68,10 @@ class SubmittedWorkers:
 
     def find_unequal_trial_counts(self) -> tuple[int, int] | None:
         """Return the range of the trial counts of a task in which some may be reruns."""
-        counters = filter(TrialCounter.find_possible_reruns, self._trial_counters.values())
-        return next(map(TrialCounter.get_count_range, counters), None)
+        for counter in self._trial_counters.values():
+            if counter.find_possible_reruns() or counter.has_repeated_failures():
+                return counter.get_count_range()
+        return None
 
     def list_possible_reruns(self) -> list[tuple[str, str]]:
         """Return each derived worker ID that may be surplus, with one that has all of its tests."""

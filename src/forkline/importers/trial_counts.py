@@ -3,12 +3,42 @@
 Each log has trials of its own, and the method counts every declared trial. So the importer applies
 the method's rule for lists of repeats to whole logs: of a log that adds no new test, only the
 scores among each test's first k count, where k is the fewest logs that any test has.
+
+A rerun that also adds tests has the IDs of an overlapping shard, all of whose scores count. Only
+the scores tell the two apart. They may not choose which trials count, so such a rerun is refused.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Mapping, Sequence
+from statistics import fmean, median
 
-from forkline.importers.imported_log import DiagnosticHandler, ImportedLog
+import msgspec
+
+from forkline.errors import ConflictError
+from forkline.importers.imported_log import DiagnosticHandler, ImportedLog, list_present_scores
+
+# By chance, all of n repeated tests are below the median of the others in about 1 of 2**n runs.
+_MIN_COMPARED_TEST_COUNT = 10
+
+
+def _compute_metric_means(texts: list[bytes]) -> dict[str, float]:
+    """Return the mean of each metric. Each of `texts` is the value of one test in a record."""
+    scores: dict[str, list[float]] = defaultdict(list)
+    for value in map(msgspec.json.decode, texts):
+        for metric, item in value.items() if isinstance(value, dict) else [("", value)]:
+            scores[metric] += list_present_scores(item if isinstance(item, list) else [item])
+    return {metric: fmean(numbers) for metric, numbers in scores.items() if numbers}
+
+
+def _is_separated_by_count(scores_by_count: Mapping[int, list[float]]) -> bool:
+    """Return whether the median score of some trial count exceeds all scores of higher counts."""
+    repeated: list[float] = []
+    for _, scores in sorted(scores_by_count.items(), reverse=True):
+        is_large = min(len(scores), len(repeated)) >= _MIN_COMPARED_TEST_COUNT
+        if is_large and max(repeated) < median(scores):
+            return True
+        repeated += scores
+    return False
 
 
 class TrialCounter:
@@ -17,11 +47,20 @@ class TrialCounter:
     def __init__(self) -> None:
         self._tests: dict[tuple[str, str], set[str]] = defaultdict(set)  # by source and trial
         self._start_times: dict[str, int] = {}  # by source: its lowest retry
+        # By test ID: the sort key of its first log or table trial, and the scores there as JSON.
+        self._first_scores: dict[str, tuple[tuple[int, str], list[bytes]]] = {}
 
-    def add_trial(self, source: str, trial: str, retry: int, test_ids: Iterable[str]) -> None:
-        """Add the tests of one record."""
-        self._tests[source, trial].update(test_ids)
+    def add_trial(self, source: str, trial: str, retry: int, scores: Mapping[str, object]) -> None:
+        """Add the scores of one record, by test ID."""
+        self._tests[source, trial].update(scores)
         self._start_times[source] = min(retry, self._start_times.get(source, retry))
+        rank = retry, "" if retry else trial  # The retry of each epoch is its log's start time.
+        for test_id, value in scores.items():
+            first = self._first_scores.get(test_id)
+            if first is None or rank < first[0]:
+                first = self._first_scores[test_id] = rank, []
+            if rank == first[0]:
+                first[1].append(msgspec.json.encode(value))
 
     def _list_trials(self) -> list[tuple[str, frozenset[str]]]:
         """Return the source and tests of each trial, in order, without their retries."""
@@ -35,10 +74,24 @@ class TrialCounter:
             earlier_tests[trial] |= test_ids
         return trials
 
+    def _count_trials(self) -> Counter[str]:
+        return Counter(key for _, test_ids in self._list_trials() for key in test_ids)
+
     def get_count_range(self) -> tuple[int, int]:
         """Return the lowest and the highest number of trials that a test has."""
-        counts = Counter(key for _, test_ids in self._list_trials() for key in test_ids).values()
+        counts = self._count_trials().values()
         return min(counts, default=0), max(counts, default=0)
+
+    def has_repeated_failures(self) -> bool:
+        """Return whether the first scores of some metric decided which tests got more trials."""
+        counts = self._count_trials()
+        if len(set(counts.values())) == 1:
+            return False
+        means: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
+        for test_id, (_, texts) in self._first_scores.items():
+            for metric, mean in _compute_metric_means(texts).items():
+                means[metric][counts[test_id]].append(mean)
+        return any(map(_is_separated_by_count, means.values()))
 
     def find_possible_reruns(self) -> dict[str, set[str]]:
         """Return the tests whose scores do not count, by source."""
@@ -58,14 +111,38 @@ class TrialCounter:
         return reruns
 
 
-def remove_possible_reruns(all_logs: Sequence[ImportedLog], on_notice: DiagnosticHandler) -> None:
-    """Remove the scores of possible reruns from the eval logs among `all_logs`."""
+def build_rerun_error(subject: str, count_range: tuple[int, int]) -> ConflictError:
+    """Return the refusal of the files or records `subject`, whose trials may include reruns."""
+    return ConflictError(
+        f"the tests of {subject} have {count_range[0]} to {count_range[1]} trials, so failures may "
+        "have been rerun or omitted. Submit the files to a new run in one command with a "
+        "--worker-id, leave the reruns out, or pass --repeats planned if no score chose these "
+        "numbers"
+    )
+
+
+def _count_trials_by_task(logs: Sequence[ImportedLog]) -> dict[str | None, TrialCounter]:
     counters: dict[str | None, TrialCounter] = defaultdict(TrialCounter)
-    logs = [log for log in all_logs if log.kind != "table" and log.executions]
     for log in logs:
+        counter = counters[log.task]
         for test_id, executions in log.executions.items():
+            scores = {test_id: log.selected_scores.get(test_id)}
             for trial, retry in executions:
-                counters[log.task].add_trial(log.file_name, str(trial), retry, [test_id])
+                counter.add_trial(log.file_name, str(trial), retry, scores)
+                scores = {test_id: None}  # The first execution has added all repeats.
+    return counters
+
+
+def remove_possible_reruns(all_logs: Sequence[ImportedLog], on_notice: DiagnosticHandler) -> None:
+    """Remove the scores of possible reruns from the eval logs among `all_logs`.
+
+    Raises:
+        ConflictError: A log that adds tests repeats only the failures of earlier ones.
+    """
+    logs = [log for log in all_logs if log.kind != "table" and log.executions]
+    if len({log.task for log in logs}) == len(logs):
+        return
+    counters = _count_trials_by_task(logs)
     reruns_by_task = {task: counter.find_possible_reruns() for task, counter in counters.items()}
     for log in logs:
         if test_ids := reruns_by_task[log.task].get(log.file_name):
@@ -73,8 +150,14 @@ def remove_possible_reruns(all_logs: Sequence[ImportedLog], on_notice: Diagnosti
                 metric: {key: repeats for key, repeats in scores.items() if key not in test_ids}
                 for metric, scores in log.scores.items()
             }
+            log.executions = {
+                key: item for key, item in log.executions.items() if key not in test_ids
+            }
             on_notice(
                 f"{log.file_name} repeats only some tests of earlier logs, as a rerun of failures "
                 f"does, so its scores of {len(test_ids):,} tests are left out; pass --repeats "
                 "planned if no score chose these tests"
             )
+    for task, counter in _count_trials_by_task(logs).items():
+        if counter.has_repeated_failures():
+            raise build_rerun_error(f"task {task!r}", counter.get_count_range())

@@ -39,6 +39,11 @@ class TaskResults:
         score = convert_score(scores.get(f"{metric},{filter_name}", scores.get(metric)), {})
         return None if score is None or math.isnan(score) else score
 
+    def reports_nan(self, metric: str, filter_name: str) -> bool:
+        """Return whether the task's score is NaN, as is a plain mean over a sample with NaN."""
+        scores = self.document.results.get(self.task or "", {})
+        return str(scores.get(f"{metric},{filter_name}")) == "nan"
+
     def get_sample_count(self) -> int:
         """Return the number of documents that the harness evaluated, or 0 if it is unknown."""
         return self.document.sample_counts.get(self.task or "", {}).get("effective") or 0

@@ -263,10 +263,21 @@ def _compute_metric(
     scores = _collect_scores(rows, metric, options)
     scores = _split_lists(rows, metric, scores, reported_score)
     scores = _remove_sentinel(metric, scores, reported_score, options)
-    if reported_score is not None and any(map(list_present_scores, scores.values())):
+    has_score = any(map(list_present_scores, scores.values()))
+    has_nan = any("nan" in str(row.metrics.get(metric)) for row in rows)
+    is_nan_confirmed = has_nan and results.reports_nan(metric, str(rows[0].filter))
+    if has_score and reported_score is not None:
         subject = f"the {metric} of task {results.task!r} in {results.file_name}"
         mean = compute_mean(scores.values())
         check_reported_score(mean, reported_score, subject, options, is_truncated=is_truncated)
+    elif (
+        has_score and results.file_name and not (is_nan_confirmed or options.ignore_reported_score)
+    ):
+        raise InvalidRecordError(
+            f"{results.file_name} reports no number for {metric},{rows[0].filter} of task "
+            f"{results.task!r}, so the mean of the samples cannot be checked; pass "
+            "--ignore-reported-score to pool it"
+        )
     for row in rows:
         # The elements are no attempts: of unequal repeats, the method would keep the first.
         if isinstance(row.metrics.get(metric), list) and (numbers := scores.get(row.test_id)):

@@ -58,6 +58,8 @@ _MODEL_NAME = re.compile(
 )
 # A value of such a column is a whole evaluation, whose tests need not be those of another value.
 _RUN_NAME = re.compile(r"(run|experiment|eval|evaluation|submission|step)(_(name|id))?")
+# Some tools write a metric, such as "lint" or "correctness", under these names of a run.
+RUN_OR_METRIC_NAME = re.compile(r"(eval|evaluation|step)(_name)?")
 # The rows of a test that differ in one of the following columns are never its repeats by default.
 SETTING_NAME = re.compile(
     r"(.+_)?(variant|config|configuration|condition|arm|setting|prompt|template|filter|judge|grader"
@@ -107,6 +109,11 @@ def has_conventional_role(name: str) -> bool:
 def is_run_column(name: str) -> bool:
     """Return whether the column with the normalized `name` identifies a model or a run."""
     return bool(_MODEL_NAME.fullmatch(name) or _RUN_NAME.fullmatch(name))
+
+
+def is_generic_score_column(name: str) -> bool:
+    """Return whether the normalized `name` leaves it to another column to name the metric."""
+    return name in (DEFAULT_METRIC, *_FALLBACK_SCORE_NAMES)
 
 
 def is_counter_column(name: str) -> bool:

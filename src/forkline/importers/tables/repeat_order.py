@@ -89,7 +89,11 @@ def rank_repeats(tables: Sequence[TableRows]) -> dict[str, Rank]:
                 cells_by_repeat[repeat][name] = text
                 if text is not None:
                     columns[name][test_id].add(text)
-    names = sorted(columns, key=lambda name: (not is_counter_column(name), "seed" in name))
+    # Beside a trial, an attempt number counts its retries, which follow all first attempts.
+    names = sorted(
+        columns,
+        key=lambda name: (not is_counter_column(name), "attempt" not in name, "seed" in name),
+    )
     ranks = {name: _rank_column(name, columns[name]) for name in names}
     return {
         # A first attempt may have no number.

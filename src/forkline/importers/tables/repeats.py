@@ -112,6 +112,8 @@ def _build_column_error(name: str, first: _Row, second: _Row) -> InvalidRecordEr
             f". Pass {format_options('--repeat-column', [name])} only if the rows are repeats of "
             "one test, with the same system and metric"
         )
+    else:
+        remedy += ", or delete the column if it is no setting of the evaluation"
     return InvalidRecordError(
         f"{first.rows.table.file_name}: the rows of a test differ in {name}: test "
         f"{rows.test_ids[second.row_index]!r:.100} has the {name} {first.get_cell(name)!r:.100} at "
@@ -137,11 +139,11 @@ def _build_attempt_error(tables: Sequence[TableRows], first: _Row, second: _Row)
         + (f" and {format_names(equal_names)}" if equal_names else ", and no column numbers them")
         + (f"; they differ in {format_names(names)}. " if names else ". ")
     )
+    message += "If one is a retry, pass --retry-column with a column of its number or start time. "
     if first.rows is rows:
         return InvalidRecordError(
-            f"{message}Delete one if it is a copy. If they are two attempts, pass --repeat-column "
-            f"with the column of their number or start time, or --repeat-column {ROW_COLUMN} if "
-            "there is none"
+            f"{message}Delete one if it is a copy. If both attempts were planned, pass "
+            f"--repeat-column with such a column, or --repeat-column {ROW_COLUMN} if there is none"
             + (". If they are of two runs or metrics, select one with --where" if names else "")
         )
     message += (

@@ -3,10 +3,12 @@
 | The column | The import |
 |---|---|
 | Has one value for each test | Keeps all rows. The column is a tag, which the method slices by |
-| Names a model, run or worker, or test sets that reuse IDs | Drops the rows of other values |
+| Names a model, run or worker, or sets that number their tests | Drops the rows of other values |
+| May name a test set or a metric | Refuses if an attempt has no matching row |
 | Any other, such as a metric's name | Also keeps each attempt without a match, with no score |
 """
 
+from collections import defaultdict
 from collections.abc import Hashable, Sequence
 from itertools import compress
 
@@ -16,9 +18,11 @@ from forkline.importers.import_options import ImportOptions, format_options
 from forkline.importers.imported_log import DiagnosticHandler
 from forkline.importers.tables.cells import Table, normalize_cell, normalize_column_name
 from forkline.importers.tables.columns import (
+    RUN_OR_METRIC_NAME,
     SETTING_NAME,
     TEST_SET_NAME,
     TableHeader,
+    is_generic_score_column,
     is_run_column,
 )
 from forkline.importers.tables.scores import is_missing_score, is_score, parse_score
@@ -41,14 +45,47 @@ def _selects_run(name: str, options: ImportOptions) -> bool:
     """Return whether the column `name` identifies a model, a run or a worker."""
     worker_names = ["worker_id", "worker", "lineage", *options.lineage_columns]
     worker_names += [options.worker_column] if options.worker_column else []
-    name = normalize_column_name(name)
-    return is_run_column(name) or name in map(normalize_column_name, worker_names)
+    value, name = options.where[name], normalize_column_name(name)
+    may_be_metric = RUN_OR_METRIC_NAME.fullmatch(name) and not value.isdecimal()
+    is_worker = name in map(normalize_column_name, worker_names)
+    return is_worker or (is_run_column(name) and not may_be_metric)
 
 
-def _selects_test_set(name: str) -> bool:
-    """Return whether the column `name` identifies a set of tests. A category may be a metric."""
+def _may_select_test_set(name: str) -> bool:
+    """Return whether a column `name` may identify a set of tests. It may also hold metrics."""
     name = normalize_column_name(name)
-    return bool(TEST_SET_NAME.fullmatch(name)) and not name.startswith("category")
+    return bool(TEST_SET_NAME.fullmatch(name) or RUN_OR_METRIC_NAME.fullmatch(name))
+
+
+def _is_numbered_test_set(tables: Sequence[TableRows]) -> bool:
+    """Return whether the tests count from 0 or 1, and the score column is named for its metric."""
+    test_ids = {test_id for rows in tables for test_id in rows.test_ids}
+    first_number = int("0" not in test_ids)
+    numbers = range(first_number, first_number + len(test_ids))
+    score_names = (rows.header.normalized_names[rows.columns.scores[0]] for rows in tables)
+    return test_ids == set(map(str, numbers)) and not any(map(is_generic_score_column, score_names))
+
+
+def _check_same_attempts(tables: Sequence[TableRows], name: str) -> None:
+    """Refuse attempts without the selected `name`, which are either unscored or of another set."""
+    attempts: dict[str | None, set[Hashable]] = defaultdict(set)  # by value
+    for rows in tables:
+        texts = rows.read_texts(rows.columns.tags[name])
+        for text, attempt in zip(texts, rows.list_attempts(), strict=True):
+            attempts[text].add(attempt)
+    selected = attempts[normalize_cell(tables[0].options.where[name])]
+    # A value that shares no attempt with the selected one is no other metric of its tests.
+    related = (item for text, item in attempts.items() if text and not selected.isdisjoint(item))
+    if other_count := len(set[Hashable]().union(*related) - selected - attempts[None]):
+        rows = tables[0]
+        test_names = [name, *rows.get_column_names(rows.columns.tests)]
+        raise InvalidRecordError(
+            f"{rows.table.file_name}: tests have several values of {name}, and {other_count:,} "
+            f"attempts have no row with {name}={rows.options.where[name]}. If the column names "
+            "metrics, rename it to 'metric', so that those scores count as missing. If each "
+            f"{name} has its own tests, pass {format_options('--test-column', test_names)}",
+            field=name,
+        )
 
 
 def _is_tag(tables: Sequence[TableRows], name: str) -> bool:
@@ -166,7 +203,7 @@ def _resolve_empty_cells(
         value = options.where[name]
         return [TableRows(_filter_rows(rows.table, name, value), options) for rows in tables]
     # Test sets may reuse IDs, so they are a part of an attempt's identity.
-    other_names = [item for item in options.where if item != name and _selects_test_set(item)]
+    other_names = [item for item in options.where if item != name and _may_select_test_set(item)]
     attempts = []
     for rows in tables:
         indexes = [rows.columns.worker, *map(rows.columns.tags.__getitem__, other_names)]
@@ -187,13 +224,15 @@ def select_rows(
     for name in run_names:
         parsed = _resolve_empty_cells(parsed, name, on_notice)
     # Test sets come first, because an ID does not identify a test while several sets use it.
-    for name in sorted(where, key=_selects_test_set, reverse=True):
+    for name in sorted(where, key=_may_select_test_set, reverse=True):
         if name in run_names or _is_tag(parsed, name):
             continue
-        if _selects_test_set(name):
+        if _may_select_test_set(name):
             tables = [_filter_rows(rows.table, name, where[name], None) for rows in parsed]
-            parsed = [TableRows(table, options) for table in tables]
-            parsed = _resolve_empty_cells(parsed, name, on_notice)
+            selected = [TableRows(table, options) for table in tables]
+            if not _is_numbered_test_set(selected):
+                _check_same_attempts(parsed, name)
+            parsed = _resolve_empty_cells(selected, name, on_notice)
         else:
             parsed = _select_scores(parsed, name, _list_expected_units(parsed, name), on_notice)
     return parsed
