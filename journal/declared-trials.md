@@ -33,6 +33,7 @@ So where the detection worked, an undeclared run is now worse off: its estimate 
 | A retry bound for every hypothesis | Without the clones of deterministic tasks, the sampled ones look retried: 0.243, against 0.119 | Not if most repeated scores are whole shards |
 | The same, only if the whole run's shift exceeds half a standard error | No gain on overlapping shards, and a copy narrowed a retried run to 0.77 | No |
 | Nulls that a retry replaces are not missing under `"random"` | With 25% errors, all retried, a gate passed at 0.577 for a true 0.5, at any `max_missing_share` | No |
+| A retry whose first execution left no record is complete | If half of the failures kill their sandbox, a gate passed at 0.577 for a true 0.5 | No. The slot counts in the estimate and is also missing, which gives 0.463 |
 
 ## Wrong guesses
 

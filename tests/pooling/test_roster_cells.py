@@ -95,7 +95,7 @@ def test_method_lacks_as_many_scores_as_the_roster_lacks_cells():
                 rng.choice(WORKERS),
                 scores={test: rng.choices([0, 1], k=length) for test in rng.sample(TESTS, 6)},
                 trial=rng.choice([None, *TRIALS]),
-                retry=rng.randrange(2),
+                retry=10**9 + rng.randrange(2),  # A start time implies no lost execution.
             )
             for length in rng.choices([1, 1, 2], k=rng.randrange(1, 8))
         ]

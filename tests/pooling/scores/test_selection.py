@@ -76,8 +76,8 @@ def draw_declared_run(rng):
     return records, roster
 
 
-def select_by_definition(records, roster, is_random):
-    """Return the (score, weight) pairs of each test."""
+def select_by_definition(records, roster, is_random, replace_lost=lambda score: score):
+    """Return the (score, weight) pairs of each test. Slots without retry 0 get `replace_lost`."""
     slots, worker_slots, pairs = defaultdict(list), defaultdict(set), defaultdict(list)
     for record in records:
         trial = record.get("trial", record["worker_id"])
@@ -89,6 +89,7 @@ def select_by_definition(records, roster, is_random):
                 worker_slots[test, record["worker_id"]].add((trial, index))
     for (test, *_), attempts in slots.items():
         ties = [score for rank, score in attempts if rank == min(x for x, _ in attempts)]
+        ties = [*map(replace_lost, ties)] if min(rank[1] for rank, _ in attempts) else ties
         pairs[test] += [(score, 1 / len(ties)) for score in ties]
     for entry in roster:
         for test in entry["tests"]:
@@ -121,13 +122,17 @@ def test_estimates_follow_the_definition_of_slots(missing_score):
         tests = select_by_definition(records, roster, missing_score == "random")
         null_score = 0 if missing_score == 0 else None
         assert result.estimate == pytest.approx(average_tests(tests, null_score))
-        tests = select_by_definition(records, roster, is_random=False)
-        share = average_tests(tests, 1) - average_tests(tests, 0)
-        if missing_score == 0 or not share:
+        expected = [
+            average_tests(
+                select_by_definition(records, roster, False, lambda _, end=end: end),
+                end if null_score is None else null_score,
+            )
+            for end in (0, 1)
+        ]
+        if not (share := expected[1] - expected[0]):
             assert (result.missing_scores, result.filled_estimates) == (None, ())
             continue
         assert result.missing_scores.share == pytest.approx(share)
-        expected = [average_tests(tests, end) for end in (0, 1)]
         assert [item.estimate for item in result.filled_estimates] == pytest.approx(expected)
 
 
@@ -218,6 +223,23 @@ def test_retries_that_no_plan_lists_keep_their_bounds(has_roster):
 
     assert result.interval.lower < pool(firsts).estimate
     assert "undeclared_trials" in result.warnings
+
+
+@pytest.mark.parametrize(("first_retry", "is_counter"), [(0, True), (1, True), (17 * 10**8, False)])
+def test_failures_that_kill_their_sandbox_are_missing_if_retries_are_numbered(
+    first_retry, is_counter
+):
+    rows = draw_rows(400, 2)
+    records = [
+        build_record(test, {f"t{test}": first or second}, trial="0", retry=first_retry + 1 - first)
+        for test, (first, second) in enumerate(rows)
+    ]
+
+    comparison = compare(records, build_log([row[0] for row in rows]))
+
+    assert comparison.a.estimate == fmean(map(max, rows))
+    assert comparison.verdict == ("inconclusive" if is_counter else "a_higher")
+    assert bool(comparison.a.missing_scores) == is_counter
 
 
 def test_declared_reruns_of_the_worst_shards_do_not_bias_the_estimate():

@@ -34,7 +34,8 @@ TOTAL, SCORE_WEIGHT, NULL_WEIGHT, ATTEMPT_COUNT = range(ENTRY_SIZE)
 # Columns of `Entries.records`. A record that lacks the metric has the segment of another one.
 # TIES_START is -1 if no other record can have its slots. A list that is shorter than
 # EXPECTED_COUNT omits repeats. In a record without any score, one null stands for MIN_COUNT.
-SEGMENT, KIND, TIES_START, EXPECTED_COUNT, MIN_COUNT = range(5)
+# All scores of a record that IS_OMITTED are missing.
+SEGMENT, KIND, TIES_START, EXPECTED_COUNT, MIN_COUNT, IS_OMITTED = range(6)
 HAS_METRIC, LACKS_METRIC, PLACEHOLDER, UNPLACED_PLACEHOLDER, MET_PLACEHOLDER = range(5)  # of KIND
 # Columns of `Entries.key_factors`: the share of a test's omitted repeats that is missing, and the
 # slots of unplaced placeholders for each of its other slots.
@@ -68,7 +69,8 @@ def load_keys(entries: Any, record: Any) -> Any:
 def is_plain(entries: Any, record: Any) -> Any:
     """Return whether `record` has one attempt at each test, and is the only one of its trial."""
     row = entries[1][record]
-    return not (row[KIND] or row[TIES_START] >= 0 or row[EXPECTED_COUNT] > 1 or len(entries[3]))
+    has_other_weights = row[TIES_START] >= 0 or row[EXPECTED_COUNT] > 1 or len(entries[3]) > 0
+    return not (row[KIND] or row[IS_OMITTED] or has_other_weights)
 
 
 @intrinsics.compile_inline
@@ -224,7 +226,8 @@ def _write_entries(entries: Any, record: Any) -> Any:
     keys = entries[5][0][: _write_keys(entries, record)]
     rows, description = entries[5][1], entries[1][record]
     key_factors, null_score, start = entries[3], entries[4][1], 0
-    if description[EXPECTED_COUNT] == 1 and not len(key_factors):  # the same, but faster
+    # The first loop is a faster special case of the second.
+    if description[EXPECTED_COUNT] == 1 and not (len(key_factors) or description[IS_OMITTED]):
         for i in range(len(keys)):
             score, weight = get_score(entries, record, i), get_attempt_weight(entries, record, i)
             score = null_score if np.isnan(score) else score
@@ -247,6 +250,9 @@ def _write_entries(entries: Any, record: Any) -> Any:
             row[TOTAL] += null_score * row[NULL_WEIGHT]
             row[SCORE_WEIGHT], row[NULL_WEIGHT] = row[SCORE_WEIGHT] + row[NULL_WEIGHT], 0.0
         row[NULL_WEIGHT] += omitted_weight  # An omitted repeat is no null, whatever a null scores.
+        if description[IS_OMITTED]:
+            row[NULL_WEIGHT] += row[SCORE_WEIGHT]
+            row[TOTAL] = row[SCORE_WEIGHT] = 0.0
         start += count
     return len(keys)
 

@@ -146,6 +146,9 @@ class SelectedScores:
 
     def _build_entries(self, metric: str, selection: ScoreSelection) -> Entries:
         entries = replace(self.get_slots(metric, selection).entries, selection=selection)
+        if selection.omits_reruns:
+            entries = replace(entries, records=entries.records.copy())
+            entries.records[:, access.IS_OMITTED] = selection.executions.is_rerun
         is_unplaced = selection.executions.is_unplaced
         if not (selection.max_attempt_count or is_unplaced.any()):
             return entries

@@ -67,7 +67,9 @@ def select_slots(
         np.where(is_contested, ends - sizes, -1),
         np.maximum(longest_lists, min_counts),
     )
-    records = np.column_stack([segments, kinds, starts, expected_counts, min_counts])
+    records = np.column_stack(
+        [segments, kinds, starts, expected_counts, min_counts, np.zeros_like(starts)]
+    )
     tie_counts, slots = allocate_zeros((2, int(ends[-1])), np.int32)
     entries = Entries(log, selection, records, tie_counts, np.empty((0, 2)), int(key_counts.max()))
 

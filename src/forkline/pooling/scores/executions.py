@@ -10,6 +10,8 @@ from forkline.pooling.queries import Integers, RecordColumns
 from forkline.pooling.scores.score_queries import PLACEHOLDER_RANK, Executions
 from forkline.pooling.structure.declared_tree import merge_declared_workers, place_placeholders
 
+_MIN_START_TIME = 10**6  # A smaller `retry` is a counter. A start time proves no earlier execution.
+
 
 def resolve_declarations(
     columns: RecordColumns, branch_depth: int | None
@@ -31,8 +33,11 @@ def resolve_declarations(
         is_met, is_planned = is_settled & is_placeholder, is_planned & ~is_settled
         trials[is_met] = trials.max() + 1 + np.arange(np.count_nonzero(is_met))
     arrays = np.array([trials, ranks, np.where(is_planned, workers, -1)], np.int32)
+    is_rerun = (columns.retries > columns.retries.min()) & (columns.retries < _MIN_START_TIME)
     digest = hashlib.sha256(columns.record_ids.tobytes()).digest()
-    return columns, Executions(arrays[0], arrays[1], arrays[2], is_unplaced, is_settled, digest)
+    return columns, Executions(
+        arrays[0], arrays[1], arrays[2], is_unplaced, is_settled, is_rerun, digest
+    )
 
 
 def _find_settled_entries(columns: RecordColumns, trials: Integers, is_by_worker: Array) -> Array:

@@ -47,6 +47,7 @@ class Executions:
     planned_workers: Array = field(compare=False)
     is_unplaced: Array = field(compare=False)  # a placeholder whose fork is unknown
     is_settled: Array = field(compare=False)  # a placeholder and its records have the same slots
+    is_rerun: Array = field(compare=False)  # its `retry` proves that an earlier execution started
     digest: bytes
 
 
@@ -68,6 +69,7 @@ class ScoreSelection:
     other: "ScoreSelection | None" = (
         None  # of the compared run, whose omitted repeats are not missing
     )
+    omits_reruns: bool = False  # a slot that only a rerun reports is missing
     imputed_score: float | None = None  # of every missing score; None leaves them out
     is_indicator: bool = False  # every score that is not imputed is 0
 

@@ -129,7 +129,8 @@ def _pool_metric(run: ScoredRun, metric: str) -> Rounds[PooledMetric | None]:
     if not covered:
         return None
     missing = None
-    if columns.with_placeholders or columns.metrics.count_missing_scores(metric):
+    has_reruns = design.selected.planned_records.selection.omits_reruns
+    if has_reruns or columns.with_placeholders or columns.metrics.count_missing_scores(metric):
         missing = yield from measure_missing_scores(design, covered.fit.estimate)
     return PooledMetric(design, tags, covered, missing)
 

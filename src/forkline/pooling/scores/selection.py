@@ -72,9 +72,12 @@ def select_records(
             run_limit, _ = yield from choose_repeats(replace(sample, where={}))
         selection = replace(selection, repeat_limit=run_limit)
     positions = np.flatnonzero(is_counted & ~(is_placeholder & (null_score is None)))
+    has_reruns = bool((executions.is_rerun & is_counted).any())
     return SelectedRun(
         records=RecordSet(columns, positions, options.branch_depth, selection),
-        planned_records=planned,
+        planned_records=replace(
+            planned, selection=replace(planned.selection, omits_reruns=has_reruns)
+        ),
         repeat_limit=repeat_limit,
         is_declared=is_planned or bool(has_trial.all()),
         has_ties=tie_count > 0,
