@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -66,6 +67,32 @@ def test_one_hung_node_is_passed_without_a_refill(listeners, submit_past, monkey
 def test_two_hung_nodes_are_passed_after_a_refill(listeners, submit_past, monkeypatch):
     monkeypatch.setattr(handshake_budget, "REFILL_SECONDS", (0.5, 0.5))
     submit_past(listeners[:2])
+
+
+def test_long_request_leaves_node_that_hangs_after_slow_handshake(listeners, monkeypatch):
+    monkeypatch.setattr(NodeSelector, "order_urls", lambda self, run_id: list(self._urls))
+    monkeypatch.setattr(handshake_budget, "REFILL_SECONDS", (3600, 3600))
+    monkeypatch.setattr(handshake_budget, "PROMPT_HANDSHAKE_CREDIT", 0)
+    # Only a failed probe can then cause the hedge.
+    monkeypatch.setattr("forkline.client.delivery.LONG_HEDGE_DELAY_SECONDS", 3600)
+    monkeypatch.setattr("forkline.client.delivery.HANDSHAKE_FAILOVER_MULTIPLE", 36_000)
+
+    def accept_one_session():
+        return SERVER_CONTEXT.wrap_socket(listeners[0].accept()[0], server_side=True)
+
+    with (
+        run_server(tls_context=SERVER_CONTEXT) as server,
+        AUTHORITY.cert_pem.tempfile() as ca_file,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        session = executor.submit(accept_one_session)
+        urls = [
+            f"https://localhost:{port}" for port in (listeners[0].getsockname()[1], server.port)
+        ]
+        client = forkline.Client(urls, ca_file=ca_file, reduce_timeout_seconds=20)
+        with client, pytest.raises(forkline.RunNotFoundError, match="get_explanation"):
+            client.get_explanation("r1")
+        session.result().close()
 
 
 def test_dead_hosts_do_not_use_the_budget(listeners, submit_past, monkeypatch):

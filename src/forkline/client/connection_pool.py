@@ -22,7 +22,7 @@ from forkline.client.exchange import (
     classify_other_cluster,
     classify_reply,
 )
-from forkline.client.handshake_budget import HandshakeBudget, PendingConnection
+from forkline.client.handshake_budget import LONG_REQUEST_CREDIT, HandshakeBudget, PendingConnection
 from forkline.client.host_resolver import HostResolver
 from forkline.client.http_connection import NodeConnection
 from forkline.errors import ConflictError, ForklineError, InvalidRequestError, WrongClusterError
@@ -289,6 +289,8 @@ class ConnectionPool:
         connection.send_request(
             route.encode_head(request, self._format_cluster_header()), request.body
         )
+        if request.is_long:
+            self.handshakes.add_credit(LONG_REQUEST_CREDIT)
         chunks = [await read_chunk()]
         if connection.status != 429:
             self.handshakes.add_credit(1)

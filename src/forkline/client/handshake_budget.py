@@ -17,6 +17,9 @@ from dataclasses import dataclass
 INITIAL_BALANCE = 2  # a request's first connection, and one hedge
 MAX_BALANCE = 32
 PROMPT_HANDSHAKE_CREDIT = 3
+# Only probes can tell a long reduce from a node that has hung since its handshake. This covers two
+# probes and a hedge. A submission is no long request, so a burst of sandboxes earns none of it.
+LONG_REQUEST_CREDIT = 3
 # The range of the delay after which a spent budget allows one more connection.
 REFILL_SECONDS = (8.0, 12.0)
 
@@ -55,7 +58,7 @@ class PendingConnection:
 
 
 class HandshakeBudget:
-    """Every TLS connection costs 1. Replies, and handshakes that met no queue, earn credit.
+    """Every TLS connection costs 1. Replies, prompt handshakes and long requests earn credit.
 
     A connection that TCP refuses, resets or leaves unanswered is free, so no dead node uses the
     budget. A request without an attempt in flight may always connect, and does not ask.
