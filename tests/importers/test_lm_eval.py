@@ -445,3 +445,13 @@ def test_results_file_without_the_score_confirms_nothing(write_samples, score):
     with pytest.raises(InvalidRecordError, match="no number for exact_match,strict"):
         import_samples(path)
     assert import_samples(path, ignore_reported_score=True).estimate == 0.5
+
+
+def test_runs_with_two_judges_are_not_compared(write_samples):
+    parts = []
+    for judge in "strict", "lenient":
+        path, _ = write_samples(["yes"])
+        edit_results(path, configs={"scripted": {"metadata": {"judge_model": judge}}})
+        parts += open_files(path).list_defined_scores()
+    with pytest.raises(ConflictError, match=r"metadata\.judge_model.*--allow-mixed-scoring"):
+        check_compared_scores(parts, ImportOptions())

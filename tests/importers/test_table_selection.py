@@ -167,3 +167,12 @@ def test_equal_ids_of_two_other_slices_are_no_repeats():
     rows = [(f"{index}-go", "go", 1) for index in range(15)] + [("q0", "c", 1), ("q0", "rust", 0)]
     result = pool_files(write_table("a.csv", "id language score", rows), where={"language": "go"})
     assert (result.distinct_evidence.count, count_missing_scores(result)) == (15, 0)
+
+
+def test_tests_that_have_only_an_error_row_are_not_dropped():
+    error_rows = [(f"{index}-case", "error", 1) for index in range(7, 10)]
+    write_table("a.csv", "test_id name value", METRIC_ROWS[10:] + error_rows)
+    assert count_missing_scores(pool_files("a.csv", where={"name": "correct"})) == 3
+    write_table("a.csv", "test_id dataset value", METRIC_ROWS[:7] + METRIC_ROWS[10:] + error_rows)
+    with pytest.raises(InvalidRecordError, match="3 attempts have no row"):
+        open_files("a.csv", where={"dataset": "correct"})

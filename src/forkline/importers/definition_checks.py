@@ -1,5 +1,6 @@
 """The checks that scores mean the same, whether they are in logs, tables or a run's records."""
 
+import re
 from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 
 from forkline.errors import ConflictError
@@ -12,6 +13,8 @@ from forkline.records.record_layout import DEFAULT_METRIC
 _SHARD_SETTINGS = ("task_args.", "dataset.", "environment.")
 # A task computes these from its arguments.
 _DERIVED_SETTINGS = ("solver", "sandbox")
+# A task can take its judge as an argument, which then appears among no scorer's options.
+_JUDGE_SETTING = re.compile(r".*[._](judge|grader|grading)(_(model|llm|prompt|template))?(_name)?")
 
 
 def _has_same_definition(first: DefinedScores, second: DefinedScores) -> bool:
@@ -109,6 +112,8 @@ def _list_differences(first: Mapping[str, str], second: Mapping[str, str]) -> li
 def _check_scoring(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
     a, b = first.definition, second.definition
     names = _list_differences(a.scoring, b.scoring)
+    if a.scoring and b.scoring:  # It is empty if the import waived it, or was by 0.4.0.
+        names += filter(_JUDGE_SETTING.fullmatch, _list_differences(a.settings, b.settings))
     hashes = {
         part.definition.scorer_options.get(part.source_metric or "") for part in (first, second)
     }

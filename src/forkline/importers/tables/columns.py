@@ -60,6 +60,10 @@ _MODEL_NAME = re.compile(
 _RUN_NAME = re.compile(r"(run|experiment|eval|evaluation|submission|step)(_(name|id))?")
 # Some tools write a metric, such as "lint" or "correctness", under these names of a run.
 RUN_OR_METRIC_NAME = re.compile(r"(eval|evaluation|step)(_name)?")
+# Beside a score column such as "value", these hold metrics even if each test has only one.
+METRIC_KEY_NAME = re.compile(
+    r"name|key|variable|measure|(metric|measure|score|feedback)_(name|key|id|type)"
+)
 # The rows of a test that differ in one of the following columns are never its repeats by default.
 SETTING_NAME = re.compile(
     r"(.+_)?(variant|config|configuration|condition|arm|setting|prompt|template|filter|judge|grader"

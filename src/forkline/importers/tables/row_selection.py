@@ -18,6 +18,7 @@ from forkline.importers.import_options import ImportOptions, format_options
 from forkline.importers.imported_log import DiagnosticHandler
 from forkline.importers.tables.cells import Table, normalize_cell, normalize_column_name
 from forkline.importers.tables.columns import (
+    METRIC_KEY_NAME,
     RUN_OR_METRIC_NAME,
     SETTING_NAME,
     TEST_SET_NAME,
@@ -57,13 +58,18 @@ def _may_select_test_set(name: str) -> bool:
     return bool(TEST_SET_NAME.fullmatch(name) or RUN_OR_METRIC_NAME.fullmatch(name))
 
 
+def _has_generic_score(rows: TableRows) -> bool:
+    """Return whether a column without a role may name the metric of each score."""
+    name = rows.header.normalized_names[rows.columns.scores[0]]
+    return rows.columns.metric is None and is_generic_score_column(name)
+
+
 def _is_numbered_test_set(tables: Sequence[TableRows]) -> bool:
     """Return whether the tests count from 0 or 1, and the score column is named for its metric."""
     test_ids = {test_id for rows in tables for test_id in rows.test_ids}
     first_number = int("0" not in test_ids)
     numbers = range(first_number, first_number + len(test_ids))
-    score_names = (rows.header.normalized_names[rows.columns.scores[0]] for rows in tables)
-    return test_ids == set(map(str, numbers)) and not any(map(is_generic_score_column, score_names))
+    return test_ids == set(map(str, numbers)) and not any(map(_has_generic_score, tables))
 
 
 def _check_same_attempts(tables: Sequence[TableRows], name: str) -> None:
@@ -73,10 +79,10 @@ def _check_same_attempts(tables: Sequence[TableRows], name: str) -> None:
         texts = rows.read_texts(rows.columns.tags[name])
         for text, attempt in zip(texts, rows.list_attempts(), strict=True):
             attempts[text].add(attempt)
-    selected = attempts[normalize_cell(tables[0].options.where[name])]
-    # A value that shares no attempt with the selected one is no other metric of its tests.
-    related = (item for text, item in attempts.items() if text and not selected.isdisjoint(item))
-    if other_count := len(set[Hashable]().union(*related) - selected - attempts[None]):
+    selected = attempts.pop(normalize_cell(tables[0].options.where[name]), set())
+    unnamed = attempts.pop(None, set())  # `_resolve_empty_cells` decides on these.
+    others = set[Hashable]().union(*attempts.values())
+    if (other_count := len(others - selected - unnamed)) and not selected.isdisjoint(others):
         rows = tables[0]
         test_names = [name, *rows.get_column_names(rows.columns.tests)]
         raise InvalidRecordError(
@@ -93,6 +99,8 @@ def _is_tag(tables: Sequence[TableRows], name: str) -> bool:
     values: dict[str, str] = {}
     for rows in tables:
         if rows.columns.tags[name] in (rows.columns.metric, *rows.columns.scores):
+            return False
+        if METRIC_KEY_NAME.fullmatch(normalize_column_name(name)) and _has_generic_score(rows):
             return False
         texts = rows.read_texts(rows.columns.tags[name])
         for test_id, text in zip(rows.test_ids, texts, strict=True):
