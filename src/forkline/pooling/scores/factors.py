@@ -38,7 +38,7 @@ _MAX_EVEN_WORKER_VARIANCE = 0.001  # of workers' sizes, relative to the mean of 
 
 @dataclass(frozen=True)
 class RecordSet:
-    """The records at `positions` in `columns`: a whole run, or one reading of its copies."""
+    """The records at `positions` in `columns`: a whole run, or one hypothesis about it."""
 
     columns: RecordColumns
     positions: Integers
@@ -46,7 +46,7 @@ class RecordSet:
     selection: ScoreSelection
     # Of each record in `columns`: the most holders with which its scores may still be copies.
     max_copy_counts: Integers | None = None
-    # The cache of `rank_records`, which all readings of a run share.
+    # The cache of `rank_records`, which all hypotheses of a run share.
     _ranks_by_metric: dict[str, Ranking] = field(default_factory=dict)
 
     @cached_property
