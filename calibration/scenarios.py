@@ -309,7 +309,7 @@ _BASE_FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "forged_far": lambda: Scenario(add_forgery(assign_tree(build_independent(200), 10), 0.15)),
         "forged_near": lambda: Scenario(add_forgery(build_independent(30), 0.02)),
         "forged_outlier": lambda: Scenario(
-            add_forgery(build_independent(30), 5), max_width_ratio=18
+            add_forgery(build_independent(30), 5), max_width_ratio=19
         ),
         "forged_beside_shared": lambda: Scenario(
             add_forgery(build_group(200, 45, 5), 0.15), max_width_ratio=2.3

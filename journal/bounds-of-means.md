@@ -74,3 +74,9 @@ scores at a ceiling, where that range is real. Removing it for scores at a ceili
 
 Three forks of five pass/fail shards, cloned under new names, had down to 0.47 of their width: each tie could be chance, so no reading dropped it.
 Dropping every tie was not built, because replicates of one test would then have the mean 0.5. The interval now contains that of the run without clones of whole branches.
+In 25 runs each of 16 designs, such clones then narrowed none. Clones that join another of the original forks still narrow to 0.56.
+
+## Other width bounds that moved
+
+`lognormal_10_workers` went from 1.26 to 1.31 through the long tail. The range was first inferred from the slope of the variances, which one noisy worker
+could produce: `one_imprecise_worker_declared` had 64 for 1.7. With their correlation instead, `forged_outlier` went from 16.6 to 18.3. Requiring both was not measured.

@@ -154,12 +154,13 @@ def _check_sample_counts(evidence: GateEvidence, side: int) -> None:
     """
     run, other = evidence.inputs[side], evidence.inputs[1 - side]
     own, expected = run.survey, other.survey
+    missing = evidence.results[side].missing_scores  # includes the unscored IDs that are test cases
     if (
         own.has_unscored_ids
         and len({result.worker_count for result in evidence.results}) == 1
         and own.min_worker_test_count == expected.min_worker_test_count
         and own.total_sample_count < expected.total_sample_count
-        and own.unscored_id_count > expected.unscored_id_count
+        and own.unscored_id_count > max(expected.unscored_id_count, missing.count if missing else 0)
     ):
         raise RunIncompleteError(
             f"the means of {run.name} name more IDs than their {own.total_sample_count:,} samples, "

@@ -244,3 +244,12 @@ def test_any_records_and_roster_give_a_finite_result() -> None:
 
         assert np.isfinite(list_numbers(msgspec.to_builtins(explanation))).all()
         assert explanation.result.interval or explanation.result.weight_error
+
+
+def test_comparison_imputes_the_tests_that_means_name_without_a_sample() -> None:
+    baseline = build_shards(np.random.default_rng(1).random((20, 50)) < 0.2)
+    pairs = zip(build_shards(PASSES[:, :45]), baseline, strict=True)
+
+    comparison = forkline.compare([a | {"evidence": b["evidence"]} for a, b in pairs], baseline)
+
+    assert (comparison.verdict, comparison.a.missing_scores.count) == ("a_higher", 100)
