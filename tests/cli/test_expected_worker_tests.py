@@ -62,7 +62,7 @@ def test_comparison_with_other_workers_covers_omitted_attempts(design):
     assert gate_comparison(omit_attempts(a, 0, 0.8, rng), b).lower <= lower + 1e-9
 
 
-@pytest.mark.parametrize("design", ["shards", "pairs", "replicated_shards"])
+@pytest.mark.parametrize("design", DESIGNS)
 def test_few_omitted_attempts_leave_a_clear_winner(design):
     rng = random.Random(0)
     a, b = (generate_records(design, rate, rng) for rate in (0.85, 0.55))

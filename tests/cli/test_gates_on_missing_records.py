@@ -190,7 +190,7 @@ def test_short_worker_lacks_private_tests_unless_the_overlap_is_declared(has_sam
     gated = gate_records(records, expected_worker_tests=100, assume_same_overlap=has_same_overlap)
     assert "lacks 40 attempts" in gated.parts[0].description
     expected = min(filled.interval.lower, gated.present_interval.lower)
-    assert expected - (0.1 if has_same_overlap else 0.01) < gated.interval.lower <= expected
+    assert expected - 0.01 < gated.interval.lower <= expected
 
 
 def test_declared_overlap_does_not_merge_the_omitted_tests_of_shards():

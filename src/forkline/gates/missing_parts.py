@@ -52,6 +52,7 @@ def list_missing_parts(evidence: GateEvidence, options: GateOptions) -> list[Mis
     for run, other in zip(runs, runs[::-1], strict=True):
         parts += [
             run.bound_attempts(other),
+            *run.bound_declared_attempts(),
             run.bound_workers(other),
             run.bound_one_sided_tests(),
             run.bound_untagged_tests(),
@@ -248,11 +249,9 @@ class _RunCounts:
         )
 
     def bound_attempts(self, other: "_RunCounts") -> MissingPart | None:
-        """Count the (worker, test) pairs that reported workers omit."""
-        if self._result.has_planned_tests:
+        """Count the (worker, test) pairs of a known suite that reported workers omit."""
+        if self._result.has_planned_tests or self._options.expected_worker_tests:
             return None
-        if expected_size := self._options.expected_worker_tests:
-            return self._bound_declared_attempts(expected_size)
         has_suite = self._test_count <= (self._options.expected_tests or 0) or (
             self._is_compared and other._is_balanced and not self._has_own_tests
         )
@@ -293,29 +292,43 @@ class _RunCounts:
         planned_count = design.pair_count * (1 + self._missing_count / result.worker_count)
         return round((design.max_worker_count or 0) * self._test_count - planned_count)
 
-    def _bound_declared_attempts(self, expected_size: int) -> MissingPart | None:
-        result, design = self._result, self._design
+    def bound_declared_attempts(self) -> list[MissingPart | None]:
+        """Count the tests by which reported workers fall short of `expected_worker_tests`."""
+        result, design, option = self._result, self._design, "--allow-incomplete"
+        if result.has_planned_tests or not (expected_size := self._options.expected_worker_tests):
+            return []
         sizes = self._input.survey.worker_counts_by_size
         count = sum(workers * max(0, expected_size - size) for size, workers in sizes.items())
         planned_count = expected_size * result.worker_count
         if result.reexecuted_worker_count and not result.where:
             # A worker's size counts a test once for each different record that names it.
             count = max(count, planned_count - design.pair_count)
-        # If no test exceeds this number of workers, the design is taken to be balanced.
-        planned_overlap = planned_count / max(self._test_count, expected_size)
-        is_balanced = not result.where and (design.max_worker_count or 0) <= planned_overlap
-        if self._overlap == 1 and not self._options.allow_different_tests:
+        max_count, parts = design.max_worker_count or result.worker_count, []
+        if self._overlap > 1 and not result.where:
+            if max_count <= planned_count / max(self._test_count, expected_size):
+                return [self._build_attempt_part(count, option)]  # The design can be balanced.
+            # Otherwise its shared tests can be, if enough attempts are missing for that.
+            private_count = design.private_test_count or 0
+            shared_count = (self._test_count - private_count) * max_count
+            shared_count -= design.pair_count - private_count
+            part = self._build_attempt_part(shared_count, option)
+            if part and self._is_scored and shared_count <= count:
+                share, count = (
+                    shared_count / (max_count * self._gated_test_count),
+                    count - shared_count,
+                )
+                parts.append(replace(part, replaced_share=min(1.0, share), replaced_mean=None))
+        if not self._options.allow_different_tests:  # Another part counts these tests.
             count -= self._omitted_count - self._count_tests_of_missing_workers()
-        if not (part := self._build_attempt_part(count, "--allow-incomplete")):
-            return None
-        if self._is_scored and self._overlap > 1 and is_balanced:
-            return part
+        if not (part := self._build_attempt_part(count, option)):
+            return [*parts]
         added = count / min(self._gated_test_count, design.pair_count)
-        if not self._is_scored and self._test_count <= expected_size:
-            return part
         # The first further attempt at a reported test has at most half of that test's weight.
         replaced = 0.0 if self._overlap == 1 else min(added / 2, added / (1 + added))
-        return replace(part, added_weight=added, replaced_share=replaced, replaced_mean=None)
+        return [
+            *parts,
+            replace(part, added_weight=added, replaced_share=replaced, replaced_mean=None),
+        ]
 
     def _build_attempt_part(self, count: int, option: str) -> MissingPart | None:
         """Return `count` attempts, with which all tests would have equally many."""
