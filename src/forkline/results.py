@@ -127,7 +127,8 @@ class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     pair_count: int  # of a worker and a test
     max_worker_count: int | None  # on one test; None for means
     private_test_count: int | None = None  # tests that have one worker; None for means
-    # With `where`: the scored tests without one of its tags, if all are at one end of the range.
+    max_weight_ratio: float = 1.0  # the weight of the heaviest test, over that of the average one
+    # With `where`: the tests that count as scored, and that a crash may have left without its tags.
     untagged_test_count: int = 0
     # The effective number of the forks, clusters or shared IDs of which the run has fewest. None if
     # its tests are independent.
@@ -323,7 +324,9 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     has_unscored_ids: bool = False  # a mean names more tests than samples, other than episodes
     has_equal_tests: bool = False  # all records have the same tests
     has_equal_worker_totals: bool = False  # summed over its records, each has as many tests
-    # By the tests that a worker's records name and score, summed over its distinct sets of IDs.
+    has_trials: bool = False  # every record declares one
+    # By the tests that a worker's records of one trial name and score, summed over its distinct
+    # sets of IDs. A worker that has only run retries is left out.
     worker_counts_by_size: dict[int, int] = {}
     order_z_score: float = 0.0  # how well a worker's position in storage predicts its score
 

@@ -69,3 +69,64 @@ def test_resumed_seeds_with_unequal_attempts_need_a_declaration():
     ]
     assert gate_difference(records, build_replicates(1)).parts
     assert not gate_difference(records, build_replicates(1), repeats="planned").parts
+
+
+def declare_trials(records, **fields):
+    return [item | {"trial": item["worker_id"][-1]} | fields for item in records]
+
+
+@pytest.mark.parametrize("declare", [list, declare_trials])
+def test_sandboxes_that_never_report_are_missing_without_expected_workers(declare):
+    complete = declare(build_single_task_records(100, 4, 3))
+    passed = [
+        item for index, item in enumerate(complete) if index % 2 or 1 in item["scores"].values()
+    ]
+    count = len(complete) - len(passed)
+    for gated, expected in (
+        (gate_records(passed, expected_tests=100), count),
+        (gate_difference(passed, complete), count),
+        (gate_difference(passed, complete[2:]), count - 2),
+    ):
+        assert [part.description for part in gated.parts] == [f"a lacks {expected} attempts"]
+
+
+@pytest.mark.parametrize("test_count", [10, 400])
+@pytest.mark.parametrize("options", [{}, {"expected_tests": 400}, {"expected_worker_tests": 400}])
+def test_retry_by_another_worker_lacks_nothing(test_count, options):
+    epochs = declare_trials(build_replicates(3))
+    scores = dict.fromkeys(list(epochs[0]["scores"])[:test_count], 1)
+    retry = epochs[0] | {"worker_id": "other", "retry": 1, "scores": scores}
+    assert not gate_difference([*epochs, retry], epochs, **options).parts
+
+
+def test_worker_should_have_its_expected_tests_in_each_trial():
+    records = declare_trials(build_seeds(4, None), worker_id="w")
+    count = sum(400 - len(item["scores"]) for item in records)
+    [part] = gate_records(records, expected_worker_tests=400).parts
+    assert part.description == f"a lacks {count} attempts"
+
+
+def test_omitted_stratum_is_not_random_by_its_number_of_tests():
+    def build_log(tests):
+        tags = {f"t{n}": {"kind": "hard" if n < 20 else "easy"} for n in tests}
+        return [{"worker_id": "w", "scores": dict.fromkeys(tags, 1), "tags": tags}]
+
+    options, baseline = {"stratify_by": "kind", "missing_score": "random"}, build_log(range(400))
+    with pytest.raises(forkline.RunIncompleteError, match="--stratify-by is unknown"):
+        gate_difference(build_log(range(20, 400)), baseline, **options)
+    assert not gate_difference(build_log(range(398)), baseline, **options).parts
+
+
+def test_null_without_its_stratum_is_refused_for_its_weight():
+    tags = {f"t{n}": {"kind": str(n % 2)} for n in range(100)}
+    records = [{"worker_id": "w", "scores": dict.fromkeys(tags, 1) | {"u": None}, "tags": tags}]
+    with pytest.raises(forkline.RunIncompleteError, match="weight"):
+        gate_records(records, stratify_by="kind")
+
+
+def test_untagged_nulls_with_a_declared_score_may_be_in_the_slice():
+    tags = {f"t{n}": {"language": "go"} for n in range(100)}
+    scores = dict.fromkeys(tags, 1) | {f"u{n}": None for n in range(25)} | {"untagged": 1}
+    records = [{"worker_id": "w", "scores": scores, "tags": tags}]
+    [part] = gate_records(records, where={"language": "go"}, missing_score=0).parts
+    assert part.share == pytest.approx(0.2)

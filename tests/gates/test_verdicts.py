@@ -37,6 +37,15 @@ def test_nulls_withhold_only_the_verdict_of_their_slice():
     ]
 
 
+@pytest.mark.parametrize("is_omitted", [False, True])
+@pytest.mark.parametrize(("missing_count", "expected"), [(20, "a_higher"), (90, "inconclusive")])
+def test_scores_are_random_within_the_share_of_each_slice(is_omitted, missing_count, expected):
+    scores = BETTER | dict.fromkeys(EVEN_TESTS[:missing_count])
+    scores = {test: x for test, x in scores.items() if x is not None or not is_omitted}
+    comparison = compare_logs(scores, BETTER, missing_score="random")
+    assert (comparison.verdict, comparison.slices[0].verdict) == ("a_higher", expected)
+
+
 def test_omitted_tests_withhold_the_verdict_of_every_slice():
     comparison = compare_logs(dict(list(BETTER.items())[3:]), BETTER)
     assert comparison.verdict == "a_higher"

@@ -37,6 +37,7 @@ class GateInterval:
     parts: Sequence[MissingShare]
     missing_shares: Sequence[float]  # of each run, by count; includes what counts as random
     has_counted_parts: bool  # whether some of `parts` are known only by count
+    random_sides: Sequence[int]  # the runs whose missing scores count as random
     is_sequential: bool  # whether both intervals allow for repeated looks
     notes: Sequence[str]  # further reasons for the width of `interval`
 
@@ -90,7 +91,7 @@ def _cover_per_test_estimates(gated: GateInterval, evidence: GateEvidence) -> Ga
     return gated
 
 
-def _measure_null_share(result: Result) -> float:
+def measure_null_share(result: Result) -> float:
     if not (missing := result.missing_scores):
         return 0.0
     if missing.share is None:  # of means
@@ -138,10 +139,16 @@ def _cover_missing_scores(
         "--assume-random-order": options.assume_random_order,
     }
     parts = [part for part in list_missing_parts(evidence, options) if not is_waived[part.option]]
+    # With weights, the scores that are known only by count may be those of the heaviest tests.
+    weight_ratio = max(get_design(result).max_weight_ratio for result in results)
     missing_shares = [
         1
-        - (1 - _measure_null_share(result))
-        * math.prod(1 - part.nominal_share for part in parts if part.side in (side, None))
+        - (1 - measure_null_share(result))
+        * math.prod(
+            max(0, 1 - weight_ratio * part.nominal_share)
+            for part in parts
+            if part.side in (side, None)
+        )
         for side, result in enumerate(results)
     ]
     random_sides, notes = _find_random_sides(evidence, missing_shares)
@@ -189,7 +196,14 @@ def _cover_missing_scores(
     notes = notes if shares else []
     notes += ["effects of any distribution"] * (name == "distribution_free_interval")
     return GateInterval(
-        interval, present, shares, missing_shares, bool(parts), is_sequential, notes
+        interval,
+        present,
+        shares,
+        missing_shares,
+        bool(parts),
+        [side for side in (0, 1) if side in random_sides],
+        is_sequential,
+        notes,
     )
 
 
@@ -216,6 +230,9 @@ def _describe_null_scores(evidence: GateEvidence, side: int) -> MissingShare:
             "and a --max-missing-share that covers them, or --allow-incomplete, if that is "
             "unrelated to the scores"
         )
+    is_weighted = evidence.options.weight_by or evidence.options.stratify_by
+    if is_weighted and evidence.value_range and not evidence.document.filled_estimates:
+        raise _build_weight_error(description, "--allow-incomplete", evidence)
     if not evidence.document.filled_estimates:
         raise _build_range_error(description, "--allow-incomplete")
     return MissingShare(description=description, share=missing.share)
@@ -226,12 +243,18 @@ def _check_bounded(part: MissingPart, evidence: GateEvidence) -> None:
     if not evidence.value_range:
         raise _build_range_error(part.description, part.option)
     if options.weight_by or options.stratify_by:
-        raise RunIncompleteError(
-            f"{part.description}, whose weight under "
-            f"{'--weight-by' if options.weight_by else '--stratify-by'} is unknown; list their "
-            f"tests and tags in a --roster, or pass --missing-score random or {part.option} if "
-            "that is unrelated to the scores"
-        )
+        raise _build_weight_error(part.description, part.option, evidence)
+
+
+def _build_weight_error(
+    description: str, option: str, evidence: GateEvidence
+) -> RunIncompleteError:
+    weighting = "--weight-by" if evidence.options.weight_by else "--stratify-by"
+    return RunIncompleteError(
+        f"{description}, whose weight under {weighting} is unknown; list their tests and tags in a "
+        f"--roster. If that is unrelated to the scores, pass {option}, or --missing-score random "
+        "with a --max-missing-share that covers them"
+    )
 
 
 def _build_range_error(description: str, option: str) -> RunIncompleteError:

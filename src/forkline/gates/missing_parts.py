@@ -252,16 +252,44 @@ class _RunCounts:
         """Count the (worker, test) pairs of a known suite that reported workers omit."""
         if self._result.has_planned_tests or self._options.expected_worker_tests:
             return None
-        has_suite = self._test_count <= (self._options.expected_tests or 0) or (
-            self._is_compared and other._is_balanced and not self._has_own_tests
-        )
-        # A design that samples its tests gives the same records, so only a suite makes them
-        # suspect. A worker with one test can omit nothing without being missing itself.
-        has_single_tests = self._design.pair_count < 2 * self._result.worker_count
-        if not has_suite or has_single_tests or self._has_planned_repeats:
+        if self._has_planned_repeats:
             return None
+        is_expected_suite = self._test_count <= (self._options.expected_tests or 0)
+        if self._is_scored and self._input.survey.has_trials:
+            count = self._count_absent_trials(other, is_expected_suite)
+        elif self._design.pair_count < 2 * self._result.worker_count:
+            count = self._count_absent_workers(other, is_expected_suite)
+        else:
+            # A design that samples its tests gives the same records, so only a suite shows a lack.
+            is_other_suite = self._is_compared and other._is_balanced and not self._has_own_tests
+            count = self._count_absent_pairs(other) if is_expected_suite or is_other_suite else 0
         option = "--allow-different-tests" if self._is_compared else "--repeats planned"
-        return self._build_attempt_part(self._count_absent_pairs(other), option)
+        return self._build_attempt_part(count, option)
+
+    def _count_absent_trials(self, other: "_RunCounts", is_expected_suite: bool) -> int:
+        """Return the declared trials that tests lack, beyond the share that `other` lacks too."""
+        design, fraction = self._design, 1.0
+        if self._is_paired:
+            fraction = other._overlap / (other._design.max_worker_count or other._overlap)
+        elif not is_expected_suite:
+            return 0
+        planned_count = design.pair_count * (1 + self._missing_count / self._result.worker_count)
+        return round(fraction * (design.max_worker_count or 0) * self._test_count - planned_count)
+
+    def _count_absent_workers(self, other: "_RunCounts", is_expected_suite: bool) -> int:
+        """Return the workers of one test each that a run without `expected_workers` lacks.
+
+        Copies under other IDs raise the most workers on a test, so `other` sets their number.
+        """
+        max_count = self._design.max_worker_count or 0
+        if self._result.expected_workers or not (self._is_paired or is_expected_suite):
+            return 0
+        overlap = min(other._overlap, round(other._overlap)) if self._is_paired else max_count
+        return (
+            round(overlap * self._test_count) - self._design.pair_count
+            if overlap <= max_count
+            else 0
+        )
 
     def _count_absent_pairs(self, other: "_RunCounts") -> int:
         """Return the attempts that overlapping workers lack, given that all tests are one suite."""
@@ -279,9 +307,7 @@ class _RunCounts:
         if 2 * survey.min_worker_test_count > suite_size or (
             has_same_workers and 2 * self._overlap > result.worker_count
         ):
-            # `design` counts each declared trial as a worker.
-            replicate_count = max(result.worker_count, design.max_worker_count or 0)
-            return replicate_count * self._test_count - design.pair_count
+            return result.worker_count * self._test_count - design.pair_count
         if self._is_balanced:
             return 0
         sizes = {} if result.where else survey.worker_counts_by_size
@@ -299,8 +325,8 @@ class _RunCounts:
             return []
         sizes = self._input.survey.worker_counts_by_size
         count = sum(workers * max(0, expected_size - size) for size, workers in sizes.items())
-        planned_count = expected_size * result.worker_count
-        if result.reexecuted_worker_count and not result.where:
+        planned_count = expected_size * sum(sizes.values())
+        if result.reexecuted_worker_count and not (result.where or self._input.survey.has_trials):
             # A worker's size counts a test once for each different record that names it.
             count = max(count, planned_count - design.pair_count)
         max_count, parts = design.max_worker_count or result.worker_count, []

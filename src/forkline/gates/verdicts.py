@@ -6,9 +6,10 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from forkline.errors import ConflictError, InvalidRequestError
-from forkline.gates.bounds import compute_gate_interval
+from forkline.gates.bounds import GateInterval, compute_gate_interval, measure_null_share
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
+from forkline.gates.missing_parts import get_design
 from forkline.gates.refusals import check_evidence, check_pending_records
 from forkline.results import (
     Comparison,
@@ -27,22 +28,25 @@ _INFORMATIVE_SIZE_REASON = "a branch's size predicts its score"
 class _Outcome(NamedTuple):
     verdict: Verdict
     reason: str | None  # if a gate refuses, or decides on another interval than the reported one
-    has_only_nulls: bool  # null scores are the whole `reason`
+    gated: GateInterval | None  # None if a gate refuses
 
 
 def decide_verdicts(evidence: GateEvidence, options: GateOptions) -> Comparison:
     """Return the comparison of `evidence` with every verdict and its reason. Never refuses."""
     comparison = evidence.document
     assert isinstance(comparison, Comparison)
-    verdict, reason, has_only_nulls = _compute_verdict(evidence, options)
+    verdict, reason, gated = _compute_verdict(evidence, options)
 
     def decide_slice(item: SliceDifference) -> SliceDifference:
         # The method imputes a slice's null scores. Other missing scores may all be in one slice.
         slice_reason = reason and f"{reason}; gate this slice with --where"
-        if has_only_nulls or get_verdict(item.interval) == "inconclusive":
-            verdicts = {get_verdict(each.interval) for each in item.filled_estimates}
+        if get_verdict(item.interval) == "inconclusive":
+            slice_reason = None
+        elif gated and not (gated.has_counted_parts or gated.notes or gated.is_sequential):
             slice_reason = (
-                "this slice lacks scores" if verdicts - {get_verdict(item.interval)} else None
+                None
+                if options.allow_incomplete and not gated.parts
+                else _find_slice_reason(item, evidence, gated)
             )
         if item.has_tag_conflicts and not options.allow_different_tests:
             slice_reason = "the runs disagree on which tests have this value"
@@ -81,11 +85,41 @@ def _compute_verdict(evidence: GateEvidence, options: GateOptions) -> _Outcome:
         if (verdict := get_verdict(gated.interval)) != "inconclusive":
             check_pending_records(evidence, options)
     except (ConflictError, InvalidRequestError) as error:
-        return _Outcome("inconclusive", str(error), False)
+        return _Outcome("inconclusive", str(error), None)
     causes = [*(part.description for part in gated.parts), *gated.notes]
     causes += ["a run is open"] * gated.is_sequential
-    has_others = gated.has_counted_parts or gated.notes or gated.is_sequential
-    return _Outcome(verdict, "; ".join(causes) or None, bool(gated.parts and not has_others))
+    return _Outcome(verdict, "; ".join(causes) or None, gated)
+
+
+def _find_slice_reason(
+    item: SliceDifference, evidence: GateEvidence, gated: GateInterval
+) -> str | None:
+    """Return why a slice has no winner, in runs whose missing scores are null or random.
+
+    Scores count as random only within `max_missing_share` of the slice, and all that a run lacks
+    may be in it. Its imputed estimates bound the sum of both sides' null shares.
+    """
+    max_null_share, needs_imputation = 1.0, bool(gated.parts)
+    if value_range := evidence.value_range:
+        estimates = [each.estimate for each in item.filled_estimates] or [0.0]
+        max_null_share = 2 * (estimates[-1] - estimates[0]) / (value_range[1] - value_range[0])
+    for side in gated.random_sides:
+        result, max_share = (
+            evidence.results[side],
+            evidence.options.select_side(side).get_max_missing_share(),
+        )
+        size_ratio, null_share = (
+            get_design(result).test_count / item.test_count,
+            measure_null_share(result),
+        )
+        counted_share = size_ratio * (gated.missing_shares[side] - null_share)
+        if counted_share + min(max_null_share, size_ratio * null_share) > max_share:
+            if counted_share > 1e-9 or not value_range:
+                return "this slice may lack more than --max-missing-share; gate it with --where"
+            needs_imputation = True
+    verdicts = {get_verdict(each.interval) for each in item.filled_estimates}
+    is_changed = needs_imputation and verdicts - {get_verdict(item.interval)}
+    return "this slice lacks scores" if is_changed else None
 
 
 def _decide_metric(evidence: GateEvidence, options: GateOptions, name: str) -> ScoreDifference:

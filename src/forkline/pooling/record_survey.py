@@ -45,6 +45,8 @@ def count_mean_samples(sections: canonical.Sections) -> int:
 
 class _Row(NamedTuple):
     path: bytes
+    trial: str | None
+    retry: int
     key_hash: int
     test_count: int
     sample_count: int
@@ -84,6 +86,7 @@ class RecordSurvey:
         if record_id not in self._rows or rank < self._rows[record_id].metadata_rank:
             self._rows[record_id] = _Row(
                 sections.path,
+                *canonical.decode_declaration(sections.declaration),
                 hash(sections.keys),
                 _count_test_masks(sections.masks),
                 count_mean_samples(sections),
@@ -114,6 +117,7 @@ class RecordSurvey:
             and any(row.sample_count > 1 for row in rows),
             has_equal_tests=bool(rows) and self._has_equal_tests,
             has_equal_worker_totals=len(set(totals.values())) == 1,
+            has_trials=bool(rows) and all(row.trial for row in rows),
             worker_counts_by_size=self._count_workers_by_size(),
             order_z_score=self._compute_order_z_score(),
         )
@@ -130,14 +134,22 @@ class RecordSurvey:
         return exports.describe_partial_exports()
 
     def _count_workers_by_size(self) -> dict[int, int]:
-        rows, sizes, totals = self._rows.values(), Counter[tuple[bytes, int]](), Counter[bytes]()
+        rows, first_retries = self._rows.values(), dict[str | None, int]()
+        for row in rows:
+            first_retries[row.trial] = min(row.retry, first_retries.get(row.trial, row.retry))
         # If every record is one sample, a sample is an episode that covers all of its tests.
         has_episodes = all(row.sample_count == 1 for row in rows)
+        sizes, totals = dict[tuple[bytes, str | None, int], int](), {}
         for row in rows:
             size = row.test_count if has_episodes else min(row.test_count, row.sample_count)
-            sizes[row.path, row.key_hash] = max(sizes[row.path, row.key_hash], size)
-        for (path, _), size in sizes.items():
-            totals[path] += size
+            key = row.path, row.trial, row.key_hash
+            sizes[key] = max(sizes.get(key, 0), size)
+            # The retry of an imported log is its start time, which shows no second execution.
+            if not row.trial or row.imported_record or row.retry == first_retries[row.trial]:
+                totals[row.path, row.trial] = 0
+        for (path, trial, _), size in sizes.items():
+            if (path, trial) in totals:
+                totals[path, trial] += size
         return dict(sorted(Counter(totals.values()).items()))
 
     def _compute_order_z_score(self) -> float:

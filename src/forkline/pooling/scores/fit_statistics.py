@@ -133,6 +133,11 @@ def list_group_counts(fit: ScoreFit) -> list[float]:
     return [1 / square_sum for square_sum in (sum_ordered(np.square(weights)), *square_sums)]
 
 
+def compute_max_weight_ratio(fit: ScoreFit) -> float:
+    """Return the weight of the heaviest test, over that of the average one."""
+    return max(1.0, fit.test_count / fit.details.terms.test_term.count)
+
+
 def sum_record_weights(fit: ScoreFit) -> Rounds[Floats]:
     """Return about the weight of each record in the estimate.
 

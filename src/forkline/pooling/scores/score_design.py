@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from forkline.pooling.design_summary import build_design, build_layout, sum_worker_sizes
 from forkline.pooling.queries import Rounds
 from forkline.pooling.scores.fit_statistics import (
+    compute_max_weight_ratio,
     describe_private_tests,
     list_group_counts,
     sum_record_weights,
@@ -33,6 +34,7 @@ def add_design(pooled: PooledRun) -> Rounds[Result]:
     design = replace(
         design,
         private_test_count=totals.test_count - totals.shared_count,
+        max_weight_ratio=compute_max_weight_ratio(fit),
         untagged_test_count=(yield from _count_untagged_tests(pooled.headline)),
     )
     if not columns.needs_worker_layout:
@@ -57,12 +59,20 @@ def add_design(pooled: PooledRun) -> Rounds[Result]:
 def _count_untagged_tests(pooled: PooledMetric) -> Rounds[int]:
     """Return `DesignSummary.untagged_test_count`.
 
-    A harness may report a crashed test as a failure without its tags. Tests of a suite that lacks
-    the tag by design have various scores instead.
+    A harness may report a crashed test without its tags: as a null for which `missing_score` has
+    a number, or as a failure. Failures count only if all untagged tests are at one end of the
+    range, because the tests of a suite that lacks the tag by design have various scores.
     """
     design, max_count = pooled.design, 0
     if not (design.options.where and (bounds := design.scale.bounds)):
         return 0
+    grouping = design.sample.grouping
+    if (score := grouping.selection.null_score) is not None:
+        # A test whose scores are all imputed matches `where` unless a tag excludes it.
+        selection = dataclasses.replace(grouping.selection, null_score=None, imputed_score=score)
+        imputed = design.sample.regroup(dataclasses.replace(grouping, selection=selection))
+        [totals] = yield [TotalsQuery(imputed)]
+        max_count = max(0, totals.test_count - pooled.covered.fit.test_count)
     sample, scale = dataclasses.replace(design.sample, where={}), compute_sum_scale(design.column)
     totals, sums_by_tag = yield [TotalsQuery(sample), SliceSumsQuery(sample, scale)]
     for tag in design.options.where:
