@@ -321,13 +321,14 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     total_test_count: int = 0  # summed over the records
     total_sample_count: int = 0  # of each worker's largest record, at most one for each test
     unscored_id_count: int = 0  # how many more tests than samples those records name
-    has_unscored_ids: bool = False  # a mean names more tests than samples, other than episodes
+    has_unscored_ids: bool = False  # a flat list has more IDs than samples, other than episodes
     has_equal_tests: bool = False  # all records have the same tests
     has_equal_worker_totals: bool = False  # summed over its records, each has as many tests
     has_trials: bool = False  # every record declares one
     # By the tests that a worker's records of one trial name and score, summed over its distinct
     # sets of IDs. A worker that has only run retries is left out.
     worker_counts_by_size: dict[int, int] = {}
+    retry_worker_count: int = 0  # those that are left out
     order_z_score: float = 0.0  # how well a worker's position in storage predicts its score
 
 

@@ -146,6 +146,19 @@ def test_roster_of_the_baseline_applies_to_the_candidate(client, run_id, partiti
     assert client.compare(f"{run_id}renamed", f"{run_id}b").a.missing_cell_count is None
 
 
+def test_roster_of_the_baseline_does_not_apply_to_other_shards(client, run_id):
+    for suffix, count in ("a", 10), ("b", 8):
+        shards = {f"w{w}": [f"t{n}" for n in range(w, 200, count)] for w in range(count)}
+        roster = [{"worker_id": name, "tests": tests} for name, tests in shards.items()]
+        client.create_run(run_id + suffix, roster=roster if suffix == "b" else None)
+        client.submit_many(
+            run_id + suffix,
+            [{"worker_id": x, "scores": dict.fromkeys(shards[x], 1)} for x in shards],
+        )
+        client.seal(run_id + suffix)
+    assert client.compare(f"{run_id}a", f"{run_id}b", missing_score=0).difference == 0
+
+
 def test_candidate_keeps_its_own_missing_workers_under_a_roster_of_trials(client, run_id):
     records = [record.to_dict() | {"trial": record.worker_id} for record in build_records()]
     roster = [{"trial": record["trial"], "tests": TESTS} for record in records]

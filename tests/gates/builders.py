@@ -19,7 +19,7 @@ RANGE = (0, 1)
 
 
 def expect_workers(result, missing_count, state="sealed"):
-    expected_count = result.worker_count + missing_count
+    expected_count = result.worker_count + missing_count if missing_count else None
     return replace(
         result, state=state, is_incomplete=missing_count > 0, expected_workers=expected_count
     )

@@ -99,6 +99,12 @@ def test_means_lack_what_their_roster_lists(evaluate, has_all_workers):
     assert report.gate_interval.lower < 800 / 1400
 
 
+def test_means_that_name_their_unscored_tests_are_compared(evaluate):
+    a, b = (list(map(convert_to_mean, build_records(x))) for x in (BETTER, BASELINE))
+    a[0]["sample_count"] -= 2
+    assert evaluate(a, b, at_least=0, score_range=(0, 1)).decision == "pass"
+
+
 def test_worker_whose_trial_another_has_reported_is_not_missing(evaluate):
     roster = [{"worker_id": "preempted", "trial": "0", "tests": list(BETTER)}]
     records = [{"worker_id": "substitute", "trial": "0", "scores": BETTER}]
@@ -150,6 +156,16 @@ def test_declaration_of_one_run_does_not_waive_the_missing_workers_of_the_other(
         [part] = client.evaluate_gate(run_id + first, run_id + second, at_least=0).missing.parts
         assert part.description == f"{run_id}b lacks 5 of 100 workers"
         assert part.share == pytest.approx(0.05)
+
+
+def test_workers_of_retries_replace_no_expected_worker(client, run_id):
+    records = [item | {"trial": "0"} for item in build_records(BETTER, 100)[:80]]
+    retries = [
+        item | {"worker_id": f"retry-{n}", "retry": 1} for n, item in enumerate(records[:20])
+    ]
+    create_run(client, run_id, records + retries, expected_workers=100)
+    [part] = client.evaluate_gate(run_id, at_least=0.5).missing.parts
+    assert part.share == pytest.approx(0.2)
 
 
 def test_pending_workers_are_not_random():

@@ -178,8 +178,8 @@ def _cover_missing_scores(
         if widened := compute_sequential_interval(center, interval, value_range, results):
             return widened
         raise RunIncompleteError(
-            "too few workers or forks have reported to allow for repeated looks; --branch-depth "
-            "declares where the run forks"
+            "too few of the expected workers or forks have reported to allow for repeated looks; "
+            "--branch-depth declares where the run forks"
         )
 
     present = select_interval(evidence.estimate, evidence.document)

@@ -97,6 +97,10 @@ class _RunCounts:
         self._has_planned_repeats = evidence.options.select_side(side).repeats == "planned"
         imputed_count = result.planned_missing_worker_count
         self._missing_count = max(0, count_missing_workers(result) - imputed_count)
+        if result.expected_workers and result.missing_worker_count is None:
+            # Without a roster, a worker that has only run retries would stand in for a missing one.
+            first_count = result.worker_count - self._input.survey.retry_worker_count
+            self._missing_count = max(self._missing_count, result.expected_workers - first_count)
         # This run's tests, those of either run, and those over which the estimate is a mean.
         self._test_count = self.named_test_count = self._gated_test_count = self._design.test_count
         self._omitted_count, self._omitted_share, self._has_own_tests = 0, 0.0, False
@@ -137,10 +141,11 @@ class _RunCounts:
         """Return the most weight of the missing workers, relative to that of the gated tests."""
         if not self._missing_count:
             return 0.0
-        layout = self._result.worker_layout
-        assert layout is not None
-        weight = layout.largest_share if has_same_overlap else layout.largest_weight
         largest_size = max(self._input.survey.worker_counts_by_size, default=math.inf)
+        if layout := self._result.worker_layout:
+            weight = layout.largest_share if has_same_overlap else layout.largest_weight
+        else:  # With its retries, the run has seemed complete.
+            weight = largest_size / self._test_count / (self._overlap if has_same_overlap else 1)
         size_ratio = max(1.0, (self._options.expected_worker_tests or 0) / largest_size)
         return self._missing_count * weight * size_ratio * self._test_count / self._gated_test_count
 

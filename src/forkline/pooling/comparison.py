@@ -25,7 +25,7 @@ from forkline.pooling.pool import (
     validate_roster,
 )
 from forkline.pooling.record_survey import RecordSurvey, add_import_checks
-from forkline.records.encoding import Buffer
+from forkline.records.encoding import Buffer, split_records
 from forkline.records.ingest import RecordLike
 from forkline.records.placeholders import ValidRoster
 from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
@@ -150,7 +150,10 @@ def compare_stored(
     ]
     if (roster := rosters[1]) and roster.cell_count and not (rosters[0] and rosters[0].cell_count):
         borrowing = LocalReduction(runs[0], options.select_side(0), partition_count, roster)
-        if (status := borrowing.roster_status) and status.has_reported_cells(roster.cell_count):
+        status, survey = borrowing.roster_status, RecordSurvey(chain(*map(split_records, runs[0])))
+        if status and status.describes_run(
+            roster.cell_count, survey.build_summary().total_test_count
+        ):
             sides[0] = borrowing
     needs_worker_layout |= any(side.columns.needs_worker_layout for side in sides)
     a, b = (replace(side.columns, needs_worker_layout=needs_worker_layout) for side in sides)

@@ -48,6 +48,7 @@ class _Row(NamedTuple):
     trial: str | None
     retry: int
     key_hash: int
+    has_unscored_flat_ids: bool
     test_count: int
     sample_count: int
     metadata_rank: tuple[int, bytes]
@@ -88,6 +89,8 @@ class RecordSurvey:
                 sections.path,
                 *canonical.decode_declaration(sections.declaration),
                 hash(sections.keys),
+                count_mean_samples(sections) < len(sections.masks)
+                and not sections.masks.translate(None, _OTHER_MASKS),
                 _count_test_masks(sections.masks),
                 count_mean_samples(sections),
                 rank,
@@ -105,6 +108,7 @@ class RecordSurvey:
             sizes[row.path] = max(sizes.get(row.path, 0), row.test_count)
             count = min(row.sample_count, row.test_count)
             sample_counts[row.path] = max(sample_counts.get(row.path, 0), count)
+        trial_sizes = self._sum_trial_sizes()
         return SurveySummary(
             marked_gaps=self._describe_partial_exports()
             + list_marked_gaps(dict(row.marks) for row in rows if row.marks),
@@ -113,12 +117,13 @@ class RecordSurvey:
             total_test_count=totals.total(),
             total_sample_count=sum(sample_counts.values()),
             unscored_id_count=sum(sizes.values()) - sum(sample_counts.values()),
-            has_unscored_ids=any(row.sample_count < row.test_count for row in rows)
+            has_unscored_ids=any(row.has_unscored_flat_ids for row in rows)
             and any(row.sample_count > 1 for row in rows),
             has_equal_tests=bool(rows) and self._has_equal_tests,
             has_equal_worker_totals=len(set(totals.values())) == 1,
             has_trials=bool(rows) and all(row.trial for row in rows),
-            worker_counts_by_size=self._count_workers_by_size(),
+            worker_counts_by_size=dict(sorted(Counter(trial_sizes.values()).items())),
+            retry_worker_count=len(sizes) - len({path for path, _ in trial_sizes}),
             order_z_score=self._compute_order_z_score(),
         )
 
@@ -133,7 +138,8 @@ class RecordSurvey:
         exports.accept_record_set(self._rows)
         return exports.describe_partial_exports()
 
-    def _count_workers_by_size(self) -> dict[int, int]:
+    def _sum_trial_sizes(self) -> dict[tuple[bytes, str | None], int]:
+        """Return the tests of each worker's path and trial, unless it has only retried them."""
         rows, first_retries = self._rows.values(), dict[str | None, int]()
         for row in rows:
             first_retries[row.trial] = min(row.retry, first_retries.get(row.trial, row.retry))
@@ -150,7 +156,7 @@ class RecordSurvey:
         for (path, trial, _), size in sizes.items():
             if (path, trial) in totals:
                 totals[path, trial] += size
-        return dict(sorted(Counter(totals.values()).items()))
+        return totals
 
     def _compute_order_z_score(self) -> float:
         """Return, in standard errors, how well a worker's position predicts its score."""

@@ -9,6 +9,8 @@ from forkline.pooling.record_table import MissingCells
 from forkline.records.formats.roster_format import RosterWorkers
 from forkline.results import Result
 
+_MIN_LISTED_FRACTION = 0.75  # The others may be re-executions.
+
 
 class RosterStatus(NamedTuple):
     """The fields of `Result` with the same names."""
@@ -25,20 +27,20 @@ class RosterStatus(NamedTuple):
         unplanned_count = self.missing_worker_count - self.planned_missing_worker_count
         return bool(unplanned_count or self.missing_cell_count)
 
+    def describes_run(self, planned_cell_count: int, attempt_count: int) -> bool:
+        """Return whether the roster lists most of a run's `attempt_count` (record, test) pairs.
+
+        Another run may use the same worker IDs for other shards, and then meets cells by chance.
+        """
+        reported_count = planned_cell_count - (self.missing_cell_count or 0)
+        return reported_count > _MIN_LISTED_FRACTION * attempt_count
+
     def update_result(self, result: Result) -> Result:
         """Return `result` with these fields. Only an incomplete one keeps its `worker_layout`."""
         layout = result.worker_layout if self.is_incomplete else None
         return replace(
             result, is_incomplete=self.is_incomplete, worker_layout=layout, **self._asdict()
         )
-
-    def has_reported_cells(self, cell_count: int) -> bool:
-        """Return whether the records report some of the roster's `cell_count` cells.
-
-        A baseline's roster applies only to such a candidate. Any other has different names for its
-        workers or trials, and would lack every cell although it is complete.
-        """
-        return self.missing_cell_count is not None and self.missing_cell_count < cell_count
 
 
 def keep_own_workers(result: Result, own: Result) -> Result:

@@ -219,7 +219,7 @@ class Root:
         return replace(item, a=result_a, b=await complete_result(item.b, b))
 
     async def _apply_baseline_roster(self, a: Selection, b: Selection) -> Selection:
-        """Return `a` with the roster of `b`, if only that lists tests and `a` reports some."""
+        """Return `a` with the roster of `b`, if only that lists tests and `a` follows it."""
         if a.has_placeholders or not b.has_placeholders:
             return a
         config = replace(
@@ -231,7 +231,8 @@ class Root:
         )
         borrowing = replace(a, config=config, roster=b.roster, sealed_missing_count=None)
         status = await self._get_roster_status(borrowing)
-        if not status.has_reported_cells(config.planned_cell_count):
+        attempt_count = (await self.gates.get_summary(a)).total_test_count
+        if not status.describes_run(config.planned_cell_count, attempt_count):
             return a
         # Without expected workers, the reduce would omit the layout of those that `a` lacks.
         expected_count = config.expected_workers or a.config.expected_workers

@@ -45,12 +45,12 @@ class RunGates:
         return msgspec.json.encode(decide(evidence, request.gate))
 
     async def survey_selection(self, request: SurveySelection) -> bytes:
-        return msgspec.json.encode(await self._get_summary(request.selection))
+        return msgspec.json.encode(await self.get_summary(request.selection))
 
     async def _collect_evidence(self, request: GateRequest) -> GateEvidence:
         selections = request.selections
         document, summaries = await asyncio.gather(
-            self._read_document(request), asyncio.gather(*map(self._get_summary, selections))
+            self._read_document(request), asyncio.gather(*map(self.get_summary, selections))
         )
         evidence, inputs = GateEvidence(document, request.options, ()), []
         for side, selection in enumerate(selections):
@@ -100,7 +100,7 @@ class RunGates:
             add_import_checks, evidence, surveys, request.gate, request.is_run_metric
         )
 
-    async def _get_summary(self, selection: Selection) -> SurveySummary:
+    async def get_summary(self, selection: Selection) -> SurveySummary:
         async def summarize_records() -> SurveySummary:
             return await asyncio.to_thread((await self._survey_records(selection)).build_summary)
 
