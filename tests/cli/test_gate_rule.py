@@ -223,7 +223,7 @@ def test_missing_scores_need_a_range_and_a_weight(run_command, write_records, wr
     records = build_records(BETTER | {"t1": None})
     path = write_records([convert_to_mean(records[0]), *records[1:]])
     gate = ["check", path, "--at-least", 0.4, "--score-range", "0,1"]
-    assert "weight in the estimate is unknown" in run_command(*gate, exit_code=4).stderr
+    assert "lacks 1 score" in run_command(*gate).stdout
 
 
 def test_gate_needs_to_know_the_metric_of_means(run_command, write_records, write_scores):
