@@ -1,0 +1,54 @@
+"""The root's metric columns take memory for a few metrics, and keep no evicted keys alive."""
+
+import random
+import tracemalloc
+import weakref
+
+import numpy as np
+
+from forkline.pooling.index.run_index import RunIndex
+from forkline.pooling.pool import encode_records
+from forkline.pooling.scores import metric_columns
+
+
+def build_index() -> RunIndex:
+    rng, index = random.Random(0), RunIndex(0)
+    records = (
+        {
+            "worker_id": f"w{worker}",
+            "lineage": ["snapshot"],
+            "scores": {f"t{worker}": {f"m{n}": rng.choice([0, 1, None]) for n in range(64)}},
+        }
+        for worker in range(1000)
+    )
+    index.add_records(b"".join(encode_records(records)))
+    return index
+
+
+def test_blocks_and_evictions_bound_the_memory_and_change_no_value(monkeypatch):
+    index = build_index()
+    order = index.sort_records(np.arange(3, index.row_count))
+    expected = index.build_columns(order).metrics
+    expected_columns = dict(expected.by_name)
+    monkeypatch.setattr(metric_columns, "_BLOCK_ROW_COUNT", 7)
+    monkeypatch.setattr(metric_columns, "_MAX_CACHED_COLUMN_BYTES", 0)
+    tracemalloc.start()
+    try:
+        metrics = index.build_columns(order).metrics
+        for name, column in metrics.by_name.items():
+            assert column.summaries.tobytes() == expected_columns[name].summaries.tobytes()
+            assert np.array_equal(column.positions, expected_columns[name].positions)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert metrics.attempted_test_counts == expected.attempted_test_counts
+    assert metrics.fingerprints.tobytes() == expected.fingerprints.tobytes()
+    assert peak_bytes < index.size_bytes / 6
+
+
+def test_columns_do_not_keep_the_keys_of_their_index():
+    index = build_index()
+    columns, slots = index.build_columns(index.sort_records()), weakref.ref(index.keys.slots)
+    del index
+    assert slots() is None
+    assert len(columns.metrics.by_name) == 64
