@@ -667,7 +667,8 @@ def _compare_workers(
     roster, worker_ids = workers.worker_ids, work.worker_ids
     cells = work.missing_cells or MissingCells({}, {})
     missing = [name for name in roster if name not in worker_ids]
-    unexpected_count = len(worker_ids) - (len(roster) - len(missing))
+    # A roster of trials names no worker, so any worker may report them.
+    unexpected_count = len(worker_ids) - (len(roster) - len(missing)) if roster else 0
     is_listed = unexpected_count and limit != 0
     return MissingWorkers(
         run_id=run_id,

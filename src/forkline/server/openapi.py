@@ -27,6 +27,7 @@ _COMMON_ERRORS = (
     errors.ForklineError,
     errors.CorruptDataError,
     errors.UnavailableError,
+    errors.StorageFullError,
 )
 _ACCESS_ERRORS = (errors.UnauthenticatedError, errors.ForbiddenError)
 _REQUEST_ID_ERRORS = (errors.RequestSupersededError, errors.RequestExpiredError)

@@ -7,8 +7,10 @@ import weakref
 import numpy as np
 
 from forkline.pooling.index.run_index import RunIndex
-from forkline.pooling.pool import encode_records
+from forkline.pooling.pool import encode_records, run_rounds
 from forkline.pooling.scores import metric_columns
+from forkline.pooling.scores.scored_run import design_run
+from forkline.schema import PoolingOptions
 
 
 def build_index() -> RunIndex:
@@ -52,3 +54,20 @@ def test_columns_do_not_keep_the_keys_of_their_index():
     del index
     assert slots() is None
     assert len(columns.metrics.by_name) == 64
+
+
+def test_designs_of_a_run_do_not_keep_evicted_columns(monkeypatch):
+    def build_and_track_column(self, name):
+        column = build_column(self, name)
+        references.append(weakref.ref(column))
+        return column
+
+    references, build_column = [], metric_columns._ColumnsByName._build_column
+    monkeypatch.setattr(metric_columns._ColumnsByName, "_build_column", build_and_track_column)
+    monkeypatch.setattr(metric_columns, "_MAX_CACHED_COLUMN_BYTES", 0)
+    index = build_index()
+    order = index.sort_records()
+    rounds = design_run(index.build_columns(order), PoolingOptions(), "m0")
+    run = run_rounds(rounds, [index.take_snapshot(order)])
+    assert len(run.designs) == 64
+    assert sum(reference() is not None for reference in references) <= 16

@@ -19,6 +19,8 @@ from forkline.pooling.scores.score_queries import Grouping, ScoreSelection
 
 _MIN_CACHE_BYTES = 2**22
 _CACHE_BYTES_PER_LOG_BYTE = 2
+# The segments of about 8 metrics. Those of more can exceed memory, and do not enlarge the cache.
+_MAX_SEGMENT_BYTES_PER_RECORD = 2**11
 _WEIGHTS = [access.SCORE_WEIGHT, access.NULL_WEIGHT]
 _COUNT_DECIMALS = 6  # sums of the weights of tied attempts are whole numbers up to rounding
 
@@ -33,7 +35,9 @@ class SelectedScores:
         self.log, self._row_positions = log, row_positions
         self.key_count, self.record_count = len(log.key_words), record_count
         self.other: SelectedScores | None = None  # the same partition of the compared run
-        log_bytes = sum(array.nbytes for array in (*log.arrays, log.summaries, log.key_words))
+        segment_bytes = log.segments.nbytes + log.summaries.nbytes
+        log_bytes = min(segment_bytes, _MAX_SEGMENT_BYTES_PER_RECORD * record_count)
+        log_bytes += sum(array.nbytes for array in (*log.arrays[1:], log.key_words))
         max_bytes = max(_MIN_CACHE_BYTES, _CACHE_BYTES_PER_LOG_BYTE * log_bytes)
         # The many arrays of slices are used briefly, and must not evict the tables that they need.
         self.cache, self.sample_cache = TableCache(max_bytes), TableCache(max_bytes // 2)

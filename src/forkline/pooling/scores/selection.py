@@ -56,7 +56,8 @@ def select_records(
         columns, is_planned = _describe_counted_scores(columns, query, sums), unplanned_count <= 0
     if not (column := columns.metrics.by_name.get(metric, default_column)):
         return None
-    columns = replace(columns, metrics=replace(columns.metrics, by_name={metric: column}))
+    if column is default_column:  # Any other stays evictable: a run keeps all of its designs.
+        columns = replace(columns, metrics=replace(columns.metrics, by_name={metric: column}))
     is_counted = columns.metrics.test_counts > 0
     planned = RecordSet(columns, np.flatnonzero(is_counted), options.branch_depth, selection)
     repeat_limit = MAX_REPEATS
