@@ -1,6 +1,6 @@
 # The run quota does not bound a run's index
 
-**Found by** an independent tester (a model). The bug is open.
+**Found by** an independent tester (a model).
 
 **Symptom.** All records are acknowledged, and results and the seal get 413 until the nodes have a larger budget. The export has every
 record, and other runs are served.
@@ -33,6 +33,6 @@ It was not kept. It refuses runs that seal today, and a sandbox's refused record
 the whole run. It also leaves the bug open. The headroom cannot go, because each ingress learns of the excess only from its next append, and a replica cannot tell a
 retry from a new record. A restore, a lowered budget and a run on several groups would bypass the limit.
 
-**Not tried.** A record table and method columns on disk, which would need no limit.
+**Fix.** Such an index [moves to mapped files](../runs-above-the-budget.md), which needs no limit.
 
-**Test.** The expected failure in `tests/known_issues/test_run_over_memory_budget.py`.
+**Tests.** `tests/reduce/test_runs_over_budget.py` and `tests/cluster/test_memory_budget.py`.
