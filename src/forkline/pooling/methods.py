@@ -292,7 +292,7 @@ def _pool_as_means(columns: RecordColumns, options: PoolingOptions, metric: str)
     reported = _summarize_records(columns, options, metric, first_only)
     run = yield from pool_means(reported, options, metric)
     result = msgspec.structs.replace(run.result, warnings=(*run.result.warnings, *warnings))
-    if result.missing_scores and not isinstance(score := options.get_missing_score(metric), str):
+    if not (run.has_known_weights or isinstance(score := options.get_missing_score(metric), str)):
         error = (
             f"missing_score needs the weight of each missing score, got {score:g} for means that "
             "lack some repeats of a test, or that match no roster entry; send only scores"

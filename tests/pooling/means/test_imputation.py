@@ -116,13 +116,60 @@ def test_nulls_and_unscored_tests_beside_means_are_imputed() -> None:
     )
 
 
-@pytest.mark.parametrize(("missing_score", "expected"), [("unknown", 50), ("random", None)])
-def test_retry_replaces_only_random_nulls(missing_score: str, expected: int | None) -> None:
-    records = [build_scored_shard(0, [None] * 50), *(r | {"retry": 1} for r in build_shards())]
+@pytest.mark.parametrize("first_retry", [0, 17 * 10**8])
+@pytest.mark.parametrize("missing_score", ["unknown", "random"])
+def test_retry_replaces_only_random_nulls_which_stay_missing(missing_score, first_retry) -> None:
+    null_record = build_scored_shard(0, [None] * 50)
+    records = [item | {"retry": first_retry} for item in (null_record, *build_shards()[1:])]
+    records.append(build_shards()[0] | {"retry": first_retry + 1})
 
-    missing = forkline.pool(records, missing_score=missing_score).missing_scores
+    result = forkline.pool(records, missing_score=missing_score)
 
-    assert (missing and missing.count) == expected
+    assert result.estimate == pytest.approx(PASSES[missing_score == "unknown" :].mean())
+    assert (result.missing_scores.count, result.missing_scores.share) == (50, pytest.approx(0.05))
+
+
+def rerun_worst_shards(first_retry: int = 0) -> list[RecordDict]:
+    """The first executions of five shards leave no record, and their reruns pass every test."""
+    reruns = [summarize_shard(n, np.ones(50), retry=first_retry + 1) for n in range(5)]
+    return reruns + [record | {"retry": first_retry} for record in build_shards()[5:]]
+
+
+@pytest.mark.parametrize("first_retry", [0, 1])
+@pytest.mark.parametrize("has_roster", [False, True])
+@pytest.mark.parametrize("missing_score", ["unknown", "random", 0])
+def test_mean_that_only_a_rerun_reports_is_missing(missing_score, has_roster, first_retry) -> None:
+    roster = build_roster(build_shards()) if has_roster else None
+    records, options = rerun_worst_shards(first_retry), {"missing_score": missing_score}
+
+    result = forkline.pool(records, roster=roster, **options)
+
+    assert result.interval.lower > 0.75 > PASSES.mean()
+    assert (result.missing_scores.count, result.missing_scores.share) == (250, pytest.approx(0.25))
+    assert [item.estimate for item in result.filled_estimates] == pytest.approx(
+        [result.estimate - 0.25, result.estimate]
+    )
+    report = forkline.evaluate_gate(records, roster=roster, at_least=0.75, **options)
+    assert report.decision == "inconclusive"
+
+
+@pytest.mark.parametrize(("first_retry", "expected"), [(0, "inconclusive"), (10**9, "a_higher")])
+def test_comparison_imputes_only_numbered_reruns(first_retry: int, expected: str) -> None:
+    baseline = build_shards(np.random.default_rng(1).random((20, 50)) < PASSES.mean())
+
+    assert forkline.compare(rerun_worst_shards(first_retry), baseline).verdict == expected
+
+
+@pytest.mark.parametrize(("missing_score", "expected_count"), [("unknown", 250), (0, 150)])
+def test_reruns_stay_missing_in_a_partly_reported_entry(missing_score, expected_count) -> None:
+    records = [record | {"trial": "a"} for record in rerun_worst_shards()[2:]]
+    roster = [{"trial": "a", "tests": [f"t{index}" for index in range(1000)]}]
+
+    result = forkline.pool(records, roster=roster, missing_score=missing_score)
+
+    missing, estimates = result.missing_scores, [item.estimate for item in result.filled_estimates]
+    assert (missing.count, 1000 * missing.share) == pytest.approx([expected_count] * 2)
+    assert estimates == pytest.approx((PASSES[5:].sum() + np.r_[0, expected_count]) / 1000)
 
 
 @pytest.mark.parametrize(("repeats", "expected"), [("unknown", 0.25), ("planned", 0.375)])

@@ -12,6 +12,7 @@ from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.record_subsets import renumber_indexes
 from forkline.pooling.queries import Integers, OverlapQuery, RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.declared_tree import merge_declared_workers
+from forkline.pooling.structure.trials import number_trials
 from forkline.records.record_layout import TEST_CASE_MASK
 
 
@@ -27,8 +28,7 @@ def select_lowest_retries(columns: RecordColumns, rows: Integers) -> Rounds[Inte
     """
     if not np.ptp(columns.retries[rows]):
         return rows
-    nodes, has_trial = columns.node_indexes, columns.trial_indexes >= 0
-    trials = np.where(has_trial, len(columns.node_parents) + columns.trial_indexes, nodes)
+    trials = number_trials(columns)
     cells = number_pairs(trials, columns.test_set_indexes)
     rows = rows[_find_lowest(cells[rows], columns.retries[rows])]
     # The shards of a trial may share tests or differ in `retry`, and those of one worker seldom do.

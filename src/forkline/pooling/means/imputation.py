@@ -1,7 +1,8 @@
 """Finds the tests that lack a score in a run of means, and completes the run with a given score.
 
 A test lacks a score if its record names it without one, or if the roster plans it and no record of
-its owner reports it. The owner of a placeholder is its trial, or else its worker.
+its owner reports it. The owner of a placeholder is its trial, or else its worker. For a gate, so
+does a test that only a rerun reports.
 """
 
 from dataclasses import dataclass, replace
@@ -17,6 +18,7 @@ from forkline.pooling.means.score_model import NamedModel, sum_squared_deviation
 from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 from forkline.pooling.structure.declared_tree import place_placeholders
+from forkline.pooling.structure.trials import find_reruns
 from forkline.records.record_layout import TEST_CASE_MASK
 from forkline.records.score_summary import compute_precision
 
@@ -37,28 +39,38 @@ class IncompleteRun:
 
     columns: RecordColumns
     is_counted: Array
-    means: Floats  # this and the next two are of the present scores
+    means: Floats  # this and the next two are of the present scores, with 0 for a rerun's
     sample_counts: Floats
     squared_deviations: Floats
+    rerun_shares: Floats  # of the present scores, whose first execution left no record
     present_test_counts: Floats
     missing_test_counts: Floats
-    missing_score_count: int
+    missing_score_count: int  # without those of reruns
     has_known_weights: bool  # if False, the arrays omit some missing scores
     has_episodes: bool  # every record is one sample, which covers all of its tests
 
-    def impute_scores(self, score: float, scale: NamedModel) -> RecordSubset:
-        """Return the counted records, as they would be if every missing score were `score`."""
+    def list_incomplete_rows(self) -> Integers:
+        """Return the counted rows that `impute_scores` changes."""
+        return np.flatnonzero(self.is_counted & (self.missing_test_counts + self.rerun_shares > 0))
+
+    def impute_scores(self, score: float, rerun_score: float, scale: NamedModel) -> RecordSubset:
+        """Return the counted records with `score` for missing tests and `rerun_score` in reruns."""
         is_present = self.is_counted & (self.present_test_counts > 0)
         samples_per_test = self.sample_counts / np.where(is_present, self.present_test_counts, 1)
         samples_per_test[~is_present] = samples_per_test[is_present].max(initial=1)
-        rows = np.flatnonzero(self.is_counted & (self.missing_test_counts > 0))
+        rows = self.list_incomplete_rows()
         test_counts = (self.present_test_counts + self.missing_test_counts)[rows]
         shares, means = self.missing_test_counts[rows] / test_counts, self.means[rows]
         counts = np.where(self.has_episodes, 1, np.rint(test_counts * samples_per_test[rows]))
-        squares = counts * shares * (1 - shares) * np.square(means - score)
-        squares = (squares + self.squared_deviations[rows]) * (counts > 1)
+        shifts = self.rerun_shares[rows] * rerun_score
+        squares = self.sample_counts[rows] * shifts * (rerun_score - 2 * means - shifts)
+        means = means + shifts
+        squares += counts * shares * (1 - shares) * np.square(means - score)
+        squares = np.maximum(0, squares + self.squared_deviations[rows]) * (counts > 1)
         means = np.where(shares < 1, means + shares * (score - means), score)
-        is_pass_fail = scale.is_binomial and scale.bounds == (0, 1) and score in (0, 1)
+        is_pass_fail = (
+            scale.is_binomial and scale.bounds == (0, 1) and {score, rerun_score} <= {0, 1}
+        )
         moments = zip(counts.tolist(), (counts * means).tolist(), squares.tolist(), strict=True)
         columns = replace(
             self.columns,
@@ -73,12 +85,16 @@ class IncompleteRun:
         ]
         return RecordSubset(columns, np.flatnonzero(self.is_counted))
 
-    def compute_missing_share(self, fit: Fit) -> float:
-        """Return the weight of the missing scores in the `fit` of `impute_scores`."""
+    def compute_missing_shares(self, fit: Fit) -> tuple[float, float]:
+        """Return the weight of all imputed scores, and of the reruns alone, in their `fit`."""
         rows = np.flatnonzero(self.is_counted)[fit.units.records]
         weights = fit.moments.weights[fit.units.record_units] * fit.units.record_shares
         test_counts = (self.present_test_counts + self.missing_test_counts)[rows]
-        return min(1.0, sum_ordered(weights * self.missing_test_counts[rows] / test_counts))
+        share, rerun_share = (
+            sum_ordered(weights * counts[rows] / test_counts)
+            for counts in (self.missing_test_counts, self.rerun_shares * self.present_test_counts)
+        )
+        return min(1.0, share + rerun_share), min(1.0, rerun_share)
 
     def add_missing_repeats(self, owners: Integers, repeats: Integers) -> None:
         """Count the planned repeats that the sample counts and the trials of means lack.
@@ -147,7 +163,10 @@ class IncompleteRun:
             return sum_by_group(groups, part_weights * values)[groups]
 
         sample_counts = sum_parts(self.sample_counts)
-        means = sum_parts(self.sample_counts * self.means) / np.maximum(1e-9, sample_counts)
+        means, rerun_shares = (
+            sum_parts(self.sample_counts * values) / np.maximum(1e-9, sample_counts)
+            for values in (self.means, self.rerun_shares)
+        )
         squares = self.squared_deviations + self.sample_counts * np.square(self.means - means)
         present_counts = np.rint(sum_parts(self.present_test_counts) * repeats) / np.maximum(
             1, repeats
@@ -163,6 +182,7 @@ class IncompleteRun:
         for target, values in (
             (self.squared_deviations, sum_parts(squares)),
             (self.means, means),
+            (self.rerun_shares, rerun_shares),
             (self.sample_counts, sample_counts),
             (self.present_test_counts, present_counts),
             (self.missing_test_counts, missing_counts),
@@ -172,10 +192,13 @@ class IncompleteRun:
         self.is_counted |= is_incomplete
 
 
-def find_missing_scores(reported: ReportedMeans, counted_rows: Integers) -> IncompleteRun | None:
+def find_missing_scores(
+    reported: ReportedMeans, counted_rows: Integers, imputes_reruns: bool
+) -> IncompleteRun | None:
     """Return the run of `counted_rows` and the roster, or None if it lacks no score."""
     columns, planned = reported.columns, reported.columns.with_placeholders
-    if not (planned or reported.missing_score_counts.any()):
+    is_rerun = find_reruns(columns) & imputes_reruns
+    if not (planned or reported.missing_score_counts.any() or is_rerun[counted_rows].any()):
         return None
     planned, _ = place_placeholders(planned or columns)
     rows, has_episodes = np.arange(len(columns.estimates)), columns.sample_counts.max() == 1
@@ -194,9 +217,10 @@ def find_missing_scores(reported: ReportedMeans, counted_rows: Integers) -> Inco
             sample_counts=expand_column(columns.sample_counts),
         ),
         is_counted=expand_column(np.bincount(counted_rows, minlength=len(rows)) > 0),
-        means=expand_column(columns.estimates),
+        means=expand_column(np.where(is_rerun, 0.0, columns.estimates)),
         sample_counts=expand_column(columns.sample_counts.astype(np.float64)),
-        squared_deviations=expand_column(sum_squared_deviations(columns)),
+        squared_deviations=expand_column(np.where(is_rerun, 0.0, sum_squared_deviations(columns))),
+        rerun_shares=expand_column(is_rerun * (columns.sample_counts > 0) * 1.0),
         present_test_counts=expand_column(
             test_counts if has_episodes else np.minimum(test_counts, columns.sample_counts)
         ),
@@ -211,5 +235,5 @@ def find_missing_scores(reported: ReportedMeans, counted_rows: Integers) -> Inco
         for owners in trials, workers:
             run.add_missing_repeats(owners, repeats)
             run.add_placeholders(owners, missing_cells, repeats)
-    is_complete = run.has_known_weights and not run.missing_test_counts[run.is_counted].any()
+    is_complete = run.has_known_weights and not len(run.list_incomplete_rows())
     return None if is_complete else run

@@ -24,6 +24,7 @@ from forkline.pooling.queries import (
     gather_rounds,
     map_queries,
 )
+from forkline.pooling.structure.trials import find_reruns
 from forkline.results import MissingScores, Result
 from forkline.schema import MethodOptions
 
@@ -47,6 +48,7 @@ class MeanRun:
     headline: FittedRecords  # the same, unless `missing_score` is a number
     result: Result
     imputed_estimates: tuple[MeanEstimate, ...] = ()  # as `Result.filled_estimates`
+    has_known_weights: bool = True  # as in `IncompleteRun`
 
 
 def route_run_queries(subset: RecordSubset, rounds: Rounds[T]) -> Rounds[T]:
@@ -65,24 +67,37 @@ def pool_means(reported: ReportedMeans, options: MethodOptions, metric: str) -> 
     """
     columns, missing_score = reported.columns, options.get_missing_score(metric)
     has_score = columns.sample_counts > 0
-    rows = np.flatnonzero(has_score | (missing_score != "random"))
-    rows = yield from select_lowest_retries(columns, rows)
-    if not len(present_rows := rows[has_score[rows]]):  # Every first attempt is null.
+    rows = yield from select_lowest_retries(columns, np.arange(len(has_score)))
+    present_rows = rows[has_score[rows]]
+    # Retries also replace the nulls if every first attempt is null.
+    if not len(present_rows) or (missing_score == "random" and not has_score.all()):
         present_rows = yield from select_lowest_retries(columns, np.flatnonzero(has_score))
-    present = yield from _fit_subset(RecordSubset(columns, present_rows), options)
-    incomplete, scale = find_missing_scores(reported, rows), present.fit.scale
-    if not incomplete:
-        return (yield from _build_run(columns, present, present, options))
-    if incomplete.has_known_weights and not isinstance(missing_score, str):
-        headline = yield from _fit_imputed(incomplete, missing_score, present.fit, options)
-        return (yield from _build_run(columns, present, headline, options))
-    run = yield from _build_run(columns, present, present, options)
-    missing = MissingScores(count=incomplete.missing_score_count)
-    if not (incomplete.has_known_weights and scale.bounds):
-        return replace(run, result=msgspec.structs.replace(run.result, missing_scores=missing))
-    imputed = yield from gather_rounds(
-        _fit_imputed(incomplete, end, present.fit, options) for end in scale.bounds
+    headline = present = yield from _fit_subset(RecordSubset(columns, present_rows), options)
+    null_score = None if isinstance(missing_score, str) else missing_score
+    if null_score is not None:
+        incomplete = find_missing_scores(reported, rows, imputes_reruns=False)
+        if incomplete and incomplete.has_known_weights:
+            headline = yield from _fit_imputed(incomplete, null_score, 0, present.fit, options)
+    run = yield from _build_run(columns, present, headline, options)
+    rerun_count = int((find_reruns(columns) * columns.sample_counts)[rows].sum())
+    if headline is not present and not rerun_count:
+        return run
+    if not (incomplete := find_missing_scores(reported, rows, imputes_reruns=True)):
+        return run
+    missing = MissingScores(
+        count=rerun_count + incomplete.missing_score_count * (headline is present)
     )
+    if not (incomplete.has_known_weights and headline.fit.scale.bounds):
+        result = msgspec.structs.replace(run.result, missing_scores=missing)
+        return replace(run, result=result, has_known_weights=incomplete.has_known_weights)
+    imputed = yield from gather_rounds(
+        _fit_imputed(
+            incomplete, end if null_score is None else null_score, end, present.fit, options
+        )
+        for end in headline.fit.scale.bounds
+    )
+    share, rerun_share = incomplete.compute_missing_shares(imputed[0].fit)
+    missing = msgspec.structs.replace(missing, share=share if null_score is None else rerun_share)
     return _add_imputed_fits(run, missing, [item.fit for item in imputed], options.confidence)
 
 
@@ -93,14 +108,14 @@ def _fit_subset(subset: RecordSubset, options: MethodOptions) -> Rounds[FittedRe
 
 
 def _fit_imputed(
-    run: IncompleteRun, score: float, present: Fit, options: MethodOptions
+    run: IncompleteRun, score: float, rerun_score: float, present: Fit, options: MethodOptions
 ) -> Rounds[FittedRecords]:
-    subset = run.impute_scores(score, present.scale)
+    subset = run.impute_scores(score, rerun_score, present.scale)
     is_in_range = present.scale.model == "pass_fail" and 0 <= score <= 1
     if is_in_range and not select_score_model(subset.columns, None).bounds:
         options = msgspec.structs.replace(options, score_range=(0.0, 1.0), missing_score=None)
     fitted = yield from _fit_subset(subset, options)
-    present_part = present, 1 - run.compute_missing_share(fitted.fit)
+    present_part = present, 1 - run.compute_missing_shares(fitted.fit)[0]
     return replace(fitted, fit=replace(fitted.fit, present_part=present_part))
 
 
@@ -119,10 +134,10 @@ def _add_imputed_fits(
     run: MeanRun, missing: MissingScores, fits: list[Fit], confidence: float
 ) -> MeanRun:
     """Return `run` with the `fits` of its missing scores at the lowest and the highest score."""
-    scale, low, present_mean = run.present.fit.scale, fits[0].moments.mean, run.result.estimate
+    scale, low, present_mean = run.headline.fit.scale, fits[0].moments.mean, run.result.estimate
     assert scale.bounds
-    assert fits[0].present_part
-    share = 1 - fits[0].present_part[1]
+    share = missing.share
+    assert share is not None
     estimates = tuple(compute_estimate(fit, confidence) for fit in fits)
     if share < 1:
         present_mean = sorted([*scale.bounds, (low - share * scale.bounds[0]) / (1 - share)])[1]
@@ -132,7 +147,7 @@ def _add_imputed_fits(
     result = msgspec.structs.replace(
         run.result,
         warnings=warnings,
-        missing_scores=msgspec.structs.replace(missing, share=share, present_mean=present_mean),
+        missing_scores=msgspec.structs.replace(missing, present_mean=present_mean),
         filled_estimates=tuple(item.build_filled_estimate() for item in estimates),
     )
     return replace(run, result=result, imputed_estimates=estimates)

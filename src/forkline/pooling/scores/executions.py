@@ -9,8 +9,7 @@ from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.queries import Integers, RecordColumns
 from forkline.pooling.scores.score_queries import PLACEHOLDER_RANK, Executions
 from forkline.pooling.structure.declared_tree import merge_declared_workers, place_placeholders
-
-_MIN_START_TIME = 10**6  # A smaller `retry` is a counter. A start time proves no earlier execution.
+from forkline.pooling.structure.trials import find_reruns, number_trials
 
 
 def resolve_declarations(
@@ -19,8 +18,7 @@ def resolve_declarations(
     """Return `columns` with the fork tree that the declarations imply, and their executions."""
     is_placeholder, has_trial = columns.is_placeholder, columns.trial_indexes >= 0
     columns, is_unplaced = place_placeholders(columns)
-    node_count = len(columns.node_parents)
-    trials = np.where(has_trial, node_count + columns.trial_indexes, columns.node_indexes)
+    trials = number_trials(columns)
     ranks = 2 * np.unique(columns.retries, return_inverse=True)[1]
     if has_trial.any():
         columns = merge_declared_workers(columns, branch_depth)
@@ -33,10 +31,9 @@ def resolve_declarations(
         is_met, is_planned = is_settled & is_placeholder, is_planned & ~is_settled
         trials[is_met] = trials.max() + 1 + np.arange(np.count_nonzero(is_met))
     arrays = np.array([trials, ranks, np.where(is_planned, workers, -1)], np.int32)
-    is_rerun = (columns.retries > columns.retries.min()) & (columns.retries < _MIN_START_TIME)
     digest = hashlib.sha256(columns.record_ids.tobytes()).digest()
     return columns, Executions(
-        arrays[0], arrays[1], arrays[2], is_unplaced, is_settled, is_rerun, digest
+        arrays[0], arrays[1], arrays[2], is_unplaced, is_settled, find_reruns(columns), digest
     )
 
 
