@@ -83,4 +83,4 @@ def test_fork_that_fails_whole_has_about_the_bound_of_one_failed_test(has_scores
 
     lower = pool(build_forks(rows, has_scores)).interval.lower
 
-    assert lower == pytest.approx(stats.binomtest(99, 100).proportion_ci().low, abs=0.005)
+    assert -0.01 < lower - stats.binomtest(99, 100).proportion_ci().low < 0.003

@@ -183,3 +183,10 @@ def test_difference_allows_for_a_long_tail_of_either_run():
         miss_count += interval.upper < 0
     assert miss_count <= stats.binom.ppf(0.999, 1000, 0.025)
     assert compare(b, a).interval.lower == pytest.approx(-interval.upper)
+
+
+def test_small_forks_keep_the_allowance_for_skewed_effects():
+    """At a mean of 0.97, the largest assumed effects give at most two failures in 5% of runs."""
+    rows = np.ones((16, 20))
+    rows[:2, 0] = 0
+    assert pool(build_forks(rows, has_scores=True)).interval.lower < 0.97

@@ -25,9 +25,9 @@ TermKind = FactorKind | Literal["clusters"]
 # A sample that misses a long tail's mean also understates its skewness.
 _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
 # These are fitted, so that each bound misses in at most 3.5% of runs with the largest effects.
-_ASSUMED_SKEWNESS_FACTOR, _HALF_VISIBLE_FAILURE_COUNT = 2, 0.55
+_ASSUMED_SKEWNESS_FACTOR, _HALF_VISIBLE_FAILURE_COUNT = 2, 0.25
 _MAX_OFFSET_RATIO, _MONOTONE_OFFSET_SHARE = 2, 0.75
-_MAX_CANCELLED_SHARE = 0.5
+_MAX_CANCELLED_SHARE, _SLOW_DECAY_GROUP_COUNT = 0.5, 16
 # If few tests differ, and by the whole range, t is too narrow. The variance then has two more such
 # tests. They fade beyond this many that differ.
 _PSEUDO_DIFFERENCE_COUNT, _MAX_SPARSE_DIFFERENCE_COUNT = 2, 8
@@ -256,13 +256,16 @@ class Bound:
         # Effects hardly skew the means of groups that expect less than one failure.
         failure_count = score_variance * term.square_sum / term.cell_square_sum
         visibility = failure_count / (failure_count + _HALF_VISIBLE_FAILURE_COUNT)
-        allowance = self._limit_offset(term, rate, error, critical_value, visibility)
+        allowance = self._limit_offset(term, rate, error, critical_value)
         if score_variance:
             noise = math.sqrt(score_variance * term.cell_square_sum)
             error = max(0.0, visibility * (error - noise / 2), error - noise)
             error *= critical_value / self._normal_critical_value
             skewness = _ASSUMED_SKEWNESS_FACTOR * (2 * rate - 1) * (2 * rate - 1)
-            skewness /= math.sqrt(score_variance * (term.degrees_of_freedom + 1))
+            # Such effects have heavy tails, so the error of t falls slowly with further groups.
+            count = term.degrees_of_freedom + 1
+            count = min(count, math.sqrt(_SLOW_DECAY_GROUP_COUNT * count))
+            skewness /= math.sqrt(score_variance * count)
             allowance += self._johnson_factor * skewness * error
         return allowance * position.width
 
@@ -280,7 +283,7 @@ class Bound:
         return _MAX_CANCELLED_SHARE * min(1.0, ratio * ratio * other_variance / variance)
 
     def _limit_offset(
-        self, term: FactorTerm, rate: float, error: float, critical_value: float, visibility: float
+        self, term: FactorTerm, rate: float, error: float, critical_value: float
     ) -> float:
         """Return the offset of noisy groups, which is up to that of half as many exact ones.
 
@@ -288,8 +291,7 @@ class Bound:
         monotone bound may lower any groups until they agree, so its limit reads only the design.
         """
         rate, group_count = rate * (1 - self._unseen_test_share), term.group_count
-        divisor = 2 if len(self.run_positions) > 1 else 1 + visibility
-        offset = self._compute_offset(term, rate, group_count / divisor)
+        offset = self._compute_offset(term, rate, group_count / 2)
         if self.is_monotone:
             error = math.sqrt(rate * (1 - rate) * term.cell_square_sum)
         scarcity = max(1.0, _MIN_MONOTONE_GROUP_COUNT / group_count)
