@@ -27,6 +27,9 @@ the first write to a partial table, and cleared after the catch-up, so it surviv
 
 - Each node's own share seemed enough. Replacing nodes under new names lost the run, because a new node has no share yet. Asking peers whether they were unready left a
   window of 0.5 s, which the test hit. The holder now reports an archive whose other replicas are removed.
+- Only a new disk asked for that report. Shrinking six nodes to three, each removal once all others were ready, destroyed the records of 426 of 900 sealed runs:
+  the successors were not yet replicas, so they lacked nothing. The holder is now unready too. Failing during the sweep after any removal would
+  have made all nodes unready at once, so until the sweep ends, the holder consults its counts by group.
 - A node that reached neither etcd nor a peer kept its verdict, and was ready at once after the partition.
 - A peer's unverified file counted as a copy. The restart of a node with a damaged file of a lost archive then made both other nodes unready.
 - The first node of a stopped cluster is ready for the 2 s in which refused connections are tolerated. With clients retrying, the catch-up used those up.

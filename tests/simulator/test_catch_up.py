@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from forkline.replication import catch_up
+from forkline.replication.reconciler import Reconciler
 from forkline.service import roster
 from forkline.service.cluster_service import ClusterService
 from forkline.storage import archive_store
@@ -388,6 +389,34 @@ def test_replacing_each_node_under_a_new_name_loses_nothing():
         assert any(path in machine.file_system.files for machine in cluster.nodes.values())
 
     simulate(steps)
+
+
+@pytest.mark.parametrize("is_sweep_delayed", [False, True])
+def test_last_holder_after_removals_is_unready(is_sweep_delayed, monkeypatch):
+    iterate_copies = Reconciler._iterate_copies
+
+    async def iterate_after_delay(self):
+        await asyncio.sleep(10)
+        async for run in iterate_copies(self):
+            yield run
+
+    async def steps(cluster):
+        await create_sealed_run(cluster.machines[0])
+        await progress.wait_for_status(cluster)
+        holder, *retired = (x for x in cluster.machines if list_paths(x, ".archive"))
+        if is_sweep_delayed:
+            monkeypatch.setattr(Reconciler, "_iterate_copies", iterate_after_delay)
+        for machine in cluster.machines:
+            delay_copies(cluster, machine, 15)
+        for machine, is_expected in zip(retired, [True, False], strict=True):
+            await stop_cleanly([machine])
+            del cluster.nodes[machine.node_name]
+            await progress.run_operation(cluster, ClusterService.remove_node, machine.node_name)
+            await assert_readiness(cluster, [holder], is_expected, 1)
+        await wait_until_ready(cluster, [holder])
+        assert sum(bool(list_paths(x, ".archive")) for x in cluster.nodes.values()) > 1
+
+    simulate(steps, 6)
 
 
 def test_status_counts_the_runs_that_have_a_copy_on_a_silent_node():

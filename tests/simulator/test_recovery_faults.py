@@ -503,7 +503,9 @@ def test_removal_of_the_majority_of_an_open_run_is_refused():
     run_steps(steps, node_count=6)
 
 
-def test_status_does_not_pass_before_the_replicas_have_noticed_a_removal():
+def test_status_does_not_pass_before_the_replicas_have_noticed_a_removal(monkeypatch):
+    monkeypatch.setattr(cluster_service, "ADOPTION_TIMEOUT_SECONDS", 0)  # or the removal waits
+
     async def steps(cluster):
         [name], other = await destroy_replicas(cluster, 1, is_sealed=True)
         await remove_node(other, name)

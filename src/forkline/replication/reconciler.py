@@ -281,6 +281,12 @@ class Reconciler:
     async def check_last_copies(self, request: CheckLastCopies) -> bool:
         return bool(self._last_copy_ids) or not self._has_swept_without(request.removed_names)
 
+    def _may_hold_last_copy(self) -> bool:
+        """Until the sweep after a removal has filled `_last_copy_ids`, the counts by group tell."""
+        return bool(self._last_copy_ids) or (
+            not self._has_swept and self._witness.run_counts.is_last_replica(self._removed_names)
+        )
+
     def _has_swept_without(self, removed_names: Iterable[str]) -> bool:
         return self._has_swept and self._removed_names.issuperset(removed_names)
 
@@ -307,6 +313,7 @@ class Reconciler:
             recovering_run_count=len(self._repairer.list_recovering_streams()),
             is_caught_up=self._catch_up.is_caught_up,
             catch_up_stream_count=self._catch_up.blocking_stream_count,
+            may_hold_last_copy=self._may_hold_last_copy(),
             missing_archive_count=len(self._missing_archives),
             pending_run_count=len(self._pending_versions),
             pending_runs=self._list_pending_runs(),

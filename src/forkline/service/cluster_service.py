@@ -212,6 +212,11 @@ class ClusterService:
                 f"the node {_describe_catch_up(status)}",
                 needs_operator=status.is_storage_full and status.catch_up_stream_count > 0,
             )
+        if status.may_hold_last_copy:  # The nodes that will copy it may not be its replicas yet.
+            raise UnavailableError(
+                "removals of nodes have left archives only on this node, and other nodes have yet "
+                "to copy them"
+            )
         await self._contact_checks.get(None)
 
     async def initialize(self) -> None:
@@ -233,6 +238,7 @@ class ClusterService:
     async def remove_node(self, name: str, request: ChangeRequest = REQUEST_WITHOUT_ID) -> None:
         """Forget a stopped node. The other replicas restore the copies of its archives."""
         await self._change_membership(name, "removed", request)
+        await self._wait_for_replicas()  # or the last holder of an archive could still be ready
 
     async def start_scrub(self) -> None:
         """Have every node verify its checksums and repair what fails. Raise if one is silent."""

@@ -55,6 +55,14 @@ class RunCounts:
                     first_replica_run_count += count
         return UnderReplicatedCounts(run_count, first_replica_run_count)
 
+    def is_last_replica(self, removed_names: Collection[str]) -> bool:
+        """Return whether some stream has other replicas, and all of them are in `removed_names`."""
+        return any(
+            len(names) > 1 and set(names).difference(removed_names) == {self._node_name}
+            for groups in self._counts
+            for names in groups
+        )
+
     def _add_count(self, run: Run, increment: int) -> None:
         groups = frozenset(tuple(sorted(s.replicas)) for s in run.streams if not s.is_abandoned)
         if not run.is_deleted and any(self._node_name in names for names in groups):
