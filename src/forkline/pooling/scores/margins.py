@@ -37,6 +37,8 @@ _MIN_MONOTONE_DEGREES_OF_FREEDOM = 3.9
 # The monotone bound is the highest of many, so Student's t grows by this over the squared degrees
 # of freedom.
 _MONOTONE_INFLATION = 7
+# Bounded means have short tails, for which t of two or three groups misses in 4% of runs.
+_FEW_GROUP_INFLATION = 0.125
 # Of the margin for an unseen cluster that fails whole, the share that a monotone bound keeps.
 _UNSEEN_CLUSTER_SHARE = 0.6
 
@@ -156,11 +158,14 @@ class Bound:
 
     @cached_property
     def _term_critical_values(self) -> list[float]:
-        inflation = _MONOTONE_INFLATION * self.is_monotone
-        return [
-            compute_critical_value(self.confidence, freedom) * (1 + inflation / (freedom * freedom))
-            for freedom in (term.degrees_of_freedom for term in self.terms)
-        ]
+        values = []
+        for freedom in (term.degrees_of_freedom for term in self.terms):
+            values.append(compute_critical_value(self.confidence, freedom))
+            if self.is_monotone:
+                values[-1] *= 1 + _MONOTONE_INFLATION / (freedom * freedom)
+            elif self.is_bounded:
+                values[-1] *= 1 + _FEW_GROUP_INFLATION * max(0.0, 3 - freedom)
+        return values
 
     @cached_property
     def _unseen_test_share(self) -> float:
