@@ -7,7 +7,7 @@ import pytest
 import forkline
 from tests.gates.builders import RANGE, gate_difference, gate_records, pool_incomplete_run
 
-SEEDS = range(20)
+SEEDS = range(40)
 FORK_SIZES = ([1] * 4, [1] * 30, [6] * 8, [10, 10], [20, 20, 2, 2, 2, 2], [30, 8, 4, 2], [2] * 20)
 
 
@@ -83,6 +83,10 @@ def assert_covers_estimates(gated, lowest, highest):
     assert gated.interval.upper >= highest
 
 
+def assert_covers_intervals(gated, lowest, highest):
+    assert_covers_estimates(gated, lowest.interval.lower + 1e-9, highest.interval.upper - 1e-9)
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_gate_covers_filled_null_scores(seed):
     rng = random.Random(seed)
@@ -149,9 +153,11 @@ def test_gate_covers_filled_workers(seed, has_same_overlap, convert):
 
     gated = gate_records(convert(records), missing_count, assume_same_overlap=has_same_overlap)
 
-    filled = (convert(records + fill_scores(missing, value)) for value in RANGE)
+    filled = [convert(records + fill_scores(missing, value)) for value in RANGE]
     lowest, highest = (forkline.pool(item, score_range=RANGE) for item in filled)
     assert_covers_estimates(gated, lowest.estimate, highest.estimate)
+    as_shards = (forkline.pool(item, score_range=RANGE, branch_depth=0) for item in filled)
+    assert_covers_intervals(gated, *as_shards)
 
 
 @pytest.mark.parametrize("convert", [list, convert_to_means])
@@ -173,9 +179,11 @@ def test_comparison_covers_filled_omitted_tests(seed, convert):
 
     gated = gate_difference(convert(candidate), baseline)
 
-    filled = (convert(fill_scores(nulls, value)) for value in RANGE)
+    filled = [convert(fill_scores(nulls, value)) for value in RANGE]
     lowest, highest = (forkline.compare(item, baseline, score_range=RANGE) for item in filled)
     assert_covers_estimates(gated, lowest.difference, highest.difference)
+    as_shards = (forkline.compare(x, baseline, score_range=RANGE, branch_depth=0) for x in filled)
+    assert_covers_intervals(gated, *as_shards)
 
 
 @pytest.mark.parametrize("omitted_count", [3, 30, 100])

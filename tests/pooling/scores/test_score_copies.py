@@ -110,6 +110,11 @@ def test_merged_record_with_more_tests_keeps_the_branches_of_its_parts():
     assert get_width(parts_interval) <= get_width(interval)
     assert get_width(parts_interval) <= get_width(declared) < 1.5 * get_width(parts_interval)
 
+    without_ids = [*records[:-6], build_record("merged", scores, "snapshot", "setup")]
+    fixed = pool(without_ids, fixed_kinds=[*records[0]["evidence"]]).interval
+    assert get_width(parts_interval) <= get_width(pool(without_ids).interval)
+    assert get_width(parts_interval) <= get_width(fixed) < 1.5 * get_width(parts_interval)
+
 
 def test_copies_do_not_narrow_a_comparison():
     design, rng = COPY_DESIGNS["private"], np.random.default_rng(0)

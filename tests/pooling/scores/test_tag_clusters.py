@@ -79,7 +79,7 @@ def test_retagged_test_leaves_the_verdicts_of_other_slices():
     assert compare_stored(*stored, options, 7) == compare_stored(*stored, options)
 
 
-@pytest.mark.parametrize("tag", ["failed_tests", "mistakes"])
+@pytest.mark.parametrize("tag", ["failed_tests", "exitCode", "Error type", "STATUS", "mistakes"])
 def test_outcome_tag_that_determines_the_scores_marks_no_clusters(tag):
     result = pool(draw_failure_counts(tag))
 

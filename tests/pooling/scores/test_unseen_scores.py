@@ -43,4 +43,4 @@ def test_comparison_allows_for_an_unseen_group_that_fails_whole(depth, options, 
 
     assert compare(build_run(0), build_run(6), **options).verdict == "inconclusive"
     assert compare(build_run(6), build_run(0), **options).verdict == "inconclusive"
-    assert compare(build_run(60), build_run(66), **options).verdict != "inconclusive"
+    assert compare(build_run(20), build_run(26), **options).verdict != "inconclusive"

@@ -1,11 +1,15 @@
 """The interval covers the retries that no field declares, and declaring them removes the bias."""
 
+import msgspec
 import numpy as np
 import pytest
 from scipy import stats
 
 from calibration.audited_designs import RETRY_DESIGNS, draw_attempts
 from forkline import compare, explain, pool
+from forkline.pooling.methods import compute_explanation
+from forkline.pooling.pool import LocalReduction, encode_records
+from forkline.schema import PoolingOptions
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import (
     build_record,
@@ -91,6 +95,17 @@ def test_undeclared_retries_do_not_beat_a_run_without_them():
     retried = build_attempts(passes, RETRY_RULES["until_a_pass"](passes), shard_count=TEST_COUNT)
     first = build_attempts(passes, np.ones(TEST_COUNT, int), shard_count=TEST_COUNT)
     assert compare(retried, first).interval.lower < 0 < compare(first, retried).interval.upper
+
+
+def test_no_bit_of_an_explanation_depends_on_the_partitions():
+    passes, options = draw_passes(np.random.default_rng(0)), PoolingOptions()
+    records = build_attempts(passes, RETRY_RULES["until_a_pass"](passes), "retry_fork")
+    stored, documents = list(encode_records(records)), set()
+    for partition_count in (1, 3, 40):
+        reduction = LocalReduction(stored := stored[::-1], options, partition_count)
+        explanation = reduction.run_rounds(compute_explanation(reduction.columns, options))
+        documents.add(msgspec.json.encode(explanation))
+    assert len(documents) == 1
 
 
 def test_explanation_recommends_declaring_trials():
@@ -300,6 +315,14 @@ def test_copy_of_first_attempt_does_not_narrow_a_run_with_few_retries(test_count
         assert get_width(copied.interval) >= 0.95 * get_width(original.interval)
 
 
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_few_retries_have_the_same_bits_in_any_order_and_partitioning(has_copy):
+    rng = np.random.default_rng(0)
+    for _ in range(5):
+        runs = (draw_few_retries(rng) for _ in range(2))
+        assert_same_bits(*(run + split_into_copies(run[0], 40) * has_copy for run in runs))
+
+
 @pytest.mark.parametrize("branch_depth", [None, 0])
 @pytest.mark.parametrize("deterministic_count", [3, 4])
 def test_seeds_of_deterministic_and_sampled_tasks_have_no_retries(
@@ -355,6 +378,10 @@ def test_interval_covers_first_attempts(pass_rate):
     result = pool(draw_retries(pass_rate), branch_depth=0)
     assert result.interval.lower < pass_rate < result.interval.upper
     assert "undeclared_trials" in result.warnings
+
+
+def test_retries_with_private_tests_have_the_same_bits_in_any_order_and_partitioning():
+    assert_same_bits(draw_retries(0.92), draw_retries(0.92, 1))
 
 
 def test_retries_with_private_tests_and_a_small_bias_are_covered():
