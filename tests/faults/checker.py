@@ -7,6 +7,7 @@ a linearization is needed. A request without a reply may take effect at any late
 import argparse
 import json
 import math
+import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
@@ -153,6 +154,9 @@ class RunChecker:
         self._report_ids("durability", operation, altered_ids, "records differ from those sent")
         copies = [record_id for record_id, count in Counter(record_ids).items() if count > 1]
         self._report_ids("contract", operation, copies, "records exported twice")
+        stated_counts = set(re.findall(r'"forkline_export": ?"v1-(\d+)-', operation.response))
+        if stated_counts - {str(len(lines))}:
+            self._report("contract", operation, f"{len(lines)} records state {stated_counts}")
         return View(operation, frozenset(record_ids), None)
 
     def _is_altered(self, line: str) -> bool:
@@ -161,6 +165,7 @@ class RunChecker:
         fields = json.loads(line)
         # `find_lifecycle_errors` checks which exports have these marks.
         marks = {"forkline_incomplete", "forkline_options", "forkline_late_records"}
+        marks.add("forkline_export")  # `_parse_export` checks its count
         if fields.get("metadata") and fields["metadata"].keys() <= marks:
             del fields["metadata"]
         return normalize_record(fields) != normalize_record(sent.fields)

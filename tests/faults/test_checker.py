@@ -348,6 +348,15 @@ def test_export_may_name_a_lost_majority_only_until_its_disks_return():
     assert find_violated(history) == set()
 
 
+@pytest.mark.parametrize(("surplus_count", "expected"), [(0, set()), (1, {"contract"})])
+def test_export_must_state_its_own_record_count(surplus_count, expected):
+    history = build_history()
+    marks = {"metadata": {"forkline_export": f"v1-{len(SEALED) + surplus_count}-{'0' * 16}"}}
+    response = "\n".join(json.dumps(json.loads(line) | marks) for line in SEALED)
+    history["export"] = replace(history["export"], response=response)
+    assert find_violated(history) == expected
+
+
 def test_concurrent_reads_may_differ():
     history = build_history()
     history["second_read"] = replace(
