@@ -141,7 +141,7 @@ AMBIGUOUS_TABLES = {
     ),
     "attempt-id-beside-trial": (
         TRIALS.rename(columns={"task_id": "kata"}).assign(instance_id=ATTEMPT_IDS),
-        "'trial' has several values, but no 'instance_id'.*--test-column",
+        "'trial' has several values, but no 'instance_id'.*--test-column.*--retry-column trial",
         {"test_columns": ["kata"], "repeat_columns": ["instance_id"]},
     ),
     **{

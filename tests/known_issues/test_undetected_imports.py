@@ -3,7 +3,9 @@
 import contextlib
 
 import pandas as pd
+import pytest
 
+from forkline.cli import main
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import FileSet
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
@@ -27,3 +29,13 @@ def test_rounded_mean_with_an_unknown_label_is_refused(tmp_path, has_trigger):
     test_ids = [*TEST_IDS, "Keskiarvo" if has_trigger else "Average"]
     path = write_table(tmp_path / "a.csv", [0.25, 0.75] * 10 + [0.5], test_ids)
     assert_correct(is_refused(path), "it is a test")
+
+
+@xfail_with_trigger("with one row for each test, a column of metric names looks like a tag")
+def test_tests_without_the_selected_metric_count_as_missing(tmp_path, has_trigger):
+    name = "dataset" if has_trigger else "metric"
+    test_ids, metrics = [f"t{index}" for index in range(100)], ["correct"] * 70 + ["error"] * 30
+    path = write_table(tmp_path / "a.csv", [1] * 100, test_ids, **{name: metrics})
+    with pytest.raises(SystemExit) as raised:
+        main(["check", str(path), "--where", f"{name}=correct", "--at-least", "0.8"])
+    assert_correct(raised.value.code, "the gate passes")

@@ -686,7 +686,7 @@ def test_page_gives_the_true_reason_for_what_it_cannot_show(cluster, page, run_i
 
     seal_run(cluster, f"{run_id}-c", {"worker_id": "w", "scores": {"t0": 1}})
     page.goto(f"{cluster.urls[0]}/#/compare?a={run_id}-c&b={run_id}-b&where=repo=x")
-    expect(page.get_by_role("alert")).to_contain_text("for 1 records without scores")
+    expect(page.get_by_role("alert")).to_contain_text("for records that are pooled as means")
 
 
 def test_trend_shows_crashed_and_open_nights_on_its_time_axis(cluster, page, run_id):

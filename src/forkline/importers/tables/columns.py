@@ -258,7 +258,8 @@ def _check_test_has_repeats(
             raise InvalidRecordError(
                 f"column {header.names[index]!r} has several values, but no "
                 f"{header.names[test]!r} has several rows, so it may name attempts; pass "
-                "--test-column with the column that names the test"
+                "--test-column with the column that names the test. If each row is the last retry "
+                f"of its test, also pass {format_options('--retry-column', [header.names[index]])}"
             )
 
 
