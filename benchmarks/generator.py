@@ -20,6 +20,10 @@ GENERATOR_PATH = TOOLS_DIRECTORY / "bin" / "loadgen"
 EVIDENCE_PATTERNS = ("shared", "inherited", "zipf", "distinct")
 ID_FORMATS = ("sha256", "sha1", "uuid", "base64", "name")
 SCORE_TYPES = ("none", "pass-fail", "graded")
+EVALUATION_SHAPES = ("realistic", "single-task")
+DECLARATIONS = ("trial", "retry", "roster", "missing_score")
+READ_KINDS = ("progress", "result", "slice", "metric", "list", "explanation")
+RUN_ID_PLACEHOLDER = "{run_id}"
 TOKEN_SCOPES = ("none", "run", "worker")
 RESERVED_DESCRIPTOR_COUNT = 1000  # of a generator process, for requests other than submissions
 BUCKET_RATIO = 1.01  # histogram bucket b counts latencies of at most BUCKET_RATIO**b microseconds
@@ -35,6 +39,16 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True):
     metadata_bytes: int = 0
 
 
+class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
+    """A run of an agent evaluation. It replaces `shape`, `evidence` and `worker_count`."""
+
+    shape: str
+    planned_worker_count: int
+    suite_seed: int  # runs that share it give each worker the same tests
+    declarations: tuple[str, ...] = ()
+    is_baseline: bool = False
+
+
 class Stream(msgspec.Struct, frozen=True, kw_only=True):
     """A sequence of runs. Each is sealed once all of its workers are acknowledged."""
 
@@ -48,6 +62,9 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True):
     max_run_count: int = 0  # 0: no limit
     retry_count: int = 0  # duplicates that follow each run's last worker, under the label "retry"
     index: int = 0  # among the streams of the plan; `split_plan` sets it
+    evaluation: Evaluation | None = None
+    gate_command: tuple[str, ...] = ()  # follows each complete run's seal; has RUN_ID_PLACEHOLDER
+    precreated_run_count: int = 0  # runs after the first that are created before the load
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -79,6 +96,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     # Generators with one `run_prefix` divide the workers of each run. The first shard seals it.
     shard_index: int = 0
     shard_count: int = 1
+    reads_per_second: float = 0.0  # of dashboards; needs streams with `evaluation`
 
 
 class RunSpec(msgspec.Struct, frozen=True):
@@ -87,8 +105,9 @@ class RunSpec(msgspec.Struct, frozen=True):
     run_id: str
     seed: int
     evidence: str
-    worker_count: int
+    worker_count: int  # with `evaluation`, the number of records
     shape: Shape = Shape()
+    evaluation: Evaluation | None = None
 
 
 class Series(msgspec.Struct, frozen=True):
@@ -99,6 +118,29 @@ class Series(msgspec.Struct, frozen=True):
     second: int
     histogram: dict[int, int]  # of those scheduled in this second
     completed_count: int  # of those completed in this second
+
+
+class Observation(msgspec.Struct, frozen=True, kw_only=True):
+    """What one dashboard read returned about one run."""
+
+    run_id: str
+    kind: str
+    query: str
+    start_seconds: float
+    end_seconds: float
+    acknowledged_count: int  # distinct records, before the request
+    submitted_count: int  # distinct records, after the reply
+    record_count: int | None
+    state: str
+    record_set_digest: str  # empty for the kinds "progress" and "list"
+    estimate: float | None
+
+
+class GateOutput(msgspec.Struct, frozen=True):
+    """The exit code and standard output of `Stream.gate_command`."""
+
+    exit_code: int
+    report: dict[str, Any]
 
 
 class Connected(msgspec.Struct, tag_field="event", tag="connected"):
@@ -112,6 +154,7 @@ class Started(msgspec.Struct, tag_field="event", tag="started"):
 class Sealed(msgspec.Struct, tag_field="event", tag="sealed"):
     spec: RunSpec
     result: dict[str, Any]
+    gate: GateOutput | None = None
 
 
 class LeftOpen(msgspec.Struct, tag_field="event", tag="left_open"):
@@ -127,6 +170,7 @@ class Finished(msgspec.Struct, tag_field="event", tag="finished"):
     error_counts: dict[str, int]  # failed attempts; all were retried until they succeeded
     longest_stall_seconds: float
     is_overloaded: bool
+    observations: list[Observation] = []
 
 
 Event = Started | Sealed | LeftOpen | Acknowledged | Finished
@@ -155,8 +199,12 @@ def split_plan(plan: Plan) -> list[Plan]:
     for index, stream in enumerate(plan.streams):
         share = min(shares, key=lambda streams: sum(s.records_per_second for s in streams))
         share.append(replace(stream, index=index))
-    connection_count = math.ceil(plan.connection_count / count)
-    return [replace(plan, streams=share, connection_count=connection_count) for share in shares]
+    plan = replace(
+        plan,
+        connection_count=math.ceil(plan.connection_count / count),
+        reads_per_second=plan.reads_per_second / count,
+    )
+    return [replace(plan, streams=share) for share in shares]
 
 
 def combine_loads(loads: Sequence[Finished]) -> Finished:
@@ -166,6 +214,7 @@ def combine_loads(loads: Sequence[Finished]) -> Finished:
         error_counts=dict(sum((Counter(load.error_counts) for load in loads), Counter())),
         longest_stall_seconds=max(load.longest_stall_seconds for load in loads),
         is_overloaded=any(load.is_overloaded for load in loads),
+        observations=[observation for load in loads for observation in load.observations],
     )
 
 
@@ -246,6 +295,12 @@ def generate_record_lines(spec: RunSpec) -> Iterator[bytes]:
     """Yield the JSON of the distinct records that the load sent to the run."""
     with _GeneratorProcess("records", spec, thread_count=1) as process:
         yield from process.read_lines()
+
+
+def generate_run_config(spec: RunSpec) -> dict[str, Any]:
+    """Return the configuration with which the load created the run."""
+    with _GeneratorProcess("config", spec, thread_count=1) as process:
+        return msgspec.json.decode(b"".join(process.read_lines()), type=dict[str, Any])
 
 
 def generate_records(spec: RunSpec) -> Iterator[dict[str, Any]]:

@@ -66,7 +66,7 @@ def start_cluster(options: argparse.Namespace) -> Iterator[System]:
             *(sys.executable, "-m", "forkline", "cluster", "up"),
             f"--nodes={options.nodes}",
             f"--data-dir={description_path.parent}",
-            f"--base-port={find_free_ports(options.nodes)}",
+            f"--base-port={options.base_port or find_free_ports(options.nodes)}",
             f"--processes={len(get_node_cpus(options, 0))}",
             f"--metadata={options.metadata}",
             *([f"--secret-file={directory / 'secret'}"] if secret else ()),

@@ -7,6 +7,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from benchmarks.evaluation_job import (
+    add_evaluation_options,
+    check_evaluation_options,
+    measure_evaluations,
+)
+from benchmarks.evaluation_verification import verify_evaluations
 from benchmarks.local_cluster import start_cluster
 from benchmarks.measurement import measure_load
 from benchmarks.options import build_plan, create_parser, prepare_process
@@ -45,8 +51,17 @@ def measure_main_job(options: argparse.Namespace, rate: float) -> Report:
     return Report(figures, measurement)
 
 
+def measure_evaluation_job(options: argparse.Namespace, rate: float) -> Report:
+    """Run one load of --shape at `rate` records a second and verify its answers."""
+    with open_system(options) as system:
+        report, baseline = measure_evaluations(options, system, rate)
+    counts = verify_evaluations(options, report.measurement, baseline)
+    return Report(report.figures | counts, report.measurement)
+
+
 def main() -> None:
     parser = create_parser(__doc__)
+    add_evaluation_options(parser)
     add_search_options(parser)
     add = parser.add_argument_group("cluster on other machines").add_argument
     add("--urls", help="comma-separated; the token, if any, is read from FORKLINE_TOKEN")
@@ -56,12 +71,14 @@ def main() -> None:
     add("--shard-count", type=int, default=1, help="generators that share the runs of --run-prefix")
     add("--shard-index", type=int, default=0, help="of this generator among those")
     options = parser.parse_args()
+    check_evaluation_options(parser, options)
     if options.workers % options.shard_count:
         parser.error(f"--workers {options.workers} is no multiple of --shard-count")
     if options.urls:
         options.node_cpus = []
     prepare_process(options)
-    report = measure_or_search(options, lambda rate: measure_main_job(options, rate))
+    measure_job = measure_evaluation_job if options.shape else measure_main_job
+    report = measure_or_search(options, lambda rate: measure_job(options, rate))
     publish_report(options, report)
 
 

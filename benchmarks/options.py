@@ -54,6 +54,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     add("--generator-cpus", type=parse_cpus, help="None: all other CPUs")
     add("--scratch-directory", type=Path, default=tempfile.gettempdir(), help="holds node data")
     add("--metadata", choices=("sqlite", "etcd"), default="sqlite", help="the metadata store")
+    add("--base-port", type=int, help="HTTP port of the first node; None: any free ports")
     add("--cluster-options", default="", help="further options of `forkline cluster up`")
 
     add = parser.add_argument_group("workload").add_argument

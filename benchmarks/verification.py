@@ -4,13 +4,14 @@ import argparse
 import json
 import multiprocessing
 import os
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from concurrent.futures import ProcessPoolExecutor
 from itertools import chain, islice
+from typing import Any
 
 import msgspec
 
-from benchmarks.generator import Sealed, generate_record_lines
+from benchmarks.generator import RunSpec, Sealed, generate_record_lines
 from forkline.pooling.pool import encode_records, pool_stored
 from forkline.records.ingest import parse_body
 
@@ -19,20 +20,34 @@ DECODED_RECORD_COUNT = 500
 RUN_FIELDS = {"run_id", "state", "expected_workers", "is_incomplete"}
 
 
-def verify_result(sealed: Sealed) -> None:
-    """Raise `AssertionError` unless every statistic and the record set digest are identical."""
-    lines = generate_record_lines(sealed.spec)
-    # `json` decodes the first records, so that a fault in the nodes' compiled parser shows too.
-    decoded = encode_records(map(json.loads, islice(lines, DECODED_RECORD_COUNT)))
-    result = pool_stored(chain(decoded, chain.from_iterable(map(parse_body, lines))))
-    expected = {**msgspec.json.decode(msgspec.json.encode(result)), "state": "sealed"}
+def check_fields(
+    description: str, actual: Mapping[str, Any], expected: Mapping[str, Any], names: Iterable[str]
+) -> None:
+    """Raise `AssertionError` unless two JSON objects have the same bits in the fields `names`."""
     differences = {
-        name: (sealed.result.get(name), expected[name])
-        for name in expected.keys() - RUN_FIELDS | {"state"}
-        if repr(sealed.result.get(name)) != repr(expected[name])
+        name: (actual.get(name), expected.get(name))
+        for name in names
+        if repr(actual.get(name)) != repr(expected.get(name))
     }
     if differences:
-        raise AssertionError(f"{sealed.spec}: fields differ as (sealed, expected): {differences}")
+        raise AssertionError(f"{description}: fields differ as (actual, expected): {differences}")
+
+
+def generate_stored_records(spec: RunSpec) -> Iterator[bytes]:
+    """Yield the stored form of each distinct record that the load sent to the run."""
+    lines = generate_record_lines(spec)
+    # `json` decodes the first records, so that a fault in the nodes' compiled parser shows too.
+    yield from encode_records(map(json.loads, islice(lines, DECODED_RECORD_COUNT)))
+    yield from chain.from_iterable(map(parse_body, lines))
+
+
+def verify_result(sealed: Sealed) -> None:
+    """Raise `AssertionError` unless every statistic and the record set digest are identical."""
+    result = pool_stored(generate_stored_records(sealed.spec))
+    expected = {**msgspec.json.decode(msgspec.json.encode(result)), "state": "sealed"}
+    check_fields(
+        str(sealed.spec), sealed.result, expected, expected.keys() - RUN_FIELDS | {"state"}
+    )
 
 
 def create_verifier_pool(cpus: Collection[int]) -> ProcessPoolExecutor:

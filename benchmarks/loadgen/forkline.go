@@ -21,12 +21,13 @@ const (
 
 // forkline submits with minimal HTTP/1.1 framing and uses net/http for the other requests.
 type forkline struct {
-	headers  string
-	token    string
-	signer   *tokenSigner
-	client   *http.Client
-	network  *network
-	recorder *recorder
+	headers   string
+	token     string
+	signer    *tokenSigner
+	client    *http.Client
+	network   *network
+	recorder  *recorder
+	dashboard *dashboard // nil without Plan.ReadsPerSecond
 }
 
 func newForkline(plan *Plan, network *network, recorder *recorder) *forkline {
@@ -40,7 +41,11 @@ func newForkline(plan *Plan, network *network, recorder *recorder) *forkline {
 	}
 	transport := &http.Transport{TLSClientConfig: network.tlsConfig, MaxIdleConnsPerHost: 64}
 	client := &http.Client{Transport: transport, Timeout: 150 * time.Second}
-	return &forkline{headers, plan.Token, signer, client, network, recorder}
+	f := &forkline{headers, plan.Token, signer, client, network, recorder, nil}
+	if plan.ReadsPerSecond > 0 {
+		f.dashboard = newDashboard(f)
+	}
+	return f
 }
 
 func (*forkline) startSession(*connection) error { return nil }
@@ -134,12 +139,13 @@ func checkStatus(status int, body []byte) error {
 	return nil
 }
 
-func (f *forkline) requestOnce(e *endpoint, method, path, body string) ([]byte, error) {
-	ctx, cancel := context.WithCancel(context.Background())
+func (f *forkline) requestOnce(ctx context.Context, e *endpoint, method, path, query, body string) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go e.cancelOnFailure(ctx, cancel)
-	address := e.url.JoinPath("v1/runs", path).String()
-	request, err := http.NewRequestWithContext(ctx, method, address, strings.NewReader(body))
+	address := e.url.JoinPath("v1/runs", path)
+	address.RawQuery = query
+	request, err := http.NewRequestWithContext(ctx, method, address.String(), strings.NewReader(body))
 	exitOnError(err)
 	request.Header.Set("Content-Type", "application/json")
 	if f.token != "" {
@@ -165,7 +171,7 @@ func (f *forkline) requestOnce(e *endpoint, method, path, body string) ([]byte, 
 func (f *forkline) request(endpoints []*endpoint, method, path, body string, document any) {
 	start := time.Now()
 	for attempt := 0; ; attempt++ {
-		reply, err := f.requestOnce(chooseEndpoint(endpoints), method, path, body)
+		reply, err := f.requestOnce(context.Background(), chooseEndpoint(endpoints), method, path, "", body)
 		if err == nil {
 			exitOnError(json.Unmarshal(reply, document))
 			return
@@ -176,8 +182,7 @@ func (f *forkline) request(endpoints []*endpoint, method, path, body string, doc
 
 func (f *forkline) createRun(spec *RunSpec) []string {
 	var info struct{ URLs []string }
-	config := fmt.Sprintf(`{"expected_workers":%d}`, spec.WorkerCount)
-	f.request(f.network.getEndpoints(nil), http.MethodPut, spec.RunID, config, &info)
+	f.request(f.network.getEndpoints(nil), http.MethodPut, spec.RunID, spec.buildConfig(), &info)
 	if f.network.plan.Routing == "any" {
 		return nil
 	}
@@ -205,8 +210,14 @@ func (f *forkline) sealRun(r *run, metric string) {
 	}
 	var result json.RawMessage
 	start := time.Now()
-	body := fmt.Sprintf(`{"allow_incomplete":%t}`, r.sentCount < r.WorkerCount)
+	isTruncated := r.sentCount < r.WorkerCount
+	body := fmt.Sprintf(`{"allow_incomplete":%t}`, isTruncated || r.evaluationRun != nil && r.evaluationRun.hasMissingWorkers)
 	f.request(r.route.Load().endpoints, http.MethodPost, r.RunID+"/seal", body, &result)
 	f.recorder.recordLatency(metric, r.label, start, 1)
-	emitEvent("sealed", map[string]any{"spec": r.getSentSpec(), "result": result})
+	f.dashboard.markSealed(r)
+	event := map[string]any{"spec": r.getSentSpec(), "result": result}
+	if len(r.gateCommand) > 0 && !isTruncated {
+		event["gate"] = runGate(r, f.recorder)
+	}
+	emitEvent("sealed", event)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -32,11 +33,26 @@ type target interface {
 
 type run struct {
 	RunSpec
-	label             string
-	route             atomic.Pointer[route]
-	sentCount         int // workers 0 to sentCount-1 are scheduled, or belong to other shards
-	acknowledgedCount atomic.Int64
-	pendingRequests   sync.WaitGroup
+	label               string
+	route               atomic.Pointer[route]
+	sentCount           int // workers 0 to sentCount-1 are scheduled, or belong to other shards
+	acknowledgedCount   atomic.Int64
+	pendingRequests     sync.WaitGroup
+	gateCommand         []string
+	submittedCount      atomic.Int64 // distinct records, acknowledged or not
+	lastAcknowledgement atomic.Pointer[time.Time]
+	scoredTest          atomic.Pointer[testCase] // has a score in an acknowledged record
+}
+
+func (r *run) recordAcknowledgement(s *submission) {
+	now := time.Now()
+	r.lastAcknowledgement.Store(&now)
+	r.acknowledgedCount.Add(int64(s.freshCount))
+	if e := r.evaluationRun; e != nil {
+		if x := e.executions[s.workers[0]]; x.retry == 0 && !e.drawFirstOutcome(x).isNull {
+			r.scoredTest.Store(&e.tests[e.getFirstTestIndex(x.worker)])
+		}
+	}
 }
 
 // getSentSpec returns the spec of the records sent so far.
@@ -59,6 +75,7 @@ type load struct {
 	target       target
 	network      *network
 	recorder     *recorder
+	dashboard    *dashboard // nil without Plan.ReadsPerSecond
 	deadline     time.Time
 	isOverloaded atomic.Bool
 	pendingTasks sync.WaitGroup // seals and reads
@@ -73,7 +90,8 @@ func newLoad(plan *Plan) *load {
 	l := &load{plan: plan, recorder: newRecorder(), network: newNetwork(plan), tasks: make(chan func(), maxQueuedTasks)}
 	switch plan.Protocol {
 	case "forkline":
-		l.target = newForkline(plan, l.network, l.recorder)
+		target := newForkline(plan, l.network, l.recorder)
+		l.target, l.dashboard = target, target.dashboard
 	case "postgres":
 		l.target = postgres{}
 	default:
@@ -86,11 +104,19 @@ func newLoad(plan *Plan) *load {
 func (l *load) execute() {
 	upcomingRuns := make([]chan *run, len(l.plan.Streams))
 	firstRuns := make([]*run, len(l.plan.Streams))
-	for index := range l.plan.Streams {
-		upcomingRuns[index] = make(chan *run, 1)
+	var creations sync.WaitGroup
+	for index, stream := range l.plan.Streams {
+		upcomingRuns[index] = make(chan *run, 1+stream.PrecreatedRunCount)
 		l.createRun(index, 0, upcomingRuns[index])
 		firstRuns[index] = <-upcomingRuns[index]
+		l.dashboard.addRun(firstRuns[index])
+		creations.Go(func() {
+			for serial := 1; serial <= stream.PrecreatedRunCount; serial++ {
+				l.createRun(index, serial, upcomingRuns[index])
+			}
+		})
 	}
+	creations.Wait()
 	// A node closes a new connection that sends nothing, so none is opened before a wait for StartAt.
 	if l.plan.KeepAlive && l.plan.StartAt == 0 && !l.plan.ConnectsOnDemand {
 		l.network.openConnections()
@@ -103,7 +129,11 @@ func (l *load) execute() {
 	l.deadline = l.recorder.start.Add(toDuration(l.plan.DurationSeconds))
 	emitEvent("started", map[string]any{})
 
-	var streams sync.WaitGroup
+	var streams, reads sync.WaitGroup
+	readContext, stopReads := context.WithCancel(context.Background())
+	if l.dashboard != nil {
+		reads.Go(func() { l.dashboard.sendReads(readContext) })
+	}
 	lastRuns := make([]*run, len(l.plan.Streams))
 	for index := range l.plan.Streams {
 		streams.Go(func() { lastRuns[index] = l.sendStream(index, firstRuns[index], upcomingRuns[index]) })
@@ -111,6 +141,8 @@ func (l *load) execute() {
 	streams.Wait()
 	emitEvent("acknowledged", map[string]any{})
 	l.pendingTasks.Wait()
+	stopReads() // Dashboards stay open until the last decision.
+	reads.Wait()
 	for _, r := range lastRuns {
 		if r == nil || r.sentCount == 0 {
 			continue
@@ -121,21 +153,29 @@ func (l *load) execute() {
 			l.target.sealRun(r, "final_seal")
 		}
 	}
-	emitEvent("finished", l.recorder.buildReport(l.isOverloaded.Load()))
+	report := l.recorder.buildReport(l.isOverloaded.Load())
+	if l.dashboard != nil && len(l.dashboard.observations) > 0 {
+		report["observations"] = l.dashboard.observations
+	}
+	emitEvent("finished", report)
 }
 
 func (l *load) createRun(streamIndex, serial int, output chan<- *run) {
 	stream := &l.plan.Streams[streamIndex]
 	runID := fmt.Sprintf("%s-%d-%d", l.plan.RunPrefix, stream.Index, serial)
 	digest := sha256.Sum256([]byte(runID))
-	r := &run{label: stream.Label, RunSpec: RunSpec{
+	r := &run{label: stream.Label, gateCommand: stream.GateCommand, RunSpec: RunSpec{
 		RunID:       runID,
 		Seed:        hashPair(binary.LittleEndian.Uint64(digest[:]), l.plan.Seed),
 		Evidence:    stream.Evidence[(stream.Index+serial)%len(stream.Evidence)],
 		WorkerCount: stream.WorkerCount,
 		Shape:       stream.Shape,
+		Evaluation:  stream.Evaluation,
 	}}
-	r.cacheCommonIDs()
+	r.prepareRecords()
+	if r.evaluationRun != nil {
+		r.WorkerCount = len(r.evaluationRun.executions)
+	}
 	r.route.Store(&route{endpoints: l.network.getEndpoints(l.target.createRun(&r.RunSpec))})
 	output <- r
 }
@@ -175,6 +215,7 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 				firstWorker := r.sentCount
 				s = &submission{run: r, workers: l.drawWorkers(r, stream.BatchSize, random)}
 				s.freshCount = (r.sentCount - firstWorker) / l.plan.ShardCount
+				r.submittedCount.Add(int64(s.freshCount))
 				r.pendingRequests.Add(1)
 			}
 			s.scheduled = scheduled
@@ -184,7 +225,7 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 				nextRead = nextRead.Add(readInterval)
 				l.pendingTasks.Go(func() { l.target.pollRun(r) })
 			}
-			if !isLastRun && float64(r.WorkerCount-r.sentCount) < 2*stream.RecordsPerSecond+1 {
+			if !isLastRun && serial > stream.PrecreatedRunCount && float64(r.WorkerCount-r.sentCount) < 2*stream.RecordsPerSecond+1 {
 				createNextRun()
 			}
 		}
@@ -208,6 +249,7 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 			return nil
 		}
 		current = <-upcoming
+		l.dashboard.addRun(current)
 	}
 }
 
@@ -269,7 +311,7 @@ func (l *load) submit(s *submission, retries *retryQueue) {
 		}
 		l.recorder.handleFailure("submit", err, attempt, scheduled)
 	}
-	s.run.acknowledgedCount.Add(int64(s.freshCount))
+	s.run.recordAcknowledgement(s)
 	l.recorder.recordLatency("acknowledgement", label, scheduled, len(s.workers))
 	s.run.pendingRequests.Done()
 }

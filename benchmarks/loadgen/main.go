@@ -3,6 +3,7 @@
 //	loadgen load     reads a Plan as JSON from stdin and writes events as JSON Lines; after the
 //	                 event "connected", it starts the schedule once stdin is closed
 //	loadgen records  reads a RunSpec as JSON from stdin and writes the run's records as JSON Lines
+//	loadgen config   reads a RunSpec as JSON from stdin and writes the run's configuration as JSON
 //
 // benchmarks/generator.py holds the Python side of these documents.
 package main
@@ -40,7 +41,8 @@ type Plan struct {
 	DuplicateFraction     float64  `json:"duplicate_fraction"`
 	LeaveRunsOpen         bool     `json:"leave_runs_open"` // do not seal incomplete runs at the end
 	ShardIndex            int      `json:"shard_index"`
-	ShardCount            int      `json:"shard_count"` // generators that divide each run's workers
+	ShardCount            int      `json:"shard_count"`      // generators that divide each run's workers
+	ReadsPerSecond        float64  `json:"reads_per_second"` // of dashboards; needs streams with Evaluation
 	Streams               []Stream `json:"streams"`
 }
 
@@ -56,6 +58,10 @@ type Stream struct {
 	ReadIntervalSeconds float64  `json:"read_interval_seconds"`
 	MaxRunCount         int      `json:"max_run_count"` // 0: no limit
 	RetryCount          int      `json:"retry_count"`   // duplicates sent to each run while it is sealed
+
+	Evaluation         *Evaluation `json:"evaluation"`
+	GateCommand        []string    `json:"gate_command"`         // follows the seal of each complete run; has an argument "{run_id}"
+	PrecreatedRunCount int         `json:"precreated_run_count"` // runs after the first that are created before the load
 }
 
 var outputMutex sync.Mutex
@@ -80,7 +86,7 @@ func decodeInput(document any) {
 }
 
 func writeRecords(spec RunSpec) {
-	spec.cacheCommonIDs()
+	spec.prepareRecords()
 	writer := bufio.NewWriterSize(os.Stdout, 1<<20)
 	for worker := range spec.WorkerCount {
 		_, err := writer.Write(appendJSONRecord(writer.AvailableBuffer(), &spec, worker))
@@ -100,7 +106,13 @@ func main() {
 		var spec RunSpec
 		decodeInput(&spec)
 		writeRecords(spec)
+	case "config":
+		var spec RunSpec
+		decodeInput(&spec)
+		spec.prepareRecords()
+		_, err := os.Stdout.WriteString(spec.buildConfig())
+		exitOnError(err)
 	default:
-		log.Fatal("usage: loadgen load|records < document.json")
+		log.Fatal("usage: loadgen load|records|config < document.json")
 	}
 }

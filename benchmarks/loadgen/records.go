@@ -21,16 +21,22 @@ var fanouts = [lineageDepth]uint64{1, 8, 5, 5, 4, 4}
 
 // RunSpec determines every byte of a run's records, so they can be regenerated for verification.
 type RunSpec struct {
-	RunID       string   `json:"run_id"`
-	Seed        uint64   `json:"seed"`
-	Evidence    string   `json:"evidence"`
-	WorkerCount int      `json:"worker_count"`
-	Shape       Shape    `json:"shape"`
-	commonIDs   [][]byte // the text of the first items, if all records have the same
+	RunID         string      `json:"run_id"`
+	Seed          uint64      `json:"seed"`
+	Evidence      string      `json:"evidence"`
+	WorkerCount   int         `json:"worker_count"` // with Evaluation, the number of records
+	Shape         Shape       `json:"shape"`
+	Evaluation    *Evaluation `json:"evaluation,omitempty"`
+	evaluationRun *evaluationRun
+	commonIDs     [][]byte // the text of the first items, if all records have the same
 }
 
-// cacheCommonIDs formats the IDs that all records share, which is most of a record's cost.
-func (spec *RunSpec) cacheCommonIDs() {
+// prepareRecords computes what all records share, which is most of a record's cost.
+func (spec *RunSpec) prepareRecords() {
+	if spec.Evaluation != nil {
+		spec.evaluationRun = newEvaluationRun(*spec.Evaluation, spec.Seed)
+		return
+	}
 	if spec.Evidence != "shared" {
 		return
 	}
@@ -160,6 +166,9 @@ func (r *record) appendFields(buffer []byte, worker int, hasMean bool) []byte {
 
 // appendJSONRecord appends one line. With the default shape it has about 13.6 KB.
 func appendJSONRecord(buffer []byte, spec *RunSpec, worker int) []byte {
+	if spec.evaluationRun != nil {
+		return spec.evaluationRun.appendRecord(buffer, worker)
+	}
 	var r record
 	r.generate(spec, worker)
 	shape, workerSeed := &spec.Shape, hashPair(hashPair(spec.Seed, 2), uint64(worker))
