@@ -1,5 +1,7 @@
 # One rule for gates
 
+[gates-from-sums](gates-from-sums.md) has the design that replaced this one, and the checks that gave way.
+
 ## The problem
 
 The gates had a check for each known way to lose scores: an incomplete run, a partial log, a side whose

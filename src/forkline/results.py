@@ -130,6 +130,7 @@ class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     max_weight_ratio: float = 1.0  # the weight of the heaviest test, over that of the average one
     # With `where`: the tests that count as scored, and that a crash may have left without its tags.
     untagged_test_count: int = 0
+    unsliced_test_count: int | None = None  # with `where`: the `test_count` without it
     # The effective number of the forks, clusters or shared IDs of which the run has fewest. None if
     # its tests are independent.
     group_count: float | None

@@ -326,7 +326,7 @@ def test_informative_branch_size_needs_its_option():
 def test_every_warning_has_a_text():
     assert set(WARNINGS) == set(ResultWarning.__args__)
     result = forkline.pool(build_records(BETTER | {"t0": None}))
-    assert list_warnings(result) == ["the estimate omits 1 missing score (0.1% of the weight)"]
+    assert list_warnings(result) == ["the run lacks 1 score (0.1% of the weight)"]
 
 
 def test_comparison_shows_a_small_slice_that_collapses(run_command, write_records):

@@ -230,7 +230,11 @@ def test_slice_is_pooled_with_the_attempts_outside_it_filled_in(run_command, wri
                 }
             )
     filled = forkline.pool(records, where={"language": "go"})
-    options = "--at-least=0", "--expected-worker-tests=100", "--where=language=go", "--json"
+    options = "--at-least=0.25", "--expected-worker-tests=100", "--where=language=go", "--json"
+    fields = "worker_id", "lineage", "tags"
+    roster = [{name: x[name] for name in fields} | {"tests": list(x["scores"])} for x in records]
+    report = forkline.evaluate_gate(kept_records, roster=roster, where=filled.where, at_least=0.5)
+    assert report.decision == "pass"
     document = run_command("check", write_records(kept_records), *options).parse_json()
     assert document["gate_interval"]["lower"] <= filled.interval.lower
 

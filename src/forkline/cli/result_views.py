@@ -128,7 +128,7 @@ def list_warnings(result: Result) -> list[str]:
         warnings.append(f"every record is pooled as a mean, because of {count} without scores")
     if missing := result.missing_scores:
         share = "" if missing.share is None else f" ({format_share(missing.share)} of the weight)"
-        warnings.append(f"the estimate omits {format_count(missing.count, 'missing score')}{share}")
+        warnings.append(f"the run lacks {format_count(missing.count, 'score')}{share}")
     if result.lost_disks:
         warnings.append(
             f"records on the lost disks of {', '.join(result.lost_disks)} may be missing"

@@ -334,6 +334,16 @@ class _RunCounts:
         if result.reexecuted_worker_count and not (result.where or self._input.survey.has_trials):
             # A worker's size counts a test once for each different record that names it.
             count = max(count, planned_count - design.pair_count)
+        is_counted = count and not self._input.survey.has_trials
+        if (
+            is_counted
+            and (unnamed_count := expected_size - (design.unsliced_test_count or math.inf)) >= 0
+        ):
+            # The run is one suite, so every worker should hold every test of the slice.
+            count = result.worker_count * self._test_count - design.pair_count
+            description = f"no record of {self._input.name} names {unnamed_count:,} tests"
+            tests = self.build_test_part(description, option, int(unnamed_count))
+            return [self._build_attempt_part(count, option), tests if unnamed_count else None]
         max_count, parts = design.max_worker_count or result.worker_count, []
         if self._overlap > 1 and not result.where:
             if max_count <= planned_count / max(self._test_count, expected_size):

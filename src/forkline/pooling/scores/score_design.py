@@ -37,6 +37,9 @@ def add_design(pooled: PooledRun) -> Rounds[Result]:
         max_weight_ratio=compute_max_weight_ratio(fit),
         untagged_test_count=(yield from _count_untagged_tests(pooled.headline)),
     )
+    if options.where:
+        [unsliced] = yield [TotalsQuery(dataclasses.replace(fit.sample, where={}))]
+        design = replace(design, unsliced_test_count=unsliced.test_count)
     if not columns.needs_worker_layout:
         return replace(result, design=design)
     largest_size = sum_worker_sizes(columns, columns.metrics.test_counts).max()
