@@ -22,13 +22,9 @@ from tests.faults.testbed import MAX_SINGLE_GROUP_NODES, TOKEN, Servers, run_ser
 
 NODE_FAULTS = ("kill_node", "stop_node", "pause_node", "kill_process", "pause_process")
 DISK_FAULTS = ("empty_disk", "restore_old_disk", "corrupt_log", "corrupt_archives")
+MAJORITY_FAULTS = ("unmount_majority", "roll_back_majority", "replace_running_majority")
 # Each needs a healthy cluster to start from, and is the only damage of its episode.
-DISPLACING_FAULTS = (
-    "unmount_majority",
-    "roll_back_majority",
-    "replace_running_majority",
-    "replace_running_node",
-)
+DISPLACING_FAULTS = (*MAJORITY_FAULTS, "replace_running_node")
 STORE_FAULTS = ("restore_old_etcd", "empty_etcd", "shift_clock")  # likewise
 CLUSTER_FAULTS = (
     "kill_all_nodes",
@@ -104,7 +100,7 @@ def run_campaign(
     """
     history_path = directory / "history.jsonl"
     fault_counts: Counter[str] = Counter()
-    rng = random.Random(seed)
+    rng, loss_periods = random.Random(seed), []
     with run_servers(directory, node_count, network) as servers:
         urls = [node.url for node in servers.nodes]
         driver = LoadDriver(urls, Recorder(history_path, TOKEN), seed, requests_per_second)
@@ -114,13 +110,16 @@ def run_campaign(
             driver.start_load()
             driver.require_progress()
             for episode in schedule(fault_counts):
+                started_at = time.monotonic()
                 fault_counts.update(_run_episode(servers, injector, store_injector, episode, rng))
                 store_injector.wait_for_recovery()
                 injector.wait_for_repair()
                 driver.require_progress()
+                if not set(MAJORITY_FAULTS).isdisjoint(episode.fault_names):
+                    loss_periods.append((started_at, time.monotonic()))
             driver.stop_load()
             driver.audit_all_runs()
-    return Report(*check_history(read_history(history_path)), fault_counts)
+    return Report(*check_history(read_history(history_path), loss_periods), fault_counts)
 
 
 def _run_episode(

@@ -10,7 +10,7 @@ import math
 import re
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -18,7 +18,7 @@ import msgspec
 
 import forkline
 from tests.faults.history import NO_REPLY, RESULT_KINDS, Kind, Operation, parse_result, read_history
-from tests.faults.lifecycle import Guarantee, find_lifecycle_errors
+from tests.faults.lifecycle import Guarantee, Period, find_lifecycle_errors
 from tests.faults.results import (
     SentRecord,
     compute_digest,
@@ -58,7 +58,8 @@ class View(NamedTuple):
 
 
 class RunChecker:
-    def __init__(self, operations: list[Operation]) -> None:
+    def __init__(self, operations: list[Operation], loss_periods: Sequence[Period] = ()) -> None:
+        self._loss_periods = loss_periods
         self.violations: list[Violation] = []
         self.records: dict[str, SentRecord] = {}
         self.acknowledged_at: dict[str, float] = {}
@@ -82,7 +83,9 @@ class RunChecker:
         self._check_statistics()
         self._check_completeness()
         self._check_seal(late_views)
-        for error in find_lifecycle_errors(self._operations, self._config, self._ids_by_line):
+        for error in find_lifecycle_errors(
+            self._operations, self._config, self._ids_by_line, self._loss_periods
+        ):
             self._report(*error)
 
     def _report(self, guarantee: Guarantee, operation: Operation, message: str) -> None:
@@ -318,8 +321,13 @@ def _extract_result_bytes(operation: Operation) -> str:
     return result if separator else result.removesuffix("}")
 
 
-def check_history(operations: Iterable[Operation]) -> tuple[list[Violation], Counter[str]]:
-    """Return the violations, and counts of what was checked."""
+def check_history(
+    operations: Iterable[Operation], loss_periods: Sequence[Period] = ()
+) -> tuple[list[Violation], Counter[str]]:
+    """Return the violations, and counts of what was checked.
+
+    During `loss_periods`, a fault had displaced a majority of the disks.
+    """
     operations_by_run: dict[str, list[Operation]] = defaultdict(list)
     counts: Counter[str] = Counter()
     for operation in operations:
@@ -328,7 +336,7 @@ def check_history(operations: Iterable[Operation]) -> tuple[list[Violation], Cou
         counts["failed_requests"] += operation.status == NO_REPLY or operation.status >= 500
     violations = []
     for run_operations in operations_by_run.values():
-        checker = RunChecker(run_operations)
+        checker = RunChecker(run_operations, loss_periods)
         checker.check()
         violations += checker.violations
         results = [view for view in checker.views if view.result and view.record_ids]

@@ -3,7 +3,7 @@
 import json
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, Literal
 
 from tests.faults.history import RESULT_KINDS, Operation, parse_result
@@ -11,6 +11,8 @@ from tests.faults.history import RESULT_KINDS, Operation, parse_result
 Guarantee = Literal[
     "durability", "determinism", "evidence", "monotonic_reads", "single_seal", "contract"
 ]
+
+Period = tuple[float, float]  # monotonic times of a start and an end
 
 STATES = ("open", "sealing", "sealed", "deleted")
 LOST_MAJORITY_MARK = re.compile(r"from the lost disks of [\w-]+, [\w-]+")
@@ -34,7 +36,10 @@ METHOD_OPTION_NAMES = (
 
 
 def find_lifecycle_errors(
-    operations: list[Operation], config: dict[str, Any], ids_by_line: dict[str, str]
+    operations: list[Operation],
+    config: dict[str, Any],
+    ids_by_line: dict[str, str],
+    loss_periods: Sequence[Period],
 ) -> Iterator[tuple[Guarantee, Operation, str]]:
     """Check the replies for one run, which was created with `config`."""
     states = [(o, state) for o in operations if (state := _infer_state(o))]
@@ -48,7 +53,9 @@ def find_lifecycle_errors(
             if is_backward and not _is_permitted(operation, state, later_state):
                 yield "single_seal", operation, f"the run is {state} after it was {later_state}"
     config = CONFIG_DEFAULTS | config
-    yield from _find_mark_errors(states, reached_at["sealed"], operations, config, ids_by_line)
+    yield from _find_mark_errors(
+        states, reached_at["sealed"], operations, config, ids_by_line, loss_periods
+    )
     for operation in operations:
         if operation.status in (200, 201):
             is_unchecked = operation.kind != "list" and not _infer_state(operation)
@@ -65,6 +72,7 @@ def _find_mark_errors(
     operations: list[Operation],
     config: dict[str, Any],
     ids_by_line: dict[str, str],
+    loss_periods: Sequence[Period],
 ) -> Iterator[tuple[Guarantee, Operation, str]]:
     """Every exported record of an open or incomplete run is marked, and none of a complete run.
 
@@ -95,6 +103,10 @@ def _find_mark_errors(
 
     def has_temporary_loss(export: Operation) -> bool:
         """A mark names a home group's missing majority, and must end once those disks are back."""
+        if not any(
+            start < export.ended_at and export.started_at < end for start, end in loss_periods
+        ):
+            return False
         return LOST_MAJORITY_MARK.search(export.response) is not None and any(
             later.status == 410
             or (

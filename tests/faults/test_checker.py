@@ -89,8 +89,8 @@ def build_history():
     }
 
 
-def find_violated(history):
-    return {violation.guarantee for violation in check_history(history.values())[0]}
+def find_violated(history, loss_periods=()):
+    return {violation.guarantee for violation in check_history(history.values(), loss_periods)[0]}
 
 
 def build_changed_read(field, change):
@@ -342,10 +342,12 @@ def test_export_may_name_a_lost_majority_only_until_its_disks_return():
     text = encode_marked_export(export.response.splitlines())
     text = text.replace("was not sealed", "may lack records from the lost disks of a, b")
     history["export"] = replace(export, response=text)
-    assert find_violated(history) == {"contract"}
+    loss_periods = [(export.started_at, export.ended_at)]
+    assert find_violated(history, loss_periods) == {"contract"}
 
     history["later"] = replace(export, started_at=export.ended_at + 1, ended_at=export.ended_at + 2)
-    assert find_violated(history) == set()
+    assert find_violated(history, loss_periods) == set()
+    assert find_violated(history) == {"contract"}
 
 
 @pytest.mark.parametrize(("surplus_count", "expected"), [(0, set()), (1, {"contract"})])
