@@ -25,7 +25,13 @@ from forkline.client.exchange import (
 from forkline.client.handshake_budget import LONG_REQUEST_CREDIT, HandshakeBudget, PendingConnection
 from forkline.client.host_resolver import HostResolver
 from forkline.client.http_connection import NodeConnection
-from forkline.errors import ConflictError, ForklineError, InvalidRequestError, WrongClusterError
+from forkline.errors import (
+    ConflictError,
+    ForklineError,
+    InvalidRequestError,
+    OverloadedError,
+    WrongClusterError,
+)
 from forkline.schema import CLUSTER_ID_HEADER, REQUEST_ID_HEADER
 from forkline.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 
@@ -191,8 +197,8 @@ class ConnectionPool:
         outcome = await self._send_once(url, request, on_send, on_silence)
         details = outcome.error.details if isinstance(outcome, AttemptFailure) else {}
         if details.get("unknown_url_digests"):
-            if message := await self._find_other_cluster(url, details):
-                return AttemptFailure(WrongClusterError(message), RetryScope.NOWHERE, True)
+            if refusal := await self._find_other_cluster(url, details):
+                return refusal
             self._unchecked_urls = ()
             outcome = await self._send_once(url, request, on_silence=on_silence)
         if isinstance(outcome, ApiReply) and not self.cluster_id:
@@ -203,7 +209,9 @@ class ConnectionPool:
         route = self._routes.get(url)
         return url.startswith("https://") and not (route and route.has_idle_connection())
 
-    async def _find_other_cluster(self, own_url: str, details: Mapping[str, Any]) -> str | None:
+    async def _find_other_cluster(
+        self, own_url: str, details: Mapping[str, Any]
+    ) -> AttemptFailure | None:
         """Probe the URLs that a refusal's `details` call unknown. Return any reason to stop."""
         options, url_digests = self._options, details["unknown_url_digests"]
         seconds = min(
@@ -213,18 +221,25 @@ class ConnectionPool:
         probes = {url: self._start_identity_probe(url, seconds) for url in urls if url != own_url}
         if probes:
             await asyncio.wait(probes.values())
+        is_copy = details.get("is_restored_copy", False)  # None: the node does not know yet
         for url, probe in probes.items():
             if (reply := probe.result()) and reply.cluster_id not in ("", details["cluster_id"]):
-                return (
+                message = (
                     f"{own_url} and {url} belong to different clusters; "
                     "give the client the URLs of one cluster"
                 )
-            if reply is None and details.get("is_restored_copy"):
-                return (
+            elif reply is None and is_copy:
+                message = (
                     f"{own_url} belongs to a restored copy, and {url}, which does not answer, may "
                     "belong to its original. Give the client the URLs of one cluster; or, if the "
                     f"copy replaces the original, run `forkline cluster promote --url {own_url}`"
                 )
+            elif reply is None and is_copy is None:
+                error = OverloadedError(f"{own_url} is starting, and may be a restored copy")
+                return AttemptFailure(error, RetryScope.ANY_NODE, True)
+            else:
+                continue
+            return AttemptFailure(WrongClusterError(message), RetryScope.NOWHERE, True)
         return None
 
     def _start_identity_probe(self, url: str, seconds: float) -> asyncio.Task[ApiReply | None]:

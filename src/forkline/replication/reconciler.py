@@ -104,7 +104,7 @@ class Reconciler:
         self.poller = MetadataPoller(replica, witness, self._has_work)
         self._replica = replica
         self._is_ballast_verified = False
-        self._is_restored_copy = False
+        self._is_restored_copy: bool | None = None  # None until the store has answered
         self._registry = replica.context.registry
         self._archiver = archiver
         self._witness = witness
@@ -224,9 +224,9 @@ class Reconciler:
         self._is_restored_copy = await self._registry.store.get(RESTORED_COPY_KEY) is not None
 
     async def check_restored_copy(self, request: CheckRestoredCopy) -> bool:
-        if request.reads_store:
+        if request.reads_store or self._is_restored_copy is None:
             await self._poll_copy_flag()
-        return self._is_restored_copy
+        return bool(self._is_restored_copy)
 
     def _compute_poll_interval(self) -> float:
         return max(POLL_INTERVAL_SECONDS, len(self._member_names) / MAX_POLLS_PER_SECOND)

@@ -16,7 +16,7 @@ class AdvertisedUrls:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._is_restored_copy = False
+        self._is_restored_copy: bool | None = None
         self._tasks = BackgroundTasks()
         self._refresh_task = self._tasks.start(self._refresh_directory())
         self._tasks.start(repeat_forever(self._refresh_copy_flag, COPY_FLAG_POLL_SECONDS))
@@ -29,8 +29,11 @@ class AdvertisedUrls:
             self._refresh_task = self._tasks.start(self._refresh_directory())
         return unknown
 
-    def is_restored_copy(self) -> bool:
-        """Whether an unknown URL that is silent may belong to this cluster's original."""
+    def is_restored_copy(self) -> bool | None:
+        """Whether an unknown URL that is silent may belong to this cluster's original.
+
+        It is None until the node's replica has answered for the first time.
+        """
         return self._is_restored_copy
 
     async def _refresh_directory(self) -> None:

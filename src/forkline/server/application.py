@@ -63,7 +63,7 @@ class Application:
         metrics: Metrics,
         cluster_id: bytes,
         list_unknown_digests: Callable[[list[str]], list[str]],
-        is_restored_copy: Callable[[], bool] = lambda: False,
+        is_restored_copy: Callable[[], bool | None] = lambda: False,
     ) -> None:
         self._list_unknown_digests = list_unknown_digests
         self._is_restored_copy = is_restored_copy
