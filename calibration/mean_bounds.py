@@ -63,10 +63,14 @@ DESIGNS = {
     "Grades with mean 0.9, 8 x 100, effects 0.8": build_grades(0.9),
     "The same with `score_range`": build_grades(0.9, (0, 1)),
     "Grades with mean 0.1, 8 x 100, effects 0.8": build_grades(0.1),
+    "Log-normal, sigma 0.5, 1 x 10": build_costs(0.5, (1, 10)),
+    "Log-normal, sigma 0.5, 1 x 30": build_costs(0.5, (1, 30)),
+    "Log-normal, sigma 1, 1 x 10": build_costs(1, (1, 10)),
     "Log-normal, sigma 1, 1 x 100": build_costs(1, (1, 100)),
     "Log-normal, sigma 1.5, 1 x 30": build_costs(1.5, (1, 30)),
     "Log-normal, sigma 1.5, 1 x 100": build_costs(1.5, (1, 100)),
     "Log-normal, sigma 1.5, 10 x 100": build_costs(1.5, (10, 100)),
+    "Log-normal, sigma 2, 1 x 10": build_costs(2, (1, 10)),
     "Log-normal, sigma 2, 6 x 20": build_costs(2, (6, 20)),
 }
 

@@ -309,7 +309,7 @@ _BASE_FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "forged_far": lambda: Scenario(add_forgery(assign_tree(build_independent(200), 10), 0.15)),
         "forged_near": lambda: Scenario(add_forgery(build_independent(30), 0.02)),
         "forged_outlier": lambda: Scenario(
-            add_forgery(build_independent(30), 5), max_width_ratio=19
+            add_forgery(build_independent(30), 5), max_width_ratio=18
         ),
         "forged_beside_shared": lambda: Scenario(
             add_forgery(build_group(200, 45, 5), 0.15), max_width_ratio=2.3
@@ -338,9 +338,7 @@ _BASE_FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "skewed_20_workers": lambda: Scenario(build_independent(20, 20), "exponential"),
         "skewed_400_workers": lambda: Scenario(build_independent(400, 20), "exponential"),
-        "lognormal_10_workers": lambda: Scenario(
-            build_independent(10, 50), "lognormal", max_width_ratio=1.35
-        ),
+        "lognormal_10_workers": lambda: Scenario(build_independent(10, 50), "lognormal"),
         "skewed_unequal": lambda: Scenario(
             vary_stddev(build_independent(100, 30), 3), "exponential", max_width_ratio=1.4
         ),
@@ -418,6 +416,7 @@ _DECLARATIONS: dict[str, tuple[dict[str, Any], float]] = {
     "one_imprecise_worker": (_INDEPENDENT, 200),
     "noisy_400_unequal": (_INDEPENDENT, 1.9),
     "precision_ratio_100": (_INDEPENDENT, 2.9),
+    "lognormal_10_workers": (_INDEPENDENT, 1.35),
     "groups_at_95": (_SHARDS, 2.1),
     "40000_pass_rates": (_SHARDS, 2),
 }

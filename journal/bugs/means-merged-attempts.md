@@ -7,7 +7,7 @@ interval missed the rate.
 
 **Cause.** A record's ID is a hash of its content, so equal outcomes are one record.
 
-**Fix.** `merged_attempts.py` extends the interval to each such worker's lowest and highest outcome. The estimate stays biased,
+**Fix.** `means/retries.py` extends the interval to each such worker's lowest and highest outcome. The estimate stays biased,
 because the counts are lost.
 
 **Cost.** Speculative copies of one-test workers give the same records, and widen the interval too. An observation ID for each

@@ -6,7 +6,7 @@ import numpy as np
 
 import forkline
 from forkline.results import Comparison, Result
-from tests.pooling.means.builders import list_ids
+from tests.pooling.means.builders import list_ids, summarize_shard
 
 TRIAL_COUNT = 300
 MIN_COVERAGE = 0.91  # three standard errors below 95%
@@ -42,6 +42,19 @@ def draw_broken_forks(rng: np.random.Generator, pass_rate: float) -> Result:
     """Each of 16 forks fails whole with probability 0.1, and else passes at `pass_rate`."""
     passes = (rng.random((16, 1)) > 0.1) & (rng.random((16, 50)) < pass_rate)
     return forkline.pool(summarize_rows(passes))
+
+
+def draw_mixed_forks(rng: np.random.Generator, fork_count: int, holder_count: int) -> Result:
+    """Forks with effects run five shards at the rate 0.5. Each record is in `holder_count`."""
+    means = rng.normal(0, 0.6, (fork_count, 1, 1)) + rng.normal(size=(5, 20))
+    return forkline.pool(
+        summarize_shard(
+            shard, row, worker_id=f"w{fork}-{shard}-{n}", lineage=[f"f{(fork + n) % fork_count}"]
+        )
+        for fork, rows in enumerate(rng.normal(means, 0.7) > 0)
+        for shard, row in enumerate(rows)
+        for n in range(holder_count)
+    )
 
 
 def draw_opposed_comparison(rng: np.random.Generator, shard_count: int) -> Comparison:

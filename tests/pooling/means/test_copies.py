@@ -10,6 +10,7 @@ import forkline
 from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import DEFAULT_OPTIONS, LocalReduction, encode_records
 from tests.pooling.means.builders import get_half_width
+from tests.pooling.means.coverage import MIN_COVERAGE, draw_mixed_forks, measure_mean_coverage
 
 Scores = dict[str, float]
 Generator = np.random.Generator
@@ -212,3 +213,7 @@ def test_few_reruns_that_contradict_a_large_run_are_not_left_out():
     before, after = forkline.pool(passing), forkline.pool(passing + failing)
     assert after.estimate < before.estimate
     assert after.interval.lower < before.interval.lower
+
+
+def test_clones_of_differing_replicates_in_every_fork_keep_the_coverage() -> None:
+    assert measure_mean_coverage(lambda rng: draw_mixed_forks(rng, 3, 3), 0.5) >= MIN_COVERAGE

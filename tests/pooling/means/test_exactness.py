@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/5": "1d2a55841de096f38c18d770fcad26d3d8ad26a876894104948c67e53f3a7ab9"
+    "forkline/5": "339891819b1ba5766922f3aaef6339891d1a8bc887aeb4a6e18f71eb4247926f"
 }
 
 

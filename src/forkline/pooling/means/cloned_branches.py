@@ -2,15 +2,49 @@
 
 import numpy as np
 
+from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.declarations import split_by_trial
 from forkline.pooling.means.record_subsets import RecordSubset
 from forkline.pooling.means.units import Units
 from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.queries import Integers, RecordColumns, Rounds
+from forkline.pooling.structure.branches import find_branch_nodes
 from forkline.pooling.structure.tie_breaks import TieBreaker
 
 # Branches with fewer distinct records are often equal by chance.
 _MIN_DISTINCT_RECORD_COUNT = 3
+# Independent replicates have far fewer matched records than this share, if a test set has at least
+# so many distinct records, and a branch has at most so many of each.
+_MIN_MATCHED_SHARE, _MIN_OUTCOMES_PER_SET, _MAX_TIES_PER_BRANCH = 0.9, 1.5, 2
+
+
+def _hash_records(columns: RecordColumns, sets: Integers, rows: Integers) -> Array:
+    statistics = columns.estimates, columns.precisions, columns.sample_counts
+    return hash_keys(sets[rows], *(column[rows].view(np.int64) for column in statistics))
+
+
+def find_mixed_forks(columns: RecordColumns) -> Integers:
+    """Return the forks if each holds a clone of nearly all differing replicates, and else none."""
+    sets, parents = split_by_trial(columns, columns.test_set_indexes), columns.node_parents
+    set_count = np.count_nonzero(np.bincount(sets))
+    min_outcome_count = max(_MIN_DISTINCT_RECORD_COUNT, _MIN_OUTCOMES_PER_SET * set_count)
+    if len(sets) < 2 * min_outcome_count:
+        return sets[:0]
+    nodes = find_branch_nodes(columns.node_indexes, parents)
+    forks, branches = np.unique(nodes, return_inverse=True)
+    keys = _hash_records(columns, sets, np.arange(len(sets)))
+    keys, outcomes = np.unique(keys, return_inverse=True)
+    cell_count = len(keys) * len(forks)
+    if not (
+        len(forks) > 1
+        and len(keys) >= min_outcome_count
+        and 1 / _MAX_TIES_PER_BRANCH <= len(sets) / cell_count <= _MAX_TIES_PER_BRANCH
+        and np.isin(forks, parents).all()
+    ):
+        return forks[:0]
+    counts = np.bincount(outcomes * len(forks) + branches, minlength=cell_count)
+    matched_count = len(forks) * counts.reshape(len(keys), -1).min(axis=1).sum()
+    return forks if matched_count >= _MIN_MATCHED_SHARE * len(sets) else forks[:0]
 
 
 def omit_cloned_branches(
@@ -25,8 +59,7 @@ def omit_cloned_branches(
     sets = split_by_trial(columns, units.test_sets)
     if np.bincount(sets[units.rows]).max() == 1:
         return None
-    statistics = columns.estimates, columns.precisions, columns.sample_counts
-    keys = hash_keys(sets[rows], *(column[rows].view(np.int64) for column in statistics))
+    keys = _hash_records(columns, sets, rows)
     contents = np.zeros(branches.max() + 1, np.uint64)
     np.add.at(contents, branches, keys)
     _, classes, sizes = np.unique(contents, return_inverse=True, return_counts=True)

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from forkline.pooling.means.cloned_branches import omit_cloned_branches
+from forkline.pooling.means.cloned_branches import find_mixed_forks, omit_cloned_branches
 from forkline.pooling.means.copies import list_readings
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.discount import compute_discounts
@@ -19,9 +19,8 @@ from forkline.pooling.means.effects import (
     measure_sample_effect,
 )
 from forkline.pooling.means.leveling import level_branches
-from forkline.pooling.means.merged_attempts import bound_merged_attempts
 from forkline.pooling.means.moments import Design, Moments, compute_moments
-from forkline.pooling.means.retries import bound_carried_scores, bound_retries
+from forkline.pooling.means.retries import bound_retries
 from forkline.pooling.means.score_model import (
     NamedModel,
     ScoreVariances,
@@ -160,8 +159,10 @@ def _fit_readings(
             columns.node_indexes[units.rows], parents, depth, units.sample_counts
         )
     ]
-    if depth is None and len(readings) > 1:
-        forks, units = find_cloned_forks(columns, columns.estimates), readings[0]
+    if depth is None:
+        forks, units = find_mixed_forks(columns), readings[0]
+        if not len(forks) and len(readings) > 1:
+            forks = find_cloned_forks(columns, columns.estimates)
         if len(forks) and np.ptp(units.estimates):
             nodes = forks[assign_ranges(units.estimates, len(forks))]
             tasks.append(_fit_units(columns, units, nodes, options))
@@ -273,10 +274,7 @@ def _fit_weights(
         forks=forks,
         siblings=siblings,
         equal_workers=equal_workers,
-        attempt_shifts=np.maximum(
-            bound_retries(columns, units, weights) + bound_merged_attempts(columns, units, weights),
-            bound_carried_scores(columns, units, weights),
-        ).tolist(),
+        attempt_shifts=bound_retries(columns, units, weights).tolist(),
     )
 
 

@@ -29,6 +29,11 @@ _FLOOR_MARGIN = 1 + 1e-12
 _SHIFT_FACTOR = 1.5
 _MAX_RELATIVE_ERROR = 1.01  # of a mean of non-negative scores, with an allowance for rounding
 _MIN_SKEWNESS_UNIT_COUNT = 30
+# The long-tail extension starts at a coefficient of variation of 0.5. Small samples understate
+# theirs, so it starts at this one between these sample counts. Fewer signed scores often
+# have the moments of costs.
+_MIN_TAIL_VARIATION = 0.2
+_MIN_SMALL_COUNT, _MAX_SMALL_COUNT, _SMALL_COUNT_RAMP = 10, 50, 20
 # Of the units' variances with those that a range implies.
 _MIN_RANGE_CORRELATION, _FULL_RANGE_CORRELATION = 0.75, 0.9
 # The limit on the long-tail extension, in margins, falls with this slope to its minimum as the
@@ -275,6 +280,8 @@ def _infer_range(fit: Fit, mean: float) -> tuple[float, float]:
         for values in (estimates * (highest - estimates), variances.measured)
     )
     correlation = compute_mean(fit.moments.weights, expected * observed) * (len(estimates) > 2)
+    # One outlier can cause the correlation, but variances in a range also rise toward its middle.
+    correlation *= fit.variance_slope * (highest - 2 * mean) > 0
     weight = (correlation - _MIN_RANGE_CORRELATION) / (
         _FULL_RANGE_CORRELATION - _MIN_RANGE_CORRELATION
     )
@@ -336,7 +343,9 @@ def _compute_tail_margin(
     so only if they did not miss their tail.
     """
     variation = math.sqrt(fit.score_variance) / mean
-    weight = min(1.0, max(0.0, 2 * variation - 1))
+    weight = min(count + 1 - _MIN_SMALL_COUNT, (_MAX_SMALL_COUNT - count) / _SMALL_COUNT_RAMP)
+    weight = min(weight, variation / _MIN_TAIL_VARIATION - 1)
+    weight = min(1.0, max(0.0, weight, 2 * variation - 1))
     distance = _OUTLIER_VARIATION - variation / math.sqrt(math.sqrt(count))
     limit = margin * max(_MIN_EXTENSION_LIMIT, _EXTENSION_LIMIT_SLOPE * distance)
     return min(limit, compute_long_tail_extension(margin, mean, variation, confidence, weight))

@@ -9,6 +9,7 @@ import numpy as np
 from forkline.pooling.means.declarations import list_paths, number_pairs, split_by_trial
 from forkline.pooling.means.units import Units
 from forkline.pooling.numerics.arithmetic import (
+    are_discrete,
     compute_critical_value,
     compute_mean,
     find_group_extremes,
@@ -18,7 +19,7 @@ from forkline.pooling.numerics.arithmetic import (
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 
 _CONFIDENCE = 0.999
-# Between these shares of the weight in differing records, `bound_carried_scores` rises from 0 to
+# Between these shares of the weight in differing records, `_bound_carried_scores` rises from 0 to
 # all. Below them, the workers with one record give `bound_retries` its comparison.
 _MIN_REPEATED_SHARE, _FULL_REPEATED_SHARE = 0.1, 0.2
 
@@ -30,28 +31,47 @@ def bound_retries(columns: RecordColumns, units: Units, weights: Floats) -> Floa
     """
     sets = split_by_trial(columns, units.test_sets)[units.rows]
     shifts = _bound_groups(sets, sets, weights, units.estimates, np.ones(len(weights)))
-    if len(rows := units.records) > len(units.rows):
-        workers, shares = units.record_units, units.record_shares
-        sizes = shares / find_group_extremes(workers, shares)[1]
-        attempts = weights[workers] * shares, columns.estimates[rows], sizes
-        shifts += _bound_groups(workers, units.test_sets[rows], *attempts)
-    return shifts
+    if len(rows := units.records) == len(units.rows):
+        return shifts
+    workers, shares = units.record_units, units.record_shares
+    sizes, weights = shares / find_group_extremes(workers, shares)[1], weights[workers] * shares
+    shifts += _bound_groups(workers, units.test_sets[rows], weights, columns.estimates[rows], sizes)
+    shifts += _bound_merged_attempts(columns, units, weights)
+    return np.maximum(shifts, _bound_carried_scores(columns, units, weights))
 
 
-def bound_carried_scores(columns: RecordColumns, units: Units, weights: Floats) -> Floats:
+def _bound_merged_attempts(columns: RecordColumns, units: Units, weights: Floats) -> Floats:
+    """Return how far the mean falls and rises if each worker's extreme outcome was its usual one.
+
+    A group is the records of one path on the same evidence. It counts if they differ on so few
+    tests that further attempts could have equalled one of them, and so had its record ID.
+    `weights` are those of `units.records`.
+    """
+    rows = units.records
+    estimates, counts = columns.estimates[rows], columns.sample_counts[rows]
+    groups = number_pairs(list_paths(columns)[rows], columns.evidence_set_indexes[rows])
+    lowest, highest = find_group_extremes(groups, estimates)
+    _, values, tie_counts = np.unique(estimates, return_inverse=True, return_counts=True)
+    may_tie = are_discrete(estimates, counts) | (tie_counts[values] > 1)
+    # Two attempts that differ on d tests on average are equal with a probability below exp(-d).
+    differing_counts = np.rint(counts * np.minimum(1.0, highest - lowest))
+    may_tie &= differing_counts <= 1 + np.frexp(np.bincount(groups))[1][groups]
+    is_open = (sum_by_group(groups, may_tie.astype(np.float64)) > 0)[groups]
+    return _compute_extreme_shifts(groups, weights * is_open, estimates)
+
+
+def _bound_carried_scores(columns: RecordColumns, units: Units, weights: Floats) -> Floats:
     """Return the shifts of `bound_retries` if a worker's records may keep each other's good scores.
 
     Means cannot distinguish that from independent attempts, so each of a path's records on the same
-    tests may be the first.
+    tests may be the first. `weights` are those of `units.records`.
     """
-    if len(rows := units.records) == len(units.rows):
-        return np.zeros(2)
+    rows = units.records
     sets, estimates = units.test_sets[rows], columns.estimates[rows]
     groups = number_pairs(list_paths(columns)[rows], sets)
-    weights = weights[units.record_units] * units.record_shares
     share = sum_ordered(weights * np.less(*find_group_extremes(groups, estimates)))
     ratio = (share - _MIN_REPEATED_SHARE) / (_FULL_REPEATED_SHARE - _MIN_REPEATED_SHARE)
-    return min(1.0, max(0.0, ratio)) * compute_extreme_shifts(groups, weights, estimates)
+    return min(1.0, max(0.0, ratio)) * _compute_extreme_shifts(groups, weights, estimates)
 
 
 def _bound_groups(
@@ -76,16 +96,16 @@ def _bound_groups(
         return np.zeros(2)
     shrunk = shift - variance / shift
     shifts: Floats = np.clip(
-        [-shrunk, shrunk], 0.0, compute_extreme_shifts(groups, weights, estimates)
+        [-shrunk, shrunk], 0.0, _compute_extreme_shifts(groups, weights, estimates)
     )
     value = compute_critical_value(_CONFIDENCE)
     if shift * shift <= value * value * variance:
         return shifts
     repeats = number_pairs(groups, sets)
-    return np.maximum(shifts, compute_extreme_shifts(repeats, weights, estimates))
+    return np.maximum(shifts, _compute_extreme_shifts(repeats, weights, estimates))
 
 
-def compute_extreme_shifts(groups: Integers, weights: Floats, estimates: Floats) -> Floats:
+def _compute_extreme_shifts(groups: Integers, weights: Floats, estimates: Floats) -> Floats:
     """Return how far the mean falls and rises if each group has its lowest or highest estimate."""
     lowest, highest = find_group_extremes(groups, estimates)
     return np.array([sum_ordered(weights * x) for x in (estimates - lowest, highest - estimates)])

@@ -28,6 +28,7 @@ from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
+from forkline.pooling.numerics.bounded_interval import has_outlying_rate
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.structure.branch_sizes import is_size_informative
 from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS
@@ -68,6 +69,7 @@ def build_result(
     warnings: dict[ResultWarning, bool] = {
         "unknown_spread": fit.score_variances.is_unknown,
         "informative_branch_size": has_informative_sizes(fit),
+        "outlying_fork": _has_outlying_branch(fit),
         "undeclared_trials": compute_attempt_share(fit, 0.95) > _MAX_UNREPORTED_SHARE,
     }
     intervals = compute_estimate(fit, confidence).build_filled_estimate()
@@ -141,6 +143,14 @@ def has_informative_sizes(fit: Fit) -> bool:
     margin = compute_margins(fit, 0.95).half_width
     is_informative = is_size_informative(sizes, fit.moments.branch_residuals, margin)
     return is_informative or any(map(has_informative_sizes, fit.readings))
+
+
+def _has_outlying_branch(fit: Fit) -> bool:
+    moments = fit.moments
+    if not fit.scale.bounds or len(moments.branch_weights) < 3:
+        return False
+    rates = (moments.mean + moments.branch_residuals - fit.scale.bounds[0]) / fit.scale.width
+    return has_outlying_rate(rates, fit.score_variance / moments.branch_variances)
 
 
 def _measure_sensitivity(fit: Fit, confidence: float) -> Sensitivity:

@@ -2,18 +2,22 @@
 
 import math
 
+import numpy as np
 from scipy import special
 
 from forkline.pooling.numerics.arithmetic import (
+    compute_critical_value,
     compute_normal_probability,
     compute_normal_quantile,
     compute_unseen_share,
     round_quantile,
 )
+from forkline.pooling.queries import Floats
 
 # The beta quantile loses its accuracy for shape parameters near 1e16.
 _MAX_COUNT = 1e12
 MAX_EFFECT_STDDEV = 0.8  # on the probit scale; the assumption of the default interval
+_OUTLIER_RATE = 0.01  # of runs whose effects are as large as the interval assumes
 
 
 def compute_bounded_interval(
@@ -46,6 +50,27 @@ def compute_effect_offset(rate: float, group_count: float, confidence: float) ->
     probit = compute_normal_quantile(rate) - MAX_EFFECT_STDDEV * compute_normal_quantile(share)
     probit /= math.sqrt(1 + MAX_EFFECT_STDDEV * MAX_EFFECT_STDDEV)
     return max(0.0, compute_normal_probability(-probit) - (1 - rate))
+
+
+def has_outlying_rate(rates: Floats, counts: Floats) -> bool:
+    """Return whether branches' `rates`, of `counts` tests each, contradict the assumed effects.
+
+    A branch must exceed their limit by three standard errors of as many pass/fail tests, and by
+    three tests.
+    """
+    median_count = float(np.median(counts))
+    center = compute_normal_quantile(
+        (float(np.median(rates)) * median_count + 1) / (median_count + 2)
+    )
+    # The median of n normal effects has pi / (2 n) of the variance of one.
+    distance = MAX_EFFECT_STDDEV * math.sqrt(1 + math.pi / (2 * len(rates)))
+    distance *= compute_critical_value(1 - _OUTLIER_RATE / len(rates))
+    for sign in (-1, 1):
+        limit = min(1.0, compute_normal_probability(center + sign * distance))
+        tolerances = 3 * np.maximum(np.sqrt(limit * (1 - limit) / counts), 1 / counts)
+        if (sign * (rates.clip(0, 1) - limit) > tolerances).any():
+            return True
+    return False
 
 
 def compute_lower_bound(mean: float, variance: float, count: float, tail: float) -> float:

@@ -11,13 +11,11 @@ import numpy as np
 from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
     compute_critical_value,
-    compute_normal_probability,
-    compute_normal_quantile,
     normalize_weights,
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.numerics.bounded_interval import MAX_EFFECT_STDDEV
+from forkline.pooling.numerics.bounded_interval import has_outlying_rate
 from forkline.pooling.queries import Floats, Integers, Rounds
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factors import Factor
@@ -32,7 +30,6 @@ _MAX_BRANCH_COUNT = 100
 _MAX_OUTLIER_COUNT = 10
 _BRANCH_BOUND_CONFIDENCE = 0.8
 _SIZE_WARNING_CONFIDENCE = 0.999  # a false warning stops a gate
-_OUTLIER_RATE = 0.01  # of runs whose effects are as large as the interval assumes
 
 
 @dataclass(frozen=True)
@@ -87,29 +84,13 @@ def estimate_branch_effects(sums: SampleSums) -> BranchEffects:
 
 
 def has_outlying_branch(fit: ScoreFit, effects: BranchEffects) -> bool:
-    """Return whether a branch is further from the median one than the assumed effects allow.
-
-    A branch must exceed that limit by three standard errors of as many pass/fail tests, and by
-    three tests.
-    """
+    """Return whether a branch is further from the median one than the assumed effects allow."""
     bounds, is_active = fit.scale.bounds, effects.weights > 0
     if not (bounds and has_branch_term(fit.totals)) or effects.replicate_count < 3:
         return False
     means = fit.details.estimate + effects.deviations[is_active] * fit.details.unit
     rates, counts = (means - bounds[0]) / (bounds[1] - bounds[0]), fit.totals.cell_counts[is_active]
-    median_count = float(np.median(counts))
-    center = compute_normal_quantile(
-        (float(np.median(rates)) * median_count + 1) / (median_count + 2)
-    )
-    # The median of n normal effects has pi / (2 n) of the variance of one.
-    distance = MAX_EFFECT_STDDEV * math.sqrt(1 + math.pi / (2 * len(rates)))
-    distance *= compute_critical_value(1 - _OUTLIER_RATE / len(rates))
-    for sign in (-1, 1):
-        limit = min(1.0, compute_normal_probability(center + sign * distance))
-        tolerances = 3 * np.maximum(np.sqrt(limit * (1 - limit) / counts), 1 / counts)
-        if (sign * (rates.clip(0, 1) - limit) > tolerances).any():
-            return True
-    return False
+    return has_outlying_rate(rates, counts.astype(np.float64))
 
 
 def has_informative_branch_size(fit: ScoreFit) -> bool:
