@@ -10,6 +10,8 @@ import forkline
 from forkline import Client, Record
 from forkline.client import delivery
 from forkline.client.connection_pool import CONNECT_TIMEOUT_SECONDS
+from forkline.errors import WrongClusterError
+from forkline.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 from tests.client.scripted_node import (
     acknowledge,
     build_run_document,
@@ -285,3 +287,23 @@ def test_unfinished_upload_names_the_timeout(paused_url):
     client = Client(paused_url, timeout_seconds=1)
     with client, pytest.raises(forkline.UnavailableError, match="higher timeout_seconds"):
         client.submit("r1", {"worker_id": "w", "scores": {f"t{n}": 1 for n in range(20_000)}})
+
+
+def test_node_that_may_be_a_restored_copy_is_asked_again(start_node, refusing_url):
+    copy_flags = iter([None, True])
+
+    def refuse_unknown_urls(request):
+        if URL_DIGESTS_HEADER not in request.headers:
+            return acknowledge(request)
+        problem = {
+            "code": WrongClusterError.code,
+            "detail": "a URL is unknown",
+            "cluster_id": "copy",
+            "unknown_url_digests": [compute_url_digest(refusing_url)],
+            "is_restored_copy": next(copy_flags),
+        }
+        return encode_reply(WrongClusterError.status, problem)
+
+    client = Client([refusing_url, start_node(refuse_unknown_urls).url], **NO_HEDGING)
+    with client, pytest.raises(WrongClusterError, match="cluster promote"):
+        client.submit("r1", RECORD)

@@ -37,7 +37,7 @@ export const listWarningNames = ({ warnings = [], missing_scores }) =>
 
 export function describeMissingScores({ count, test_count }) {
   const tests = test_count > 0 ? ` Tests without any score: ${formatCount(test_count)}.` : "";
-  return `Missing scores: ${formatCount(count)}.${tests} The estimate omits them, which can bias it.`;
+  return `Missing scores: ${formatCount(count)}.${tests} They can bias the estimate.`;
 }
 
 /** Returns the tag values that the interval of a result or a comparison is for, or false. */
