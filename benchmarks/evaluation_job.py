@@ -32,7 +32,14 @@ SMALL_WORKER_COUNTS = (400, 80, 1000, 40, 200)
 GATE_MINIMUM = -0.02  # of the candidate's score minus the baseline's
 WARMUP_WORKER_COUNT = 400
 UNTIMED_LOAD_TIMEOUT_SECONDS = 3600
-EVALUATION_OPTIONS = ("reads_per_second", "gates", "declarations", "node_down", "small_runs")
+EVALUATION_OPTIONS = (
+    "reads_per_second",
+    "gates",
+    "gate_timeout",
+    "declarations",
+    "node_down",
+    "small_runs",
+)
 INAPPLICABLE_OPTIONS = (
     *("evidence", "ids", "scores", "noise", "tags", "metadata_bytes", "read_interval"),
     *("equal_runs", "mix_count", "shard_count", "start_at", "delete_runs", "search"),
@@ -45,6 +52,7 @@ def add_evaluation_options(parser: argparse.ArgumentParser) -> None:
     add("--shape", choices=EVALUATION_SHAPES, help="three runs of --workers among small runs")
     add("--reads-per-second", type=float, default=0, help="of the dashboard mix")
     add("--gates", action="store_true", help="compare each large run with a baseline, by the CLI")
+    add("--gate-timeout", type=float, default=120, help="seconds until a gate is killed")
     add("--declarations", nargs="*", choices=DECLARATIONS, help="without a value, all of them")
     add("--node-down", action="store_true", help="kill the last node as the load starts")
     add("--small-runs", type=int, default=300, help="open runs of 40 to 1,000 workers")
@@ -56,7 +64,7 @@ def check_evaluation_options(parser: argparse.ArgumentParser, options: argparse.
         if getattr(options, name) != parser.get_default(name):
             relation = "does not apply to" if options.shape else "needs"
             parser.error(f"--{name.replace('_', '-')} {relation} --shape")
-    for name in ("reads_per_second", "small_runs"):
+    for name in ("reads_per_second", "gate_timeout", "small_runs"):
         if not 0 <= (value := getattr(options, name)) < math.inf:
             parser.error(f"--{name.replace('_', '-')} must be finite and at least 0, got {value}")
     if options.node_down and (options.urls or options.nodes < 3):
@@ -147,7 +155,11 @@ def measure_evaluations(
     options: argparse.Namespace, system: System, rate: float
 ) -> tuple[Report, Sealed | None]:
     """Run the load at `rate` records a second. Return its report and the baseline of its gates."""
-    plan = replace(build_plan(options, system, rate), reads_per_second=options.reads_per_second)
+    plan = replace(
+        build_plan(options, system, rate),
+        reads_per_second=options.reads_per_second,
+        gate_timeout_seconds=options.gate_timeout,
+    )
     _warm_up_cluster(options, system, plan)
     baseline = None
     if options.gates:
@@ -187,6 +199,7 @@ def summarize_evaluations(options: argparse.Namespace, measurement: Measurement)
         latencies = select(metric, seconds, label)
         figures |= {f"{name}_count": latencies.get_count(), **summarize_latencies(name, latencies)}
     if options.gates:
+        figures["timed_out_decision_count"] = select("timed_out_decision", seconds).get_count()
         gates = [sealed.gate for sealed in measurement.sealed_runs if sealed.gate]
         figures["decisions"] = dict(Counter(gate.report["decision"] for gate in gates))
     return figures

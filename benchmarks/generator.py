@@ -96,6 +96,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     # Generators with one `run_prefix` divide the workers of each run. The first shard seals it.
     shard_index: int = 0
     shard_count: int = 1
+    gate_timeout_seconds: float = 120.0  # of `Stream.gate_command`
     reads_per_second: float = 0.0  # of dashboards; needs streams with `evaluation`
 
 

@@ -217,7 +217,7 @@ func (f *forkline) sealRun(r *run, metric string) {
 	f.dashboard.markSealed(r)
 	event := map[string]any{"spec": r.getSentSpec(), "result": result}
 	if len(r.gateCommand) > 0 && !isTruncated {
-		event["gate"] = runGate(r, f.recorder)
+		event["gate"] = runGate(r, f.recorder, toDuration(f.network.plan.GateTimeoutSeconds))
 	}
 	emitEvent("sealed", event)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"log"
@@ -23,20 +24,26 @@ type gateOutput struct {
 }
 
 // runGate executes r.gateCommand until it prints a decision. The latency includes failed attempts.
-func runGate(r *run, recorder *recorder) *gateOutput {
+// After timeout it returns nil, and the recorded latencies are lower bounds.
+func runGate(r *run, recorder *recorder, timeout time.Duration) *gateOutput {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
 	arguments := slices.Clone(r.gateCommand)
 	arguments[slices.Index(arguments, runIDPlaceholder)] = r.RunID
-	start := time.Now()
+	defer recorder.recordLatency("gate", r.label, time.Now(), 1)
+	defer recorder.recordLatency("decision", r.label, *r.lastAcknowledgement.Load(), 1)
 	for attempt := 0; ; attempt++ {
 		var stderr bytes.Buffer
-		command := exec.Command(arguments[0], arguments[1:]...)
+		command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 		command.Stderr = &stderr
 		stdout, err := command.Output()
 		exitCode := command.ProcessState.ExitCode()
 		if slices.Contains(decisionExitCodes, exitCode) && json.Valid(stdout) {
-			recorder.recordLatency("gate", r.label, start, 1)
-			recorder.recordLatency("decision", r.label, *r.lastAcknowledgement.Load(), 1)
 			return &gateOutput{exitCode, stdout}
+		}
+		if ctx.Err() != nil {
+			recorder.recordLatency("timed_out_decision", r.label, *r.lastAcknowledgement.Load(), 1)
+			return nil
 		}
 		if attempt+1 == maxGateAttemptCount {
 			log.Fatalf("%q gave no decision in %d attempts: %v: %s", arguments, maxGateAttemptCount, err, &stderr)

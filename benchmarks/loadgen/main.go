@@ -41,8 +41,9 @@ type Plan struct {
 	DuplicateFraction     float64  `json:"duplicate_fraction"`
 	LeaveRunsOpen         bool     `json:"leave_runs_open"` // do not seal incomplete runs at the end
 	ShardIndex            int      `json:"shard_index"`
-	ShardCount            int      `json:"shard_count"`      // generators that divide each run's workers
-	ReadsPerSecond        float64  `json:"reads_per_second"` // of dashboards; needs streams with Evaluation
+	ShardCount            int      `json:"shard_count"`          // generators that divide each run's workers
+	GateTimeoutSeconds    float64  `json:"gate_timeout_seconds"` // of Stream.GateCommand
+	ReadsPerSecond        float64  `json:"reads_per_second"`     // of dashboards; needs streams with Evaluation
 	Streams               []Stream `json:"streams"`
 }
 
