@@ -12,7 +12,7 @@ from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.record_subsets import renumber_indexes
 from forkline.pooling.queries import Integers, OverlapQuery, RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.declared_tree import merge_declared_workers
-from forkline.pooling.structure.trials import number_trials
+from forkline.pooling.structure.declared_trials import number_trials
 from forkline.records.record_layout import TEST_CASE_MASK
 
 

@@ -18,7 +18,7 @@ from forkline.pooling.means.score_model import NamedModel, sum_squared_deviation
 from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 from forkline.pooling.structure.declared_tree import place_placeholders
-from forkline.pooling.structure.trials import find_reruns
+from forkline.pooling.structure.declared_trials import find_reruns
 from forkline.records.record_layout import TEST_CASE_MASK
 from forkline.records.score_summary import compute_precision
 

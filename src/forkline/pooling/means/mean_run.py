@@ -24,7 +24,7 @@ from forkline.pooling.queries import (
     gather_rounds,
     map_queries,
 )
-from forkline.pooling.structure.trials import find_reruns
+from forkline.pooling.structure.declared_trials import find_reruns
 from forkline.results import MissingScores, Result
 from forkline.schema import MethodOptions
 

@@ -9,7 +9,7 @@ from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.queries import Integers, RecordColumns
 from forkline.pooling.scores.score_queries import PLACEHOLDER_RANK, Executions
 from forkline.pooling.structure.declared_tree import merge_declared_workers, place_placeholders
-from forkline.pooling.structure.trials import find_reruns, number_trials
+from forkline.pooling.structure.declared_trials import find_reruns, number_trials
 
 
 def resolve_declarations(
