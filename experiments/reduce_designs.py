@@ -23,7 +23,7 @@ import msgspec
 import psutil
 
 from forkline.node.linux import retain_freed_memory
-from forkline.reduce.tree import TreeNode
+from forkline.reduce.partitions.tree import TreeNode
 from forkline.replication.messages import OpenStream
 from tests.reduce.harness import STREAM, ReduceCluster, generate_records, wait_until
 

@@ -19,7 +19,6 @@ from benchmarks.system import wait_until
 from forkline import Client, compare
 from forkline.client.batches import join_lines
 from forkline.node.local_cluster import LocalCluster
-from forkline.reduce import index_cache
 from forkline.synthetic.generator import RecordGenerator
 from forkline.synthetic.workload import Workload
 
@@ -60,7 +59,7 @@ def wait_until_archived(client: Client) -> None:
             item and not (item.open_run_count or item.pending_run_count) for item in replicas
         )
 
-    time.sleep(index_cache.ARCHIVED_STREAM_EXPIRY_SECONDS + 1)
+    time.sleep(61)  # until the indexes of archived runs have expired
     wait_until(is_archived, "the archives", timeout_seconds=1800)
 
 

@@ -17,7 +17,7 @@ MOVE_STEPS = ("added", "announced")
 
 def install_failpoints(directory: Path) -> None:
     """Wrap the production methods, which therefore need no hooks."""
-    from forkline.reduce.tree import TreeNode
+    from forkline.reduce.partitions.tree import TreeNode
     from forkline.replication.quorum import Quorums
     from forkline.replication.replica_messages import ListBatches
     from forkline.service.lifecycle import Lifecycle
@@ -69,8 +69,8 @@ def install_failpoints(directory: Path) -> None:
 
 def remove_partition_limit() -> None:
     """Give a small run its whole `partition_count`, so that one reducer has several partitions."""
-    from forkline.reduce import index_cache
-    from forkline.reduce.partition_placement import plan_partition_count
+    from forkline.reduce.memory import index_cache
+    from forkline.reduce.partitions.partition_placement import plan_partition_count
 
     index_cache.limit_partition_count = lambda config, stream, record_count, _: (
         plan_partition_count(config, stream, record_count)

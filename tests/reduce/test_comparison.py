@@ -12,7 +12,7 @@ from forkline.errors import UnavailableError
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
 from forkline.reduce import stream_reader
-from forkline.reduce.partition_placement import list_candidate_nodes
+from forkline.reduce.partitions.partition_placement import list_candidate_nodes
 from forkline.schema import PoolingOptions
 from tests.reduce.harness import (
     ORIGINS,

@@ -10,7 +10,7 @@ import pytest
 from forkline.metadata.model import Run
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce import dispatch
-from forkline.reduce.root import Root
+from forkline.reduce.coordinator.root import Root
 from forkline.service import run_service
 from forkline.service.run_service import RunService
 from tests.reduce.harness import ORIGINS, ReduceCluster, generate_records, wait_until

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.reduce import root
+from forkline.reduce.coordinator import root
 from tests.reduce.harness import ReduceCluster, generate_records
 
 

@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
-from forkline.reduce import dispatch, index_cache, partition_placement, tailer
-from forkline.reduce.index_cache import IndexCache
+from forkline.reduce import dispatch
+from forkline.reduce.memory import index_cache
+from forkline.reduce.memory.index_cache import IndexCache
+from forkline.reduce.partitions import partition_placement, tailer
 from forkline.replication.replica_messages import OpenStream
 from tests.reduce.harness import (
     NODES,

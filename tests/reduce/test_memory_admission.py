@@ -11,10 +11,10 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import StorageFullError, UnavailableError
-from forkline.reduce import index_cache, reservations
-from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
+from forkline.reduce.memory import index_cache, reservations
+from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.reducer_messages import Reduction
 from forkline.reduce.scheduling import PollMerger, ReduceQueues
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING

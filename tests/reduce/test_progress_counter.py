@@ -7,7 +7,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from forkline.metadata.model import Stream
-from forkline.reduce.progress_counter import ProgressCounter
+from forkline.reduce.coordinator.progress_counter import ProgressCounter
 from forkline.reduce.reducer_messages import CountProgress
 from forkline.replication.reducers import Progress, Selection
 from forkline.schema import RunConfig

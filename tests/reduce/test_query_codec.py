@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from forkline.pooling.queries import DistinctQuery, SideQuery
-from forkline.reduce.query_codec import decode_value, encode_value
+from forkline.reduce.partitions.query_codec import decode_value, encode_value
 from forkline.reduce.reducer_messages import EncodedValue
 
 

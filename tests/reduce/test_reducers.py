@@ -11,10 +11,12 @@ import sys
 import pytest
 
 from forkline.errors import CorruptDataError, UnavailableError
-from forkline.reduce import dispatch, index_cache, tailer
-from forkline.reduce.query_codec import encode_value
+from forkline.reduce import dispatch
+from forkline.reduce.memory import index_cache
+from forkline.reduce.partitions import tailer
+from forkline.reduce.partitions.query_codec import encode_value
+from forkline.reduce.partitions.tree import TreeNode, merge_sums
 from forkline.reduce.reducer_messages import PartitionAnswer, PartitionSums, RoundTag
-from forkline.reduce.tree import TreeNode, merge_sums
 from forkline.replication.replica_messages import OpenStream
 from forkline.rpc.transport import Endpoint
 from tests.reduce.harness import (

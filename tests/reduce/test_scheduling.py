@@ -14,10 +14,11 @@ import pytest
 
 from forkline.batch_sets import add_batch, copy_batches
 from forkline.pooling import methods
-from forkline.reduce import dispatch, index_cache, scheduling
-from forkline.reduce.root import Root
+from forkline.reduce import dispatch, scheduling
+from forkline.reduce.coordinator.root import Root
+from forkline.reduce.memory import index_cache
+from forkline.reduce.partitions.stream_index import StreamIndex
 from forkline.reduce.scheduling import PollMerger, ReduceQueues
-from forkline.reduce.stream_index import StreamIndex
 from forkline.replication.replica_messages import Locate
 from tests.reduce.harness import (
     NODES,

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from forkline.errors import UnavailableError
-from forkline.reduce.tailer import Tailer
+from forkline.reduce.partitions.tailer import Tailer
 
 
 def test_failed_poll_delays_the_next(monkeypatch):

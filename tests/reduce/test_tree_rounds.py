@@ -11,9 +11,10 @@ from forkline.errors import UnavailableError
 from forkline.pooling.index import selected_scores
 from forkline.pooling.pool import encode_records
 from forkline.pooling.scores import covered_fits, fitting
-from forkline.reduce import dispatch, index_cache
-from forkline.reduce.index_cache import IndexCache
-from forkline.reduce.tree import TreeNode
+from forkline.reduce import dispatch
+from forkline.reduce.memory import index_cache
+from forkline.reduce.memory.index_cache import IndexCache
+from forkline.reduce.partitions.tree import TreeNode
 from forkline.rpc import peer_connection
 from tests.reduce.harness import (
     NODES,

@@ -12,16 +12,16 @@ from forkline.pooling.index.arrays import MAPPING_POOL
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS, MAX_EXTRA_THREAD_COUNT
 from forkline.reduce import reducer_messages
 from forkline.reduce.archive_builder import ArchiveBuilder
+from forkline.reduce.coordinator.progress_counter import ProgressCounter
+from forkline.reduce.coordinator.root import Root
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
-from forkline.reduce.progress_counter import ProgressCounter
-from forkline.reduce.reducer_heap import maintain_heap, share_heap_among_threads
-from forkline.reduce.root import Root
+from forkline.reduce.memory.index_cache import IndexCache
+from forkline.reduce.memory.reducer_heap import maintain_heap, share_heap_among_threads
+from forkline.reduce.partitions.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
+from forkline.reduce.partitions.tree import TreeNode
 from forkline.reduce.scheduling import DeadlineExecutor, ReduceQueues
 from forkline.reduce.stream_reader import StreamReader
-from forkline.reduce.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
-from forkline.reduce.tree import TreeNode
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION
 from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint, Handlers

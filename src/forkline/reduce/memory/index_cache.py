@@ -15,17 +15,20 @@ import numpy as np
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Stream
 from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
-from forkline.reduce.array_files import ArrayFile, ScratchSpace, verify_files
-from forkline.reduce.memory_admission import AdmissionRequiredError, MemoryAdmission
-from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, limit_partition_count
-from forkline.reduce.reducer_messages import Reduction, VerifyFiles
-from forkline.reduce.reservations import (
+from forkline.reduce.memory.array_files import ArrayFile, ScratchSpace, verify_files
+from forkline.reduce.memory.memory_admission import AdmissionRequiredError, MemoryAdmission
+from forkline.reduce.memory.reservations import (
     PartitionSnapshot,
     Reservation,
     Reservations,
     combine_snapshots,
 )
-from forkline.reduce.stream_index import StreamIndex
+from forkline.reduce.partitions.partition_placement import (
+    MIN_PARTITIONED_RECORD_COUNT,
+    limit_partition_count,
+)
+from forkline.reduce.partitions.stream_index import StreamIndex
+from forkline.reduce.reducer_messages import Reduction, VerifyFiles
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
 from forkline.schema import RunConfig

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from forkline.concurrency import Jobs
 from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
-from forkline.reduce.partition_placement import plan_partition_count
+from forkline.reduce.memory.index_cache import IndexCache
+from forkline.reduce.partitions.partition_placement import plan_partition_count
+from forkline.reduce.partitions.remote_tailer import peek_parts
 from forkline.reduce.reducer_messages import ChoosePartitionCount, Reduction
-from forkline.reduce.remote_tailer import peek_parts
 from forkline.reduce.scheduling import ReduceQueues
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import ListOpenStreamIds, ListOpenStreams, OpenStream

@@ -24,9 +24,9 @@ from forkline.pooling.index.record_chunk import (
     RecordChunk,
     iterate_chunks,
 )
-from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
+from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.reducer_messages import CountProgress
 from forkline.reduce.scheduling import ReduceQueues, pause_for_urgent_work
 from forkline.reduce.stream_reader import StreamReader

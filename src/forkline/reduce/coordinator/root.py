@@ -36,12 +36,15 @@ from forkline.records.encoding import split_records
 from forkline.records.formats.roster_format import RosterWorkers, decode_roster, iterate_paths
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.set_digest import hash_sorted_ids
-from forkline.reduce.finite_documents import require_finite
-from forkline.reduce.index_cache import SMALL_RECORD_COUNT, IndexCache
+from forkline.reduce.coordinator.finite_documents import require_finite
+from forkline.reduce.coordinator.run_gates import RunGates
 from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
-from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT
-from forkline.reduce.query_codec import encode_value
+from forkline.reduce.memory.index_cache import SMALL_RECORD_COUNT, IndexCache
+from forkline.reduce.memory.reservations import combine_snapshots
+from forkline.reduce.partitions.partition_placement import MIN_PARTITIONED_RECORD_COUNT
+from forkline.reduce.partitions.query_codec import encode_value
+from forkline.reduce.partitions.tree import TreeNode
 from forkline.reduce.reducer_messages import (
     AnswerRound,
     ChoosePartitionCount,
@@ -56,8 +59,6 @@ from forkline.reduce.reducer_messages import (
     ReadRoster,
     Reduction,
 )
-from forkline.reduce.reservations import combine_snapshots
-from forkline.reduce.run_gates import RunGates
 from forkline.reduce.scheduling import (
     CostClass,
     PollMerger,
@@ -68,7 +69,6 @@ from forkline.reduce.scheduling import (
 )
 from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
-from forkline.reduce.tree import TreeNode
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
 from forkline.results import Comparison, Explanation, Result, SharedEvidence
 from forkline.rpc.transport import Endpoint

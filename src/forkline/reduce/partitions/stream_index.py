@@ -28,17 +28,17 @@ from forkline.pooling.kinds import build_fixed_mask
 from forkline.records.encoding import Buffer
 from forkline.records.formats.archive import iterate_archive_batches, read_archive_info
 from forkline.records.record_layout import PLACEHOLDER_RETRY
-from forkline.reduce.array_files import (
+from forkline.reduce.local_storage import StreamFiles
+from forkline.reduce.memory.array_files import (
     FILE_GROWTH_FACTOR,
     ArrayFile,
     ScratchSpace,
     find_append_only_arrays,
     verify_files,
 )
-from forkline.reduce.local_storage import StreamFiles
-from forkline.reduce.memory_admission import AdmissionRequiredError
+from forkline.reduce.memory.memory_admission import AdmissionRequiredError
+from forkline.reduce.memory.spill_file import SpillFile
 from forkline.reduce.scheduling import pause_for_urgent_work
-from forkline.reduce.spill_file import SpillFile
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.schema import MAX_PARTITION_COUNT

@@ -14,8 +14,8 @@ from forkline.pooling.pool import answer_queries
 from forkline.pooling.queries import Query, merge_answers
 from forkline.pooling.shared_evidence import find_shared_evidence
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.index_cache import IndexCache
-from forkline.reduce.query_codec import decode_value, encode_value
+from forkline.reduce.memory.index_cache import IndexCache
+from forkline.reduce.partitions.query_codec import decode_value, encode_value
 from forkline.reduce.reducer_messages import (
     AnswerRound,
     EncodedValue,

@@ -15,7 +15,7 @@ from xxhash import xxh3_128_digest
 
 from forkline.errors import CorruptDataError
 from forkline.pooling.index.arrays import Array, GrowingArray
-from forkline.reduce.array_files import ScratchSpace
+from forkline.reduce.memory.array_files import ScratchSpace
 
 BLOCK_BYTES = 2**17
 

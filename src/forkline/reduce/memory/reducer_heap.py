@@ -4,7 +4,7 @@ import asyncio
 import ctypes
 
 from forkline.pooling.index.arrays import prefault_heap
-from forkline.reduce.index_cache import IndexCache
+from forkline.reduce.memory.index_cache import IndexCache
 
 M_TOP_PAD = -2  # parameters of glibc's `mallopt`
 M_ARENA_MAX = -8

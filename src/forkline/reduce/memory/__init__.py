@@ -1,0 +1,1 @@
+"""Keeps a reducer's indexes within its memory budget."""
