@@ -36,7 +36,9 @@ A test of the scores would spare most of them, but no design may depend on one.
 A rerun of 64 failures with two new tests escaped that rule, and passed a gate at 0.5 with 0.672 (0.604 to 0.734) for first attempts of 0.467.
 Its IDs are those of an overlapping shard. Keeping the first k there too would reduce the shared tests of sandboxes with private ones to one log,
 and refusing every overlap would refuse those sandboxes. So the scores are read, but only to refuse: if at least 10 tests have more trials,
-and each first scored below the median of the others. A rerun that also repeats a pass is not found.
+and each first scored below the median of the others.
+That missed a rerun that also repeats one pass, or under 10 failures. A two-sample test of the first scores alone would refuse every design whose shared tests are harder.
+The bias is the sum of the repeated tests' gains, and overlapping shards have none on average, so a second rule needs both: a deficit of 3 standard errors and a gain of 2.
 
 The epoch is in the name of an Inspect AI trial, and not an index in a list. A record of one sample and epoch then occupies the same cell as its log.
 A failed log's unfinished samples are nulls with the highest retry. A roster would say the same, but only a new run can take one.

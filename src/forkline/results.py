@@ -177,6 +177,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The tests and repeats of the roster that no record has reported; omitted if it lists none.
     missing_cell_count: int | None = None
     has_planned_tests: bool = False  # every entry of the roster lists its tests
+    # Only if cells are missing: the first worker with a record that reports no cell of the roster.
+    unplanned_worker_id: str | None = None
     # Only if workers are missing: the largest `sample_count` of a record, over their mean.
     max_sample_ratio: float | None = None
     # Nodes whose disks an operator gave up: acknowledged records may be missing. Omitted if none.

@@ -12,7 +12,7 @@ import forkline
 from calibration.gates import measure_pass_rate
 from forkline.gates.decision import evaluate_gate
 from tests.cli.test_gate_readings import client, create_run
-from tests.cli.test_gate_rule import BASELINE, BETTER, build_records, convert_to_mean
+from tests.cli.test_gate_rule import BASELINE, BETTER, WORSE, build_records, convert_to_mean
 from tests.gates.builders import build_gate
 
 __all__ = ["client"]
@@ -300,3 +300,55 @@ def test_command_on_runs_loads_no_numpy_and_downloads_nothing(client, cluster, r
     for arguments in ["check", run_id + "a"], ["compare", run_id + "a", run_id + "b"]:
         options = "--at-least=0", "--url", cluster.urls[0]
         subprocess.run([sys.executable, "-c", program, *arguments, *options], check=True)
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        {"trial": "other", "tests": list(BETTER)},
+        {"worker_id": "other", "tests": list(BETTER)},
+        {"worker_id": "w", "trial": "other", "tests": list(BETTER)},
+        {"trial": "0", "tests": [f"suite/{test}" for test in BETTER]},
+    ],
+)
+def test_missing_score_is_refused_for_a_roster_with_other_names(evaluate, entry):
+    records = [{"worker_id": "w", "trial": "0", "scores": BETTER}]
+    with pytest.raises(forkline.ConflictError, match="worker 'w' has a record that the roster"):
+        evaluate(records, roster=[entry], missing_score=0, at_most=0.6)
+
+
+def test_missing_score_applies_beside_workers_whose_entries_list_no_tests(evaluate):
+    records = [{"worker_id": "w", "scores": BETTER}]
+    roster = ["w", {"worker_id": "lost", "tests": list(BETTER)}]
+    options = {"missing_score": 0, "branch_depth": 0}
+    assert evaluate(records, roster=roster, at_most=0.9, **options).decision == "pass"
+
+
+@pytest.mark.parametrize(
+    ("own_score", "null_count", "is_passed"), [(1, 750, False), (None, 0, True)]
+)
+def test_random_nulls_are_limited_on_the_common_tests(own_score, null_count, is_passed):
+    nulls = {test: None for test in list(WORSE)[:null_count] if not WORSE[test]}
+    own = {f"own-{n}": 1 if n % 2 else own_score for n in range(3000)}
+    candidate = (BETTER if is_passed else WORSE) | nulls | own
+    runs = build_records(candidate, 1), build_records(BETTER, 1)
+    options = {"missing_score": "random", "allow_different_tests": True}
+    report = forkline.evaluate_gate(*runs, at_least=-0.15, **options)
+    assert (report.decision == "pass") == is_passed
+
+
+def test_missing_shard_may_be_a_whole_stratum():
+    records = [
+        {
+            "worker_id": f"w{worker}",
+            "scores": {f"{worker}-{n}": int(n > 4) for n in range(50)},
+            "tags": {f"{worker}-{n}": {"suite": f"suite-{worker % 2}"} for n in range(50)},
+        }
+        for worker in range(19)
+    ]
+    arguments = {"stratify_by": "suite", "missing_score": "random", "at_least": 0.7}
+    with pytest.raises(forkline.RunIncompleteError, match="--stratum-weights"):
+        evaluate_gate(*build_gate([records], [1], **arguments))
+    weights = {"suite-0": 1.0, "suite-1": 1.0}
+    gate = build_gate([records], [1], stratum_weights=weights, **arguments)
+    assert evaluate_gate(*gate).decision == "pass"

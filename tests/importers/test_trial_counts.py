@@ -28,3 +28,30 @@ def test_only_an_overlap_of_failures_is_a_rerun(pass_rate, epoch_count):
     assert not has_repeated_failures(epochs, failed_ids[:2])
     for count in range(20, 201, 20):
         assert not has_repeated_failures(epochs, rng.sample(test_ids, count))
+
+
+def is_rerun_refused(first_scores, repeated_scores):
+    counter = TrialCounter()
+    counter.add_trial("first", "first", 1, first_scores)
+    counter.add_trial("second", "second", 2, repeated_scores | {"new-0": 1, "new-1": 1})
+    return counter.has_repeated_failures()
+
+
+@pytest.mark.parametrize(("failure_count", "pass_count"), [(5, 0), (40, 1), (40, 15)])
+def test_rerun_is_found_with_few_failures_or_with_passes(failure_count, pass_count):
+    scores = {f"test-{n}": int(n >= failure_count) for n in range(100)}
+    repeated = dict.fromkeys(list(scores)[: failure_count + pass_count], 1)
+    assert is_rerun_refused(scores, repeated)
+
+
+@pytest.mark.parametrize(("shared_rate", "max_refusal_count"), [(0.7, 2), (0.3, 20)])
+def test_overlapping_shards_are_rarely_refused(shared_rate, max_refusal_count):
+    rng, refusal_count = random.Random(1), 0
+
+    def draw_scores(prefix, rate):
+        return {f"{prefix}-{n}": int(rng.random() < rate) for n in range(50)}
+
+    for _ in range(500):
+        first = draw_scores("shared", shared_rate) | draw_scores("own", 0.7)
+        refusal_count += is_rerun_refused(first, draw_scores("shared", shared_rate))
+    assert refusal_count <= max_refusal_count

@@ -50,21 +50,3 @@ def test_gate_refuses_a_run_whose_missing_workers_make_branch_sizes_informative(
     else:
         assert 0.4 < gated.interval.lower <= forkline.pool(records).interval.lower
     assert_correct("a branch's size predicts its score" in str(gated), gated)
-
-
-@xfail_with_trigger("a declared missing_score also applies to a roster whose trial names are wrong")
-def test_roster_with_other_trial_names_passes_no_worse_model(has_trigger):
-    records = [{"worker_id": "w", "trial": "other" if has_trigger else "0", "scores": BETTER}]
-    roster = [{"trial": "0", "tests": list(BETTER)}]
-    report = forkline.evaluate_gate(records, roster=roster, missing_score=0, at_most=0.6)
-    assert_correct(report.decision != "pass", report.gate_interval)
-
-
-@xfail_with_trigger("max_missing_share is measured on the run, and not on the compared tests")
-def test_random_nulls_are_limited_on_the_common_tests(has_trigger):
-    nulls = {test: None for test in list(WORSE)[:750] if not WORSE[test]}
-    own = {f"own-{n}": 1 for n in range(3000 * has_trigger)}
-    runs = build_records(WORSE | nulls | own, 1), build_records(BETTER, 1)
-    options = {"missing_score": "random", "allow_different_tests": True}
-    report = forkline.evaluate_gate(*runs, at_least=-0.15, **options)
-    assert_correct(report.decision != "pass", report.gate_interval)

@@ -36,6 +36,7 @@ class GateInterval:
     present_interval: Interval  # if the missing scores are like the others
     parts: Sequence[MissingShare]
     missing_shares: Sequence[float]  # of each run, by count; includes what counts as random
+    counted_shares: Sequence[float]  # the same, without null scores
     has_counted_parts: bool  # whether some of `parts` are known only by count
     random_sides: Sequence[int]  # the runs whose missing scores count as random
     is_sequential: bool  # whether both intervals allow for repeated looks
@@ -104,6 +105,46 @@ def get_metric(evidence: GateEvidence) -> str:
     return evidence.results[0].metric or evidence.options.metric or DEFAULT_METRIC
 
 
+def _bound_counted_share(evidence: GateEvidence, parts: Sequence[MissingPart], side: int) -> float:
+    """Return the largest share of one side's weight that `parts` may have."""
+    result, method = evidence.results[side], evidence.options
+    design, counted = get_design(result), [part for part in parts if part.side in (side, None)]
+    lacks_shard = design.private_test_count and any(
+        part.added_weight and part.unit_weight * design.test_count >= 2 for part in counted
+    )
+    if lacks_shard and method.stratify_by and not method.stratum_weights:
+        return 1.0  # Its tests may be any number of whole strata.
+    # With weights, the scores that are known only by count may be those of the heaviest tests.
+    weight_ratio = max(get_design(item).max_weight_ratio for item in evidence.results)
+    return 1 - math.prod(max(0, 1 - weight_ratio * part.nominal_share) for part in counted)
+
+
+def _bound_null_share(evidence: GateEvidence, options: GateOptions, side: int) -> float:
+    """Return the largest share of the gated tests' weight that one side's nulls may have."""
+    result, document = evidence.results[side], evidence.document
+    share, design = measure_null_share(result), get_design(result)
+    if not (
+        isinstance(document, Comparison) and document.metrics and options.allow_different_tests
+    ):
+        return share
+    if not (own_tests := (document.omitted_by_b, document.omitted_by_a)[side]):
+        return share
+    # Only the common tests are gated, and all null scores may be on them.
+    share /= max(1e-9, 1 - design.max_weight_ratio * own_tests.count / design.test_count)
+    imputed = document.filled_estimates
+    return min(1.0, share, bound_null_shares(imputed, evidence) if imputed else 1.0)
+
+
+def bound_null_shares(imputed: Sequence[FilledEstimate], evidence: GateEvidence) -> float:
+    """Return at least either side's share of null scores, from a difference at both ends."""
+    if not (imputed and evidence.value_range):
+        return 0.0 if evidence.value_range else 1.0
+    widths = (
+        item.score_range[1] - item.score_range[0] for item in evidence.results if item.score_range
+    )
+    return (imputed[-1].estimate - imputed[0].estimate) / min(widths)
+
+
 def _find_random_sides(
     evidence: GateEvidence, missing_shares: Sequence[float]
 ) -> tuple[set[int | None], list[str]]:
@@ -139,17 +180,10 @@ def _cover_missing_scores(
         "--assume-random-order": options.assume_random_order,
     }
     parts = [part for part in list_missing_parts(evidence, options) if not is_waived[part.option]]
-    # With weights, the scores that are known only by count may be those of the heaviest tests.
-    weight_ratio = max(get_design(result).max_weight_ratio for result in results)
+    counted_shares = [_bound_counted_share(evidence, parts, side) for side in range(len(results))]
     missing_shares = [
-        1
-        - (1 - measure_null_share(result))
-        * math.prod(
-            max(0, 1 - weight_ratio * part.nominal_share)
-            for part in parts
-            if part.side in (side, None)
-        )
-        for side, result in enumerate(results)
+        1 - (1 - _bound_null_share(evidence, options, side)) * (1 - share)
+        for side, share in enumerate(counted_shares)
     ]
     random_sides, notes = _find_random_sides(evidence, missing_shares)
     parts = merge_common_tests([part for part in parts if part.side not in random_sides])
@@ -200,6 +234,7 @@ def _cover_missing_scores(
         present,
         shares,
         missing_shares,
+        counted_shares,
         bool(parts),
         [side for side in (0, 1) if side in random_sides],
         is_sequential,
@@ -254,6 +289,8 @@ def _build_weight_error(
         f"{description}, whose weight under {weighting} is unknown; list their tests and tags in a "
         f"--roster. If that is unrelated to the scores, pass {option}, or --missing-score random "
         "with a --max-missing-share that covers them"
+        + " and --stratum-weights that name every stratum"
+        * bool(evidence.options.stratify_by)
     )
 
 

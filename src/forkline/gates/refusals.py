@@ -77,6 +77,14 @@ def _check_result(evidence: GateEvidence, options: GateOptions, side: int) -> No
             f"in {result.tag_conflict_count:,} cases; give different tests different IDs, or pass "
             "--allow-tag-conflicts to use the value that sorts first"
         )
+    score = evidence.options.select_side(side).get_missing_score(get_metric(evidence))
+    if result.unplanned_worker_id is not None and not isinstance(score, str):
+        raise ConflictError(
+            f"{name} lacks {result.missing_cell_count:,} scores of its roster, which count as "
+            f"missing_score={score:g}, and worker {result.unplanned_worker_id!r} has a record that "
+            "the roster does not plan; make their worker, trial and test names agree, or pass "
+            "--missing-score unknown"
+        )
     is_informative = "informative_branch_size" in result.warnings
     if is_informative and not options.allow_informative_branch_size:
         raise ConflictError(

@@ -6,7 +6,12 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from forkline.errors import ConflictError, InvalidRequestError
-from forkline.gates.bounds import GateInterval, compute_gate_interval, measure_null_share
+from forkline.gates.bounds import (
+    GateInterval,
+    bound_null_shares,
+    compute_gate_interval,
+    measure_null_share,
+)
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
 from forkline.gates.missing_parts import get_design
@@ -99,10 +104,8 @@ def _find_slice_reason(
     Scores count as random only within `max_missing_share` of the slice, and all that a run lacks
     may be in it. Its imputed estimates bound the sum of both sides' null shares.
     """
-    max_null_share, needs_imputation = 1.0, bool(gated.parts)
-    if value_range := evidence.value_range:
-        estimates = [each.estimate for each in item.filled_estimates] or [0.0]
-        max_null_share = 2 * (estimates[-1] - estimates[0]) / (value_range[1] - value_range[0])
+    max_null_share = bound_null_shares(item.filled_estimates, evidence)
+    needs_imputation = bool(gated.parts)
     for side in gated.random_sides:
         result, max_share = (
             evidence.results[side],
@@ -112,9 +115,9 @@ def _find_slice_reason(
             get_design(result).test_count / item.test_count,
             measure_null_share(result),
         )
-        counted_share = size_ratio * (gated.missing_shares[side] - null_share)
+        counted_share = size_ratio * gated.counted_shares[side] * (1 - null_share)
         if counted_share + min(max_null_share, size_ratio * null_share) > max_share:
-            if counted_share > 1e-9 or not value_range:
+            if counted_share > 1e-9 or not evidence.value_range:
                 return "this slice may lack more than --max-missing-share; gate it with --where"
             needs_imputation = True
     verdicts = {get_verdict(each.interval) for each in item.filled_estimates}

@@ -8,9 +8,10 @@ A rerun that also adds tests has the IDs of an overlapping shard, all of whose s
 the scores tell the two apart. They may not choose which trials count, so such a rerun is refused.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
-from statistics import fmean, median
+from statistics import fmean, median, pstdev
 
 import msgspec
 
@@ -19,6 +20,8 @@ from forkline.importers.imported_log import DiagnosticHandler, ImportedLog, list
 
 # By chance, all of n repeated tests are below the median of the others in about 1 of 2**n runs.
 _MIN_COMPARED_TEST_COUNT = 10
+# Shared tests that are merely harder exceed the first z score, and the second in 2% of runs.
+_MIN_DEFICIT_Z_SCORE, _MIN_GAIN_Z_SCORE = 3.0, 2.0
 
 
 def _compute_metric_means(texts: list[bytes]) -> dict[str, float]:
@@ -41,14 +44,26 @@ def _is_separated_by_count(scores_by_count: Mapping[int, list[float]]) -> bool:
     return False
 
 
+def _has_recovered_failures(scores_by_test: Sequence[Sequence[float]]) -> bool:
+    """Return whether the tests with two scores first scored below the others, and then gained."""
+    pairs = [scores for scores in scores_by_test if len(scores) > 1]
+    gains = [second - first for first, second in pairs]
+    if not any(gains) or sum(gains) < _MIN_GAIN_Z_SCORE * math.hypot(*gains):
+        return False
+    first_scores = [scores[0] for scores in scores_by_test]
+    deficit = fmean(first_scores) - fmean(first for first, _ in pairs)
+    error = pstdev(first_scores) * math.sqrt(1 / len(pairs) - 1 / len(first_scores))
+    return deficit > _MIN_DEFICIT_Z_SCORE * error > 0
+
+
 class TrialCounter:
     """Collects the declared trials of one task. A source is a file or a worker."""
 
     def __init__(self) -> None:
         self._tests: dict[tuple[str, str], set[str]] = defaultdict(set)  # by source and trial
         self._start_times: dict[str, int] = {}  # by source: its lowest retry
-        # By test ID: the sort key of its first log or table trial, and the scores there as JSON.
-        self._first_scores: dict[str, tuple[tuple[int, str], list[bytes]]] = {}
+        # By test ID and by the sort key of its first two logs or table trials: the scores as JSON.
+        self._first_scores: dict[str, dict[tuple[int, str], list[bytes]]] = defaultdict(dict)
 
     def add_trial(self, source: str, trial: str, retry: int, scores: Mapping[str, object]) -> None:
         """Add the scores of one record, by test ID."""
@@ -56,11 +71,11 @@ class TrialCounter:
         self._start_times[source] = min(retry, self._start_times.get(source, retry))
         rank = retry, "" if retry else trial  # The retry of each epoch is its log's start time.
         for test_id, value in scores.items():
-            first = self._first_scores.get(test_id)
-            if first is None or rank < first[0]:
-                first = self._first_scores[test_id] = rank, []
-            if rank == first[0]:
-                first[1].append(msgspec.json.encode(value))
+            texts = self._first_scores[test_id]
+            if len(texts) < 2 or rank <= max(texts):
+                texts.setdefault(rank, []).append(msgspec.json.encode(value))
+                if len(texts) > 2:
+                    del texts[max(texts)]
 
     def _list_trials(self) -> list[tuple[str, frozenset[str]]]:
         """Return the source and tests of each trial, in order, without their retries."""
@@ -88,10 +103,15 @@ class TrialCounter:
         if len(set(counts.values())) == 1:
             return False
         means: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
-        for test_id, (_, texts) in self._first_scores.items():
-            for metric, mean in _compute_metric_means(texts).items():
+        sequences: dict[str, list[list[float]]] = defaultdict(list)
+        for test_id, texts in self._first_scores.items():
+            trials = [_compute_metric_means(texts[rank]) for rank in sorted(texts)]
+            for metric, mean in trials[0].items():
                 means[metric][counts[test_id]].append(mean)
-        return any(map(_is_separated_by_count, means.values()))
+                sequences[metric].append([trial[metric] for trial in trials if metric in trial])
+        return any(map(_is_separated_by_count, means.values())) or any(
+            map(_has_recovered_failures, sequences.values())
+        )
 
     def find_possible_reruns(self) -> dict[str, set[str]]:
         """Return the tests whose scores do not count, by source."""

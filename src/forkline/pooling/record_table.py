@@ -47,6 +47,8 @@ class MissingCells(NamedTuple):
 
     by_worker_id: dict[str, int]
     by_trial: dict[str, int]
+    # If a cell is missing: the workers that have a record without any cell of the roster.
+    unplanned_worker_ids: frozenset[str] = frozenset()
 
     @property
     def cell_count(self) -> int:
@@ -113,15 +115,18 @@ class RecordTable:
         """Compare the placeholders in `rows` with the records. None without `has_placeholders`."""
         if self._cells is None:
             return None
-        worker_counts, trial_counts = self._count_cells_by_owner(rows)
+        worker_counts, trial_counts, is_unplanned = self._count_cells_by_owner(rows)
         workers, trials = np.flatnonzero(worker_counts), np.flatnonzero(trial_counts)
+        is_unplanned &= len(workers) + len(trials) > 0
+        unplanned_workers = np.unique(self._rows.values[rows[is_unplanned], _NODE + _WORKER])
         worker_ids = self._tree.list_worker_ids(workers)
         return MissingCells(
             dict(zip(worker_ids, worker_counts[workers].tolist(), strict=True)),
             dict(zip(list_texts(self._trials, trials), trial_counts[trials].tolist(), strict=True)),
+            frozenset(self._tree.list_worker_ids(unplanned_workers.astype(np.int64))),
         )
 
-    def _count_cells_by_owner(self, rows: Array) -> tuple[Array, Array]:
+    def _count_cells_by_owner(self, rows: Array) -> tuple[Array, Array, Array]:
         assert self._cells
         return self._cells.count_missing_cells(
             rows,
@@ -132,7 +137,7 @@ class RecordTable:
 
     def _count_cells_by_placeholder(self, rows: Array) -> tuple[Array, Array]:
         """See `RecordColumns.count_missing_cells`. It reads nothing that an addition changes."""
-        worker_counts, trial_counts = self._count_cells_by_owner(rows)
+        worker_counts, trial_counts, _ = self._count_cells_by_owner(rows)
         is_placeholder = self._retries.values[rows] == PLACEHOLDER_RETRY
         counts, repeats = np.zeros((2, len(rows)), np.int64)
         trials = self._trial_indexes.values[rows := rows[is_placeholder]]

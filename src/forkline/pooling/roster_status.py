@@ -20,6 +20,7 @@ class RosterStatus(NamedTuple):
     planned_missing_worker_count: int = 0
     missing_cell_count: int | None = None
     has_planned_tests: bool = False
+    unplanned_worker_id: str | None = None
 
     @property
     def is_incomplete(self) -> bool:
@@ -83,10 +84,14 @@ def compute_roster_status(roster: RosterWorkers, work: ReportedWork) -> RosterSt
     """Compare `work` with the workers of its roster."""
     missing_ids = set(roster.worker_ids) - work.worker_ids
     cells = work.missing_cells
+    unplanned_ids = cells.unplanned_worker_ids if cells else frozenset()
+    if unplanned_ids:  # An entry without tests plans whatever its worker reports.
+        unplanned_ids -= set(roster.worker_ids) - roster.planned_worker_ids
     return RosterStatus(
         expected_workers=len(roster.worker_ids) or None,
         missing_worker_count=len(missing_ids),
         planned_missing_worker_count=len(missing_ids & roster.planned_worker_ids),
         missing_cell_count=cells.cell_count if cells else None,
         has_planned_tests=bool(cells) and len(roster.planned_worker_ids) == len(roster.worker_ids),
+        unplanned_worker_id=min(unplanned_ids, default=None),
     )

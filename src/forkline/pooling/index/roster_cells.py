@@ -76,8 +76,9 @@ class RosterCells:
 
     def count_missing_cells(
         self, rows: Array, is_placeholder: Array, workers: Array, trials: Array
-    ) -> tuple[Array, Array]:
-        """Return the number of missing cells by worker index, and by trial index.
+    ) -> tuple[Array, Array, Array]:
+        """Return the number of missing cells by worker index and by trial index, and a mask of the
+        records that report no test of their owners' entries.
 
         The other arguments have an element for each of `rows`. A trial is -1 if undeclared.
         """
@@ -92,10 +93,12 @@ class RosterCells:
         slots = np.empty((2 * int(test_counts.max(initial=0)), _TRIAL_REPEATS + 1), np.int64)
         missing_counts = np.zeros(len(test_counts), np.int64)
         test_lists = bounds, self._test_hashes.values, self._repeat_counts.values
-        _count_missing(
-            owners[order], groups[order], lists[order], test_lists, slots, missing_counts
-        )
-        return missing_counts[::2], missing_counts[1::2]
+        is_matched = np.zeros(len(order), np.bool_)
+        sorted_rows = owners[order], groups[order], lists[order], is_matched
+        _count_missing(sorted_rows, test_lists, slots, missing_counts)
+        is_unplanned = ~is_placeholder
+        is_unplanned[np.flatnonzero(has_owner)[order[is_matched]] % len(rows)] = False
+        return missing_counts[::2], missing_counts[1::2], is_unplanned
 
 
 @compile_kernel
@@ -142,7 +145,9 @@ def _find_slot(slots: Any, test_hash: int) -> int:
 
 
 @compile_inline_helper
-def _count_owner_cells(groups: Any, lists: Any, test_lists: Any, all_slots: Any) -> Any:
+def _count_owner_cells(
+    groups: Any, lists: Any, is_matched: Any, test_lists: Any, all_slots: Any
+) -> Any:
     """Return the missing cells of one owner, whose rows are sorted by `groups`."""
     bounds, hashes, repeat_counts = test_lists
     if len(lists) == 1:
@@ -153,6 +158,7 @@ def _count_owner_cells(groups: Any, lists: Any, test_lists: Any, all_slots: Any)
         planned_count += 1
     for row in range(1, len(lists) if planned_count == 1 else 0):
         if lists[row] == lists[0]:
+            is_matched[:] = True
             return 0
     slots, missing_count = all_slots[: 2 * test_count], 0
     for position in range(len(slots)):
@@ -167,6 +173,7 @@ def _count_owner_cells(groups: Any, lists: Any, test_lists: Any, all_slots: Any)
                 reported = slot[_TRIAL_REPEATS] if slot[_LAST_TRIAL] == groups[row] else 0
                 change = -min(slot[_MISSING_REPEATS], max(0, count - reported))
                 slot[_TRIAL_REPEATS] = max(reported, count)
+                is_matched[row] |= slot[_HASH] == hashes[i]
             slot[_LAST_TRIAL] = groups[row]
             slot[_MISSING_REPEATS] += change
             missing_count += change
@@ -174,14 +181,13 @@ def _count_owner_cells(groups: Any, lists: Any, test_lists: Any, all_slots: Any)
 
 
 @compile_kernel
-def _count_missing(
-    owners: Any, groups: Any, lists: Any, test_lists: Any, slots: Any, missing_counts: Any
-) -> None:
+def _count_missing(rows: Any, test_lists: Any, slots: Any, missing_counts: Any) -> None:
+    owners, groups, lists, is_matched = rows
     start = 0
     for end in range(1, len(owners) + 1):
         if end == len(owners) or owners[end] != owners[start]:
             if groups[start] == _PLANNED:
                 missing_counts[owners[start]] = _count_owner_cells(
-                    groups[start:end], lists[start:end], test_lists, slots
+                    groups[start:end], lists[start:end], is_matched[start:end], test_lists, slots
                 )
             start = end
