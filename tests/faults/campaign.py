@@ -1,6 +1,7 @@
 """One fault test: episodes of overlapping faults under load, then the check of the history."""
 
 import itertools
+import json
 import random
 import signal
 import time
@@ -11,10 +12,10 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeAlias
 
-from tests.faults.checker import Violation, check_history
+from tests.faults.checker import Violation, check_history_file
 from tests.faults.driver import LoadDriver
 from tests.faults.failpoints import MOVE_STEPS, SEAL_STEPS
-from tests.faults.history import Recorder, read_history
+from tests.faults.history import LOSS_PERIODS_SUFFIX, Recorder
 from tests.faults.injector import Injector
 from tests.faults.isolation import Network
 from tests.faults.store_loss import StoreInjector
@@ -117,9 +118,10 @@ def run_campaign(
                 driver.require_progress()
                 if not set(MAJORITY_FAULTS).isdisjoint(episode.fault_names):
                     loss_periods.append((started_at, time.monotonic()))
+                history_path.with_suffix(LOSS_PERIODS_SUFFIX).write_text(json.dumps(loss_periods))
             driver.stop_load()
             driver.audit_all_runs()
-    return Report(*check_history(read_history(history_path), loss_periods), fault_counts)
+    return Report(*check_history_file(history_path), fault_counts)
 
 
 def _run_episode(

@@ -17,7 +17,15 @@ from typing import Any, NamedTuple
 import msgspec
 
 import forkline
-from tests.faults.history import NO_REPLY, RESULT_KINDS, Kind, Operation, parse_result, read_history
+from tests.faults.history import (
+    LOSS_PERIODS_SUFFIX,
+    NO_REPLY,
+    RESULT_KINDS,
+    Kind,
+    Operation,
+    parse_result,
+    read_history,
+)
 from tests.faults.lifecycle import Guarantee, Period, find_lifecycle_errors
 from tests.faults.results import (
     SentRecord,
@@ -352,10 +360,35 @@ def check_history(
     return violations, counts
 
 
+def check_history_file(
+    path: Path, relative_loss_periods: Sequence[Period] = ()
+) -> tuple[list[Violation], Counter[str]]:
+    """Check the history at `path`, with the loss periods that a campaign has stored beside it.
+
+    `relative_loss_periods` are further ones, in seconds after the first request.
+    """
+    operations = list(read_history(path))
+    origin = min((operation.started_at for operation in operations), default=0)
+    loss_periods = [(origin + start, origin + end) for start, end in relative_loss_periods]
+    if (periods_path := path.with_suffix(LOSS_PERIODS_SUFFIX)).exists():
+        loss_periods += json.loads(periods_path.read_text())
+    return check_history(operations, loss_periods)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description="Check a history of tests.faults.driver.")
     parser.add_argument("history", type=Path)
-    violations, counts = check_history(read_history(parser.parse_args().history))
+    parser.add_argument(
+        "--loss-period",
+        type=float,
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("START", "END"),
+        help="seconds after the first request in which a majority of the disks was displaced",
+    )
+    arguments = parser.parse_args()
+    violations, counts = check_history_file(arguments.history, arguments.loss_period)
     for guarantee, message in violations:
         print(f"{guarantee}: {message}")
     print(json.dumps({"violations": len(violations), **counts}))

@@ -40,6 +40,7 @@ ROUTES: dict[Kind, tuple[str, str]] = {
 }
 RESULT_KINDS: tuple[Kind, ...] = ("read", "labelled_read", "explain", "seal")
 NO_REPLY = 0
+LOSS_PERIODS_SUFFIX = ".loss_periods.json"
 # Longer than the server's deadline of 10 s, so that a history also holds the replies to those.
 TIMEOUT_SECONDS = 12.0
 

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 import forkline
-from tests.faults.checker import check_history
-from tests.faults.history import NO_REPLY, Operation
+from tests.faults.checker import check_history, check_history_file
+from tests.faults.history import LOSS_PERIODS_SUFFIX, NO_REPLY, Operation
 from tests.faults.lifecycle import CONFIG_DEFAULTS
 from tests.faults.results import SentRecord, find_evidence_errors, find_field_errors
 from tests.faults.workload import generate_record
@@ -335,7 +335,7 @@ def test_export_of_an_incomplete_run_must_be_marked():
     assert find_violated(history) == {"contract"}
 
 
-def test_export_may_name_a_lost_majority_only_until_its_disks_return():
+def test_export_may_name_a_lost_majority_only_until_its_disks_return(tmp_path):
     history = {name: build_history()[name] for name in ("create", "submit", "seal", "export")}
     history["seal"] = replace(history["seal"], **build_sealed_reply([A, B], is_labelled=False))
     export = replace(history["export"], response=f"{A}\n{B}")
@@ -348,6 +348,13 @@ def test_export_may_name_a_lost_majority_only_until_its_disks_return():
     history["later"] = replace(export, started_at=export.ended_at + 1, ended_at=export.ended_at + 2)
     assert find_violated(history, loss_periods) == set()
     assert find_violated(history) == {"contract"}
+
+    path = tmp_path / "history.jsonl"
+    path.write_bytes(b"\n".join(map(msgspec.json.encode, history.values())))
+    assert check_history_file(path)[0]
+    assert not check_history_file(path, [(0, export.ended_at)])[0]
+    path.with_suffix(LOSS_PERIODS_SUFFIX).write_text(json.dumps(loss_periods))
+    assert not check_history_file(path)[0]
 
 
 @pytest.mark.parametrize(("surplus_count", "expected"), [(0, set()), (1, {"contract"})])
