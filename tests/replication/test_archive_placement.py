@@ -44,3 +44,12 @@ def test_new_nodes_take_equal_shares_and_nothing_else_moves(new_count, zone_coun
         assert reconcile_stream(replace(stream, opened_at=3.0), nodes).replicas == replicas
         counts.update(settled)
     assert list(counts.values()) == pytest.approx([3 * STREAM_COUNT / len(nodes)] * len(nodes), 0.1)
+
+
+def test_archive_with_two_copies_in_one_zone_moves_to_a_further_zone():
+    nodes = {f"n{i}": Node(name=f"n{i}", url="", zone=f"z{i % 3}") for i in range(5)}
+    epochs = dict.fromkeys(("n0", "n1", "n3"), 1)
+    for index in range(20):
+        stream = Stream(stream_id=f"{index}#0", replicas=(*epochs,), epochs=epochs, opened_at=1.0)
+        settled = reconcile_stream(stream, nodes).replicas
+        assert sorted(nodes[name].zone for name in settled) == ["z0", "z1", "z2"]

@@ -67,3 +67,11 @@ def test_home_group_is_preferred_at_a_similar_load(home_load, is_chosen):
     home, names = tuple(sorted(node.name for node in groups[1])), [node.name for node in nodes]
     loads = dict.fromkeys(names, 100) | dict.fromkeys(home, home_load)
     assert (choose_replicas(groups, names, loads, random.Random(0), home) == home) is is_chosen
+
+
+@pytest.mark.parametrize(("silent_names", "zone_count"), [(["n01"], 3), ([], 2)])
+def test_run_spans_all_zones_while_a_node_restarts_but_avoids_a_full_one(silent_names, zone_count):
+    nodes = [Node(name=f"n{i:02}", url="", zone=f"zone-{i % 3}") for i in range(4)]
+    groups = list_replica_groups(nodes, SETTINGS, Layout())
+    names = choose_replicas(groups, {"n00", "n02", "n03"}, {}, random.Random(0), (), silent_names)
+    assert len({node.zone for node in nodes if node.name in names}) == zone_count

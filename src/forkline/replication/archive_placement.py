@@ -3,6 +3,7 @@
 An archive stays where its stream was written, until one of those nodes leaves or a node joins.
 Each stream ranks all nodes by a hash. A node that joined later takes a copy if it is among the
 stream's best, so it gets an equal share of the archives, and every other node gives equally.
+So does a node in a further zone, if two of the copies share one.
 A roster instead follows its run's primary stream, because every result needs both.
 """
 
@@ -79,15 +80,20 @@ def choose_new_replica(stream: Stream, membership: Membership) -> str | None:
     candidates = [
         n for n in nodes.values() if n.membership == "member" and n.name not in stream.replicas
     ]
+    used_zones = {nodes[name].zone for name in staying if name in nodes}
     if len(staying) < copy_count:
-        used_zones = {nodes[name].zone for name in staying if name in nodes}
         candidates.sort(key=lambda node: (node.zone in used_zones, _get_rank(stream, node)))
         return candidates[0].name if candidates else None
-    newcomers = [node for node in candidates if node.member_since > stream.opened_at]
-    if not newcomers or staying != stream.replicas or not nodes.keys() >= set(staying):
+    has_shared_zone = len(used_zones) < len(staying)
+    targets = [
+        node
+        for node in candidates
+        if node.member_since > stream.opened_at or (has_shared_zone and node.zone not in used_zones)
+    ]
+    if not targets or staying != stream.replicas or not nodes.keys() >= set(staying):
         return None
     best = _select_best(stream, (*candidates, *(nodes[name] for name in staying)), copy_count)
-    return next((node.name for node in best if node in newcomers), None)
+    return next((node.name for node in best if node in targets), None)
 
 
 def _count_copies(stream: Stream, membership: Membership) -> int:

@@ -45,8 +45,13 @@ def choose_replicas(
     loads: Mapping[str, float],
     rng: random.Random,
     home_names: Collection[str] = (),
+    silent_names: Collection[str] = (),
 ) -> tuple[str, ...]:
-    """Return the least loaded of the healthiest `groups` that span the most zones."""
+    """Return the least loaded of the healthiest `groups` that span the most zones.
+
+    A further zone outweighs one node of `silent_names`: that node restarts or is replaced, whereas
+    an open stream stays on its group.
+    """
     healthy_names = {
         node.name
         for group in groups
@@ -60,14 +65,13 @@ def choose_replicas(
         is_home = all(node.name in home_names for node in group)
         return load - math.floor(HOME_DISCOUNT * load) if is_home else load
 
-    best_group = min(
-        rng.sample(groups, len(groups)),
-        key=lambda group: (
-            sum(node.name not in healthy_names for node in group),
-            -len({node.zone for node in group}),
-            compute_load(group),
-        ),
-    )
+    def rank_group(group: list[Node]) -> tuple[float, ...]:
+        unhealthy = [node for node in group if node.name not in healthy_names]
+        is_tolerated = len(unhealthy) == 1 and len(group) > 2 and unhealthy[0].name in silent_names
+        zone_count = len({node.zone for node in group})
+        return len(unhealthy) - is_tolerated, -zone_count, len(unhealthy), compute_load(group)
+
+    best_group = min(rng.sample(groups, len(groups)), key=rank_group)
     _require_lasting_disks(best_group, healthy_names)
     return tuple(sorted(node.name for node in best_group))
 

@@ -85,6 +85,7 @@ class Placer:
         self._loop = asyncio.get_running_loop()
         self._loads: Counter[str] = Counter()  # the last reports, plus later choices
         self._healthy_names: set[str] = set()
+        self._full_names: set[str] = set()  # as of their last replies
         self._calls: list[asyncio.Future[NodeLoad]] = []  # of the last round, to prompt nodes
         self._asked_nodes: dict[str, Node] = {}  # the directory at that round
         self._asked_at = self._awaited_until = -math.inf
@@ -123,7 +124,11 @@ class Placer:
         counts = {node.name: self._loads[node.name] for node in members}
         loads = self._reserved_loads.predict_loads(counts) if has_forecast else counts
         homes = layout.list_holders(run_id) if run_id else ()
-        replicas = choose_replicas(groups, self._healthy_names, loads, context.rng, homes)
+        # Only a new run tolerates a silent node. A move needs every node of its group.
+        silent_names = counts.keys() - self._healthy_names - self._full_names if run_id else ()
+        replicas = choose_replicas(
+            groups, self._healthy_names, loads, context.rng, homes, silent_names
+        )
         self._loads.update(replicas if run_id else ())
         if run_id and has_forecast:
             self._reserved_loads.reserve_load(run_id, replicas, self._loop.time())
@@ -167,5 +172,8 @@ class Placer:
         self._healthy_names.discard(name)
         if not (call.cancelled() or call.exception()):
             self._loads[name] += call.result().open_run_count - asked_load
-            if not call.result().is_storage_full:
+            if call.result().is_storage_full:
+                self._full_names.add(name)
+            else:
+                self._full_names.discard(name)
                 self._healthy_names.add(name)
