@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from forkline.replication.reconciler import Reconciler
+from forkline.replication.space_reclaimer import SpaceReclaimer
 from forkline.storage.ballast import BALLAST_PATH, get_ballast_bytes
 from forkline.storage.disk import STAT_BLOCK_BYTES, LocalDisk
 
@@ -14,15 +14,15 @@ MIB = 2**20
 
 def adjust_ballast(directory, free_mib):
     """Return the size after a start with a reserve of 16 MiB. The target is 2 MiB."""
-    reconciler = Mock(_is_ballast_verified=False)
-    reconciler._get_repair_floor_bytes.return_value = MIB
-    reconciler._compute_max_copy_bytes.return_value = MIB
-    reconciler._replica.context.settings.reserved_disk_bytes = 16 * MIB
-    store = reconciler._replica.store
+    reclaimer = Mock(_is_ballast_verified=False)
+    reclaimer._get_repair_floor_bytes.return_value = MIB
+    reclaimer._compute_max_copy_bytes.return_value = MIB
+    reclaimer._replica.context.settings.reserved_disk_bytes = 16 * MIB
+    store = reclaimer._replica.store
     store.get_min_copy_bytes.return_value, store.get_max_copy_bytes.return_value = 0, MIB
     store.log.disk = disk = LocalDisk(str(directory))
     disk.get_free_bytes = lambda: free_mib * MIB
-    asyncio.run(Reconciler._adjust_ballast(reconciler, 0))
+    asyncio.run(SpaceReclaimer._adjust_ballast(reclaimer, 0))
     return get_ballast_bytes(disk)
 
 

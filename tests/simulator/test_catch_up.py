@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from forkline.replication import catch_up
 from forkline.replication.reconciler import Reconciler
@@ -29,6 +30,7 @@ from tests.simulator.test_recovery_faults import (
     seal_run,
     submit_records,
 )
+from tests.simulator.test_replica_counts import grow_cluster
 from tests.simulator.unchecked_steps import (
     block_messages,
     create_run_with_roster,
@@ -417,6 +419,28 @@ def test_last_holder_after_removals_is_unready(is_sweep_delayed, monkeypatch):
         assert sum(bool(list_paths(x, ".archive")) for x in cluster.nodes.values()) > 1
 
     simulate(steps, 6)
+
+
+def test_holders_stay_ready_if_removals_leave_three_of_five_copies():
+    async def steps(cluster):
+        await create_sealed_run(cluster.machines[0])
+        await grow_cluster(cluster, 5)
+        for machine in cluster.add_machine("n5"), cluster.add_machine("n6"):
+            machine.settings = replace(machine.settings, replication_factor=5)
+            machine.start()
+        await asyncio.sleep(10)
+        await progress.wait_for_status(cluster)
+        holders = [machine for machine in cluster.machines if list_paths(machine, ".archive")]
+        assert len(holders) == 5
+        for machine in cluster.machines:
+            delay_copies(cluster, machine, 15)
+        for machine in holders[:2]:
+            await stop_cleanly([machine])
+            del cluster.nodes[machine.node_name]
+            await progress.run_operation(cluster, ClusterService.remove_node, machine.node_name)
+            await assert_readiness(cluster, holders[2:], True, 1)
+
+    simulate(steps)
 
 
 def test_status_counts_the_runs_that_have_a_copy_on_a_silent_node():

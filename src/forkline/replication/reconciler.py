@@ -12,7 +12,6 @@ from typing import Literal, NoReturn
 
 from msgspec.structs import replace
 
-from forkline.batch_sets import omit_unfinished_transactions
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
@@ -20,11 +19,11 @@ from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.archive_placement import get_membership
 from forkline.replication.catch_up import CatchUp
+from forkline.replication.last_copies import LastCopies
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.blockers import MAX_NAMED_RUNS, find_removed_quorum
 from forkline.replication.recovery.repair import Repairer
-from forkline.replication.reducers import get_roster
-from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
+from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import (
     ApplyRun,
     Blocker,
@@ -36,34 +35,21 @@ from forkline.replication.replica_messages import (
     GetStatus,
     InspectCopy,
     ListBlockers,
-    ListChangedStreams,
-    ListOpenStreamIds,
-    ListOpenStreams,
     NodeLoad,
     ObtainArchive,
-    OpenStream,
-    PeekStream,
     QuorumReply,
     ReportCopies,
     ReportCorruption,
     ScrubArchive,
     StartScrub,
-    StreamChanges,
-    StreamContent,
 )
+from forkline.replication.space_reclaimer import SpaceReclaimer
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.run_counts import UnderReplicatedCounts
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import ReportDeletionBlocker
 from forkline.rpc.transport import Handlers
 from forkline.schema import PendingRun, ReplicaStatus
-from forkline.storage.ballast import (
-    TOMBSTONE_BYTES,
-    get_ballast_bytes,
-    release_ballast,
-    resize_ballast,
-    truncate_sparse_ballast,
-)
 
 POLL_INTERVAL_SECONDS = 0.5
 # Of all nodes together. A poll only follows up: confirmations bring each urgent change at once.
@@ -76,7 +62,6 @@ SCRUB_INTERVAL_SECONDS = 7 * 86_400.0
 MAX_JOB_COUNT = 256
 MAX_LISTED_PENDING_RUNS = 20
 SWEEP_PAGE_SIZE = 100
-VERSIONS_PER_EPOCH = 2**40
 
 logger = logging.getLogger(__name__)
 
@@ -103,7 +88,6 @@ class Reconciler:
     ) -> None:
         self.poller = MetadataPoller(replica, witness, self._has_work)
         self._replica = replica
-        self._is_ballast_verified = False
         self._is_restored_copy: bool | None = None  # None until the store has answered
         self._registry = replica.context.registry
         self._archiver = archiver
@@ -144,7 +128,7 @@ class Reconciler:
         self._removed_names: set[str] = set()
         self._membership_key: tuple[int, int] | None = None
         self._under_replicated_ids: dict[str, None] = {}  # of runs
-        self._last_copy_ids: set[str] = set()  # of runs with an archive that may be only here
+        self._last_copies = LastCopies(replica)
         self._copied_slots = witness.copies.header.copied_slots
         self._orphaned_runs: dict[str, Run] = {}  # those that removals have left without a quorum
         self.poller.listeners += [self._follow_run, self._repairer.track_run]
@@ -158,12 +142,8 @@ class Reconciler:
             GetLoad: self.get_load,
             GetStatus: self.get_status,
             InspectCopy: self._archiver.inspect_copy,
-            ListChangedStreams: self.list_changed_streams,
             ReportDeletionBlocker: self.report_deletion_blocker,
             ListBlockers: self.list_blockers,
-            ListOpenStreamIds: self.list_open_stream_ids,
-            ListOpenStreams: self.list_open_streams,
-            PeekStream: self.peek_stream,
             ObtainArchive: self.obtain_archive,
             ReportCopies: self._catch_up.report_copies,
             ReportCorruption: self.report_corruption,
@@ -174,7 +154,12 @@ class Reconciler:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._poll_forever(Jobs(group)))
-            for step in (self._retry_pending_runs, self._sweep_runs, self._free_space):
+            for step in (
+                self._retry_pending_runs,
+                self._sweep_runs,
+                self._last_copies.count_holders,
+                SpaceReclaimer(self._replica, self._has_damaged_streams).free_space,
+            ):
                 group.create_task(repeat_forever(step, POLL_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._check_archives, ARCHIVE_CHECK_SECONDS))
             group.create_task(self._repair_forever())
@@ -279,11 +264,11 @@ class Reconciler:
         )
 
     async def check_last_copies(self, request: CheckLastCopies) -> bool:
-        return bool(self._last_copy_ids) or not self._has_swept_without(request.removed_names)
+        return bool(self._last_copies.run_ids) or not self._has_swept_without(request.removed_names)
 
     def _may_hold_last_copy(self) -> bool:
-        """Until the sweep after a removal has filled `_last_copy_ids`, the counts by group tell."""
-        return bool(self._last_copy_ids) or (
+        """Until the sweep after a removal has filled `_last_copies`, the counts by group tell."""
+        return bool(self._last_copies.run_ids) or (
             not self._has_swept and self._witness.run_counts.is_last_replica(self._removed_names)
         )
 
@@ -361,40 +346,6 @@ class Reconciler:
 
     async def report_deletion_blocker(self, request: ReportDeletionBlocker) -> None:
         self._deletion_blockers[request.stream_id] = Blocker(damaged_nodes=request.replaced_nodes)
-
-    async def list_changed_streams(self, request: ListChangedStreams) -> StreamChanges:
-        store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH
-        stream_ids = store.list_changed_streams(request.after_version - base_version)
-        return StreamChanges(stream_ids, base_version + store.version)
-
-    async def list_open_stream_ids(self, request: ListOpenStreamIds) -> list[str]:
-        runs = self.poller.active_runs
-        return [runs[run_id].primary_stream.stream_id for run_id in self.poller.open_run_ids]
-
-    async def list_open_streams(self, request: ListOpenStreams) -> list[OpenStream]:
-        store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH
-        changed_ids = store.list_changed_streams(request.after_version - base_version)
-        run_ids = dict.fromkeys(
-            (*map(get_run_id, changed_ids), *sorted(self.poller.spread_run_ids))
-        )
-        return [
-            OpenStream(
-                stream,
-                run.config,
-                omit_unfinished_transactions(store.list_batches(stream.stream_id)),
-                store.get_record_count(stream.stream_id),
-                base_version + store.version,
-                [other for other in run.record_streams if other is not stream],
-                get_roster(run) if run.config.planned_entry_count else None,
-            )
-            for run in filter(None, map(self.poller.active_runs.get, run_ids))
-            if run.state == "open" and self._replica.name in (stream := run.primary_stream).replicas
-        ]
-
-    async def peek_stream(self, request: PeekStream) -> StreamContent:
-        store, stream_id = self._replica.store, request.stream_id
-        batches = omit_unfinished_transactions(store.list_batches(stream_id))
-        return StreamContent(batches, store.get_record_count(stream_id))
 
     async def report_corruption(self, request: ReportCorruption) -> None:
         run_id = get_run_id(request.stream_id)
@@ -499,16 +450,7 @@ class Reconciler:
             self._under_replicated_ids[run.run_id] = None
         else:
             self._under_replicated_ids.pop(run.run_id, None)
-        if self._removed_names and any(map(self._may_be_last_copy, streams)):
-            self._last_copy_ids.add(run.run_id)
-        else:
-            self._last_copy_ids.discard(run.run_id)
-
-    def _may_be_last_copy(self, stream: Stream) -> bool:
-        """A removed node stays in `stream.replicas` until its successors have the archive."""
-        removed_count = len(self._removed_names.intersection(stream.replicas))
-        has_archive = self._replica.archives.has_intact_archive(stream.stream_id)
-        return has_archive and removed_count >= max(len(stream.epochs) - 1, 1)
+        self._last_copies.track_run(run.run_id, streams, self._removed_names)
 
     def _note_missing_archives(self, run: Run, *, has_failed: bool) -> None:
         if not run.is_deleted and any(self._lacks_records(s, has_failed) for s in run.streams):
@@ -640,6 +582,7 @@ class Reconciler:
                 self._mark_if_pending(run)
             while await self._witness.count_next_runs(SWEEP_PAGE_SIZE):
                 pass  # the first sweep has read the store, and not the disk's copies
+            await self._last_copies.count_holders()
             del self._requested_sweeps[0]
             self._swept_loss_count = loss_count
             self._has_swept |= not self._requested_sweeps
@@ -674,50 +617,3 @@ class Reconciler:
                 await self._archiver.verify_archive(stream)
                 await self._archiver.add_description(run, stream)
         self._mark_if_pending(run)
-
-    async def _free_space(self) -> None:
-        store = self._replica.store
-        reserved_bytes = self._replica.context.settings.reserved_disk_bytes
-        free_bytes = store.log.disk.get_free_bytes()
-        # Files that are missing may return, and then match the old checkpoint with the others.
-        first_number = store.log.first_new_number if self._has_damaged_streams() else 0
-        is_urgent = free_bytes < 2 * reserved_bytes
-        await store.compact(
-            max_copy_bytes=self._compute_max_copy_bytes(free_bytes),
-            is_urgent=is_urgent,
-            first_number=first_number,
-        )
-        await store.log.remove_recycled_files(is_urgent=is_urgent)
-        if not store.log.released_segments:  # else the free space is about to change
-            await self._adjust_ballast(first_number)
-
-    def _compute_max_copy_bytes(self, free_bytes: int) -> int:
-        """Repairs can use all of their share, and a deletion must free space even then."""
-        return free_bytes - min(self._get_repair_floor_bytes(), free_bytes // 2)
-
-    def _get_repair_floor_bytes(self) -> int:
-        return int(self._replica.context.settings.reserved_disk_bytes * REPAIR_RESERVE_FRACTION)
-
-    async def _adjust_ballast(self, first_number: int) -> None:
-        """Hold the space for tombstones and one compaction, until a compaction needs it."""
-        store, disk = self._replica.store, self._replica.store.log.disk
-        reserved_bytes = self._replica.context.settings.reserved_disk_bytes
-        if not self._is_ballast_verified:
-            await truncate_sparse_ballast(disk)
-            self._is_ballast_verified = True
-        free_bytes, size = disk.get_free_bytes(), get_ballast_bytes(disk)
-        pending_bytes = store.get_min_copy_bytes(first_number)
-        if pending_bytes > self._compute_max_copy_bytes(free_bytes):
-            await release_ballast(disk, size)
-            return
-        copy_bytes = store.get_max_copy_bytes()
-        margin_bytes = min(self._get_repair_floor_bytes(), max(copy_bytes, TOMBSTONE_BYTES))
-        target_size = copy_bytes + margin_bytes
-        if size < target_size:
-            spare_bytes = max(free_bytes - max(reserved_bytes // 2, 2 * pending_bytes), 0)
-            added_bytes = min(target_size - size, spare_bytes)
-            # Crossing `reserved_bytes` would refuse records for which the disk has space.
-            if not free_bytes - added_bytes < reserved_bytes <= free_bytes:
-                await resize_ballast(disk, size + added_bytes)
-        elif free_bytes < 2 * reserved_bytes:
-            await resize_ballast(disk, target_size)

@@ -12,6 +12,7 @@ from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
 from forkline.replication.archive_manager import ArchiveManager
+from forkline.replication.change_feed import ChangeFeed
 from forkline.replication.reconciler import Reconciler
 from forkline.replication.recovery.checkpoints import Checkpointer
 from forkline.replication.recovery.cluster_restore import detect_cluster_restore
@@ -140,6 +141,7 @@ async def _serve_and_maintain(
         homes = lifecycle.runs.homes
         handoffs = Handoffs(homes, replica, witness, Jobs(group))
         services = (
+            ChangeFeed(replica, reconciler.poller),
             WitnessService(replica, witness, reconciler.poller),
             RunRecall(replica.context, witness, homes, lifecycle.quorums),
             Placer(replica.context, homes),

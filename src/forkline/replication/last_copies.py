@@ -1,0 +1,70 @@
+"""Finding the archives that removals of nodes have left on this replica alone."""
+
+import itertools
+from collections.abc import Iterable
+
+from forkline.metadata.model import Stream
+from forkline.replication.archive_placement import get_membership
+from forkline.replication.replica import Replica
+from forkline.replication.replica_messages import CopyReport, ReportCopies
+from forkline.rpc.transport import call_replicas
+
+PAGE_SIZE = 500
+REPORT_TIMEOUT_SECONDS = 1.0
+
+
+class LastCopies:
+    """Asks the peers, because `Stream.replicas` also names successors that have yet to copy."""
+
+    def __init__(self, replica: Replica) -> None:
+        self.run_ids: set[str] = set()  # each has an archive that no remaining peer has reported
+        self._replica = replica
+        self._uncounted_streams: dict[str, list[Stream]] = {}  # by run ID
+
+    def track_run(self, run_id: str, streams: Iterable[Stream], removed_names: set[str]) -> None:
+        """Have `count_holders` check those of this replica's `streams` that may be at risk."""
+        if at_risk := [stream for stream in streams if self._is_at_risk(stream, removed_names)]:
+            self._uncounted_streams[run_id] = at_risk
+        else:
+            self._uncounted_streams.pop(run_id, None)
+            self.run_ids.discard(run_id)
+
+    async def count_holders(self) -> None:
+        """Update `run_ids` for every run that has been tracked since its last count."""
+        uncounted = iter(list(self._uncounted_streams.items()))
+        while page := dict(itertools.islice(uncounted, PAGE_SIZE)):
+            held_ids = await self._find_held_streams(itertools.chain(*page.values()))
+            for run_id, streams in page.items():
+                if all(stream.stream_id in held_ids for stream in streams):
+                    self.run_ids.discard(run_id)
+                elif run_id in self._uncounted_streams:
+                    self.run_ids.add(run_id)
+                if self._uncounted_streams.get(run_id) is streams:
+                    del self._uncounted_streams[run_id]
+
+    def _is_at_risk(self, stream: Stream, removed_names: set[str]) -> bool:
+        """A removed node stays in `stream.replicas` until its successors have the archive."""
+        removed_count = len(removed_names.intersection(stream.replicas))
+        if not (removed_count and self._replica.archives.has_intact_archive(stream.stream_id)):
+            return False
+        replication_factor = get_membership(self._replica.context).replication_factor
+        return removed_count >= min(len(stream.epochs), replication_factor) - 1
+
+    async def _find_held_streams(self, streams: Iterable[Stream]) -> set[str]:
+        """Return the IDs of those of `streams` whose archive is on a peer that is not removed."""
+        context = self._replica.context
+        excluded_names = {self._replica.name, *context.directory.list_removed_names()}
+        requests: dict[str, ReportCopies] = {}
+        for stream in streams:
+            for name in sorted(set(stream.replicas) - excluded_names):
+                request = requests.setdefault(name, ReportCopies({}))
+                request.streams[stream.stream_id] = stream.state == "archived"
+        reports = await call_replicas(
+            context.transport, requests, CopyReport, REPORT_TIMEOUT_SECONDS
+        )
+        return {
+            stream_id
+            for report in reports.values()
+            for stream_id, copy in report.copies.items()
+            if copy.has_archive
+        }
