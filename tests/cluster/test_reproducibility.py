@@ -25,17 +25,21 @@ from tests.pooling.undeclared.test_retry_bounds import draw_best_scores_so_far, 
 def seal_while_killing_reducer(
     cluster: LocalCluster, client: forkline.Client, run_id: str, node_index: int
 ) -> Result:
-    """Hold the seal in its reduce step by pausing every reducer, then kill one of them."""
-    pids = [cluster.read_role_pids(index)["reducer-0"] for index in range(len(cluster.nodes))]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+    """Hold the seal in its reduce step by pausing every reducer, then kill those of one node."""
+
+    def signal_reducers(index: int, signal_number: int) -> None:
+        for role, pid in cluster.read_role_pids(index).items():
+            if role.startswith("reducer-"):
+                os.kill(pid, signal_number)
+
+    for index in range(len(cluster.nodes)):
+        signal_reducers(index, signal.SIGSTOP)
     with ThreadPoolExecutor() as executor:
         seal = executor.submit(client.seal, run_id)
         wait_until(lambda: client.get_run(run_id).state == "sealing", "the seal has begun")
-        victim_pid = pids.pop(node_index)
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
-        os.kill(victim_pid, signal.SIGKILL)
+        for index in set(range(len(cluster.nodes))) - {node_index}:
+            signal_reducers(index, signal.SIGCONT)
+        signal_reducers(node_index, signal.SIGKILL)
         return seal.result()
 
 

@@ -169,7 +169,6 @@ def test_operations_compute_one_at_a_time_by_deadline(
         if not expects_overtaking:
             asyncio.get_running_loop().call_later(0.1, may_continue.set)
         await asyncio.gather(task, run_steps(queues, second, run_second_step, 3))
-        assert queues.is_idle
 
     run_on_executor(run)
     assert steps[-2:] == ["first" if expects_overtaking else "second"] * 2
@@ -250,13 +249,12 @@ def test_small_run_is_read_while_the_queue_of_unindexed_runs_is_full():
             queues.admit("poll", "indexed", "run"),
             queues.admit("seal", "unindexed", "run"),
         ):
-            assert not queues.is_idle
+            return True
 
-    asyncio.run(run())
+    assert asyncio.run(run())
 
 
 def test_reducer_whose_replica_waits_for_its_disk_is_hedged(tmp_path, records, monkeypatch):
-    monkeypatch.setattr(dispatch, "SLOW_CALL_SECONDS_PER_RECORD", 1)  # only silence hedges
     monkeypatch.setattr("forkline.reduce.local_storage.REPLICA_TIMEOUT_SECONDS", 60)
     cluster = ReduceCluster(tmp_path, records)
     cluster.replicas[ROOT_NODE].handlers[Locate] = lambda _: asyncio.Future()
@@ -269,10 +267,9 @@ def test_reducer_whose_replica_waits_for_its_disk_is_hedged(tmp_path, records, m
     assert asyncio.run(run()) == cluster.pool_offline(selection)
 
 
-@pytest.mark.parametrize("are_others_idle", [True, False])
-def test_slow_reducer_that_answers_pings_is_hedged_only_on_an_idle_one(
-    tmp_path, records, are_others_idle
-):
+def test_slow_reducer_that_answers_pings_is_not_hedged(tmp_path, records, monkeypatch):
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 0.8)
+
     def prepare_child(endpoint):
         compute_document = Root.compute_document
 
@@ -282,8 +279,6 @@ def test_slow_reducer_that_answers_pings_is_hedged_only_on_an_idle_one(
 
         if endpoint.node == ROOT_NODE:
             Root.compute_document = compute_after_release
-        elif not are_others_idle:
-            ReduceQueues.is_idle = False
 
     cluster = ReduceCluster(tmp_path, records, prepare_child)
     selection = cluster.select()
@@ -291,10 +286,9 @@ def test_slow_reducer_that_answers_pings_is_hedged_only_on_an_idle_one(
     async def run():
         async with cluster.start() as client, asyncio.timeout(20):
             read = asyncio.create_task(client.compute_result(selection, "provisional"))
-            if not are_others_idle:
-                await asyncio.sleep(1.5)
-                assert not any(cluster.replicas[node].located_batch_count for node in NODES)
-                (tmp_path / "release").touch()
+            await asyncio.sleep(1.5)
+            assert not any(cluster.replicas[node].located_batch_count for node in NODES)
+            (tmp_path / "release").touch()
             return await read
 
     assert asyncio.run(run()) == cluster.pool_offline(selection)

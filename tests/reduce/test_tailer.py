@@ -13,5 +13,5 @@ def test_failed_poll_delays_the_next(monkeypatch):
     storage = mock.Mock(call_replica=mock.AsyncMock(side_effect=UnavailableError("refused")))
     monkeypatch.setattr(asyncio, "sleep", sleep := mock.AsyncMock())
     with pytest.raises(UnavailableError):
-        asyncio.run(Tailer(None, storage, None, None, None, None).poll_replica())
+        asyncio.run(Tailer(None, storage, None, None, None).poll_replica())
     assert sum(call.args[0] for call in sleep.await_args_list) >= 1

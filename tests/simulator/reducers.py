@@ -16,6 +16,7 @@ from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.reduce import reducer_messages
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage, StreamFiles
+from forkline.reduce.partitions.root_placement import RootAssigner
 from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import Handlers
@@ -80,6 +81,7 @@ class SimulatedReducer:
         self._rng = context.rng
         self._name = context.settings.name
         self._dispatcher = Dispatcher(context)
+        self._assigner = RootAssigner(context, self._dispatcher)
         self._disk = disk
         self._file_system = file_system
         self._storage = LocalStorage(context, self._read_archive_digest)
@@ -94,7 +96,7 @@ class SimulatedReducer:
             reducer_messages.CountParts: self.count_parts,
             reducer_messages.ReadStreamPart: self.read_part,
             reducer_messages.PrepareSeal: self._storage.answer_ping,
-            reducer_messages.CheckIdle: self.check_idle,
+            reducer_messages.AssignRoots: self._assigner.assign_roots,
             reducer_messages.CountProgress: self.count_progress,
             reducer_messages.ComputeDocument: self.compute_document,
             reducer_messages.ListRecordIds: self.list_record_ids,
@@ -114,9 +116,6 @@ class SimulatedReducer:
     async def read_part(self, request: reducer_messages.ReadStreamPart) -> list[bytes]:
         part = request.selection
         return await self._storage.read_stream(part, part.batches, self._read_files)
-
-    async def check_idle(self, request: reducer_messages.CheckIdle) -> bool:
-        return self._rng.random() < 0.5
 
     async def count_progress(self, request: reducer_messages.CountProgress) -> list[Progress]:
         counts = [count_records(await self._read_records(item)) for item in request.selections]

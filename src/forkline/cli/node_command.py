@@ -223,8 +223,11 @@ def run_node_command(
     if cpus is not None:
         os.sched_setaffinity(0, configuration.parse_cpu_list(cpus))
     core_count = processes or configuration.get_default_core_count()
+    memory_budget_bytes = convert_gib_to_bytes("memory-budget-gib", memory_budget_gib)
     default_ingress_count, default_reducer_count = configuration.derive_process_counts(
-        core_count, has_tls=tls_certificate_file is not None
+        core_count,
+        has_tls=tls_certificate_file is not None,
+        memory_budget_bytes=memory_budget_bytes,
     )
     settings = NodeSettings(
         name=name,
@@ -248,7 +251,7 @@ def run_node_command(
         balance_above_rate=balance_above_rate,
         max_run_groups=max_run_groups,
         replication_factor=replication_factor,
-        memory_budget_bytes=convert_gib_to_bytes("memory-budget-gib", memory_budget_gib),
+        memory_budget_bytes=memory_budget_bytes,
         reserved_disk_bytes=convert_gib_to_bytes("reserved-disk-gib", reserved_disk_gib),
         run_quota_bytes=convert_gib_to_bytes("run-quota-gib", run_quota_gib),
         max_open_runs=max_open_runs,

@@ -11,12 +11,13 @@ from urllib.parse import urlsplit
 import msgspec
 
 from forkline.errors import ConfigurationError
-from forkline.settings import NodeSettings, TlsSettings
+from forkline.settings import GIB, NodeSettings, TlsSettings
 
 NODE_NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
 MIN_SECRET_LENGTH = 16
 MAX_DEFAULT_CORE_COUNT = 8
-CORES_PER_REDUCER = 8
+MAX_DEFAULT_REDUCER_COUNT = 8  # with the replica and the archiver, ten peer ports
+MIN_BUDGET_BYTES_PER_REDUCER = 2 * GIB
 MAX_PORT = 65535
 
 
@@ -25,14 +26,17 @@ def get_default_core_count(node_count: int = 1) -> int:
     return max(1, min(MAX_DEFAULT_CORE_COUNT, len(os.sched_getaffinity(0)) // node_count))
 
 
-def derive_process_counts(core_count: int, has_tls: bool) -> tuple[int, int]:
+def derive_process_counts(
+    core_count: int, has_tls: bool, memory_budget_bytes: int
+) -> tuple[int, int]:
     """Return (ingress count, reducer count) for a node with `core_count` cores.
 
     The replica takes one core, but TLS handshakes can be most of a node's work. A reducer computes
-    on several threads, and further reducers only divide the memory budget.
+    one operation at a time, so each core gets one, as far as the budget covers their heaps.
     """
     ingress_count = core_count if has_tls else max(1, core_count - 1)
-    return ingress_count, max(1, core_count // CORES_PER_REDUCER)
+    reducer_count = min(core_count, memory_budget_bytes // MIN_BUDGET_BYTES_PER_REDUCER)
+    return ingress_count, max(1, min(reducer_count, MAX_DEFAULT_REDUCER_COUNT))
 
 
 def parse_cpu_list(text: str) -> set[int]:

@@ -19,6 +19,7 @@ from forkline.metadata.model import NodeRestartError
 from forkline.node.children import STOP_SIGNAL, Child
 from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
+from forkline.reduce.memory.node_usage import create_usage_memory
 from forkline.reduce.reducer_process import run_archiver, run_reducer
 from forkline.replication.witness.witness_store import WitnessFormatError
 from forkline.restart_memory import RestartMemory
@@ -42,9 +43,11 @@ Main: TypeAlias = Callable[..., Awaitable[None]]
 def create_children(settings: NodeSettings) -> list[list[Child]]:
     """Open every listener; return the children in stages, each of which uses those before it."""
     background_mains = {ARCHIVER_ROLE: partial(_run_in_background, run_archiver, ARCHIVER_NICENESS)}
+    usage_memory = create_usage_memory(settings.reducer_count)
     for slot in range(settings.reducer_count):
+        reducer_main = partial(run_reducer, slot=slot, usage_memory=usage_memory)
         background_mains[f"{REDUCER_ROLE_PREFIX}{slot}"] = partial(
-            _run_in_background, partial(run_reducer, slot=slot), REDUCER_NICENESS
+            _run_in_background, reducer_main, REDUCER_NICENESS
         )
     peer_listeners = {
         role: open_listener(settings.host, settings.peer_port and settings.peer_port + index)

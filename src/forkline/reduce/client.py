@@ -6,11 +6,12 @@ import itertools
 from collections.abc import AsyncIterator
 from typing import Any
 
-from forkline.concurrency import retry_while_unavailable
+from forkline.concurrency import BackgroundTasks, retry_while_unavailable
 from forkline.context import NodeContext
 from forkline.errors import ForklineError, UnavailableError
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.dispatch import Dispatcher
+from forkline.reduce.partitions.root_placement import RootLocator
 from forkline.reduce.reducer_messages import (
     BuildArchive,
     ComputeDocument,
@@ -56,6 +57,8 @@ class ReducerClient:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._dispatcher = Dispatcher(context)
+        self._roots = RootLocator(self._dispatcher)
+        self._hints = BackgroundTasks()
 
     async def count_records(self, selection: Selection) -> RecordCounts:
         return await self._call_root(selection, CountSelection(selection), RecordCounts)
@@ -66,8 +69,9 @@ class ReducerClient:
     async def count_progress(self, selections: list[Selection]) -> list[Progress | None]:
         """Send one request to each reducer that is the root of some of `selections`."""
         groups: dict[tuple[Endpoint, ...], list[Selection]] = {}
-        for selection in selections:
-            endpoints = await self._dispatcher.list_reducers(selection.stream, 0)
+        offsets = await asyncio.gather(*map(self._get_root_offset, selections))
+        for selection, offset in zip(selections, offsets, strict=True):
+            endpoints = await self._dispatcher.list_reducers(selection.stream, offset)
             groups.setdefault(tuple(endpoints), []).append(selection)
         progress_by_id: dict[str, Progress | None] = {}
 
@@ -111,7 +115,12 @@ class ReducerClient:
         return await self._compute_document(request)
 
     async def prepare_seal(self, selection: Selection, min_worker_count: int) -> None:
-        await self._dispatcher.send_hint(selection.stream, PrepareSeal(selection, min_worker_count))
+        async def send_hint() -> None:
+            request = PrepareSeal(selection, min_worker_count)
+            offset = await self._get_root_offset(selection)
+            await self._dispatcher.send_hint(selection.stream, offset, request)
+
+        self._hints.start(send_hint())
 
     async def compute_explanation(
         self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
@@ -201,7 +210,11 @@ class ReducerClient:
     async def _call_root(
         self, selection: Selection, request: PeerRequest, reply_type: type[R]
     ) -> R:
-        return await self._dispatcher.call_reducer(selection.stream, 0, request, reply_type)
+        offset = await self._get_root_offset(selection)
+        return await self._dispatcher.call_reducer(selection.stream, offset, request, reply_type)
+
+    async def _get_root_offset(self, selection: Selection) -> int:
+        return await self._roots.get_offset(selection.stream, selection.config.expected_workers)
 
     async def _call_local_archiver(self, request: PeerRequest) -> str:
         endpoint = Endpoint(self._context.settings.name, ARCHIVER_ROLE)

@@ -16,7 +16,7 @@ from forkline.errors import (
 )
 from forkline.metadata.model import Node, Stream
 from forkline.reduce.partitions.partition_placement import choose_slot, list_candidate_nodes
-from forkline.reduce.reducer_messages import AnswerRound, CheckIdle
+from forkline.reduce.reducer_messages import AnswerRound
 from forkline.replication.replica_messages import CountRecords, CountReducedRecords
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, PeerRequest, R
@@ -25,10 +25,6 @@ from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, PeerRequest, R
 MIN_HEDGE_DELAY_SECONDS = 0.3
 HEDGE_DELAY_SECONDS_PER_RECORD = 5e-6
 MAX_HEDGE_DELAY_SECONDS = 10
-# A callee that answers pings is hedged once it has taken as long as a slow rebuild and its reduce.
-SLOW_CALL_SECONDS_PER_RECORD = 4e-5
-ARCHIVED_RECORD_COUNT = 100_000  # assumed for a stream whose replicas count no batches
-IDLE_CHECK_INTERVAL_SECONDS = 0.5
 # For this long, a hedge's winner is asked first, and the successor of a silent reducer indexes.
 TAKEOVER_SECONDS = 5
 STANDBY_PING_INTERVAL_SECONDS = 0.25
@@ -39,7 +35,7 @@ class Dispatcher:
 
     A failed call moves to the next node at once. A call whose callee has stopped answering pings is
     hedged on the next node, and that callee is asked last until it answers again. A call that is
-    merely slow is hedged once, and only on an idle reducer, so that hedges add nothing to overload.
+    merely slow is not hedged: the other reducer would first have to build the index.
     """
 
     def __init__(self, context: NodeContext) -> None:
@@ -55,9 +51,7 @@ class Dispatcher:
         """Return the first reply of a reducer that can compute `partition` of `stream`."""
         endpoints = await self.list_reducers(stream, partition)
         ordered = self._put_winner_first(stream, endpoints)
-        endpoint, reply = await self.call_any(
-            stream, ordered, request, reply_type, hedges_slow_calls=True
-        )
+        endpoint, reply = await self.call_any(stream, ordered, request, reply_type)
         if endpoint != ordered[0]:
             key = stream.stream_id, endpoints[0]
             self._hedge_winners[key] = endpoint
@@ -66,9 +60,11 @@ class Dispatcher:
             )
         return reply
 
-    async def send_hint(self, stream: Stream, request: PeerRequest) -> None:
-        """Send `request` to the reducer that is asked first for `stream`, and await no reply."""
-        for endpoint in self._put_winner_first(stream, await self.list_reducers(stream, 0))[:1]:
+    async def send_hint(self, stream: Stream, partition: int, request: PeerRequest) -> None:
+        """Send `request` to the reducer that `call_reducer` asks first, and await no reply."""
+        endpoints = self._put_winner_first(stream, await self.list_reducers(stream, partition))
+        silent = await self._find_silent(stream, endpoints)
+        for endpoint in sorted(endpoints, key=silent.__contains__)[:1]:
             self._start_call(endpoint, request, type(None))
 
     async def list_reducers(self, stream: Stream, partition: int) -> list[Endpoint]:
@@ -80,11 +76,11 @@ class Dispatcher:
 
         return await self.list_endpoints(list_candidate_nodes(stream, partition), choose_role)
 
-    async def is_preferred(self, endpoint: Endpoint, stream: Stream, partition: int) -> bool:
-        """Return whether `endpoint` is the first responsive reducer for `partition`."""
-        endpoints = await self.list_reducers(stream, partition)
-        if endpoint not in endpoints:
-            return False
+    async def find_local_reducer(self, stream: Stream, partition: int) -> Endpoint | None:
+        """Return the first responsive reducer for `partition`, if it is on this node."""
+        endpoints, name = await self.list_reducers(stream, partition), self._context.settings.name
+        if (endpoint := next((item for item in endpoints if item.node == name), None)) is None:
+            return None
         predecessors = endpoints[: endpoints.index(endpoint)]
         now = asyncio.get_running_loop().time()
         for predecessor in predecessors:
@@ -94,8 +90,8 @@ class Dispatcher:
             if predecessor in await self._find_silent(stream, endpoints):
                 self._silent_at[predecessor] = now
             if now - self._silent_at.get(predecessor, -math.inf) > TAKEOVER_SECONDS:
-                return False
-        return True
+                return None
+        return endpoint
 
     async def list_endpoints(
         self, names: Iterable[str], choose_role: Callable[[Node], str]
@@ -115,8 +111,6 @@ class Dispatcher:
         request: PeerRequest,
         reply_type: type[R],
         max_silence_seconds: float = math.inf,
-        *,
-        hedges_slow_calls: bool = False,
     ) -> tuple[Endpoint, R]:
         """Return the first of `endpoints` to reply, and its reply.
 
@@ -125,20 +119,15 @@ class Dispatcher:
         """
         untried, failures, full_count = list(endpoints), [], 0
         calls: dict[asyncio.Future[R], Endpoint] = {}
-        slow_hedge: asyncio.Task[None] | None = None
 
         def start_call(endpoint: Endpoint) -> None:
-            if endpoint in untried:
-                attempt = request
-                if isinstance(request, AnswerRound) and len(untried) < len(endpoints):
-                    attempt = request.flatten_subtrees()
-                untried.remove(endpoint)
-                call = self._start_call(endpoint, attempt, reply_type)
-                calls[call] = endpoint
-                stack.callback(call.cancel)
-
-        async def hedge_slow_call() -> None:
-            start_call(await self._wait_for_idle_reducer(stream, untried))
+            attempt = request
+            if isinstance(request, AnswerRound) and len(untried) < len(endpoints):
+                attempt = request.flatten_subtrees()
+            untried.remove(endpoint)
+            call = self._start_call(endpoint, attempt, reply_type)
+            calls[call] = endpoint
+            stack.callback(call.cancel)
 
         with contextlib.ExitStack() as stack:
             while untried or calls:
@@ -161,9 +150,6 @@ class Dispatcher:
                         full_count += isinstance(error, StorageFullError)
                 for endpoint in calls.values():
                     self._monitor.probe_endpoint(endpoint)
-                if hedges_slow_calls and calls and slow_hedge is None:
-                    slow_hedge = asyncio.create_task(hedge_slow_call())
-                    stack.callback(slow_hedge.cancel)
                 silences = map(self._monitor.get_silence_seconds, calls.values())
                 if not untried and min(silences, default=0) > max_silence_seconds:
                     failures.append("the others answer no ping")
@@ -195,19 +181,6 @@ class Dispatcher:
     def _put_winner_first(self, stream: Stream, endpoints: list[Endpoint]) -> list[Endpoint]:
         winner = self._hedge_winners.get((stream.stream_id, endpoints[0])) if endpoints else None
         return sorted(endpoints, key=lambda endpoint: endpoint != winner)
-
-    async def _wait_for_idle_reducer(self, stream: Stream, candidates: list[Endpoint]) -> Endpoint:
-        """Wait until a call on `stream` counts as slow, and then until a candidate is idle."""
-        await asyncio.sleep(MIN_HEDGE_DELAY_SECONDS)
-        record_count = await self._count_records(stream, candidates)
-        await asyncio.sleep((record_count or ARCHIVED_RECORD_COUNT) * SLOW_CALL_SECONDS_PER_RECORD)
-        while True:
-            for endpoint in candidates.copy():
-                with contextlib.suppress(ForklineError):
-                    call = self._context.transport.call
-                    if await call(endpoint, CheckIdle(), bool, MIN_HEDGE_DELAY_SECONDS):
-                        return endpoint
-            await asyncio.sleep(IDLE_CHECK_INTERVAL_SECONDS)
 
     async def _find_silent(self, stream: Stream, endpoints: list[Endpoint]) -> set[Endpoint]:
         """Return those of `endpoints` for which waiting costs more than replacing them."""

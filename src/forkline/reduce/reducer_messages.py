@@ -51,10 +51,6 @@ class ChoosePartitionCount(PeerRequest, frozen=True):
     record_count: int
 
 
-class CheckIdle(PeerRequest, frozen=True):
-    """Reply: whether the reducer could take a hedged call without delaying other work."""
-
-
 class EvaluateGate(PeerRequest, frozen=True):
     """Reply: as of `Reducers.evaluate_gate`."""
 
@@ -97,6 +93,21 @@ class FindMissingWorkers(PeerRequest, frozen=True):
 
     selection: Selection
     limit: int | None
+
+
+# Requests to the first reducer of a node.
+
+
+class RootQuery(msgspec.Struct, frozen=True, array_like=True):
+    stream: Stream
+    expected_workers: int | None
+    cached_offset: int | None
+
+
+class AssignRoots(PeerRequest, frozen=True):
+    """Reply: the root offset of each stream, or None for a small one. See root_placement.py."""
+
+    queries: list[RootQuery]  # their streams have the same replicas
 
 
 # Requests from a reducer that needs a stream of another replica group.
@@ -147,6 +158,7 @@ class Reduction(msgspec.Struct, frozen=True):
     record_count: int = 0  # about as many as the largest selection has; only for scheduling
     # Every reducer serves reduces that do not fit its memory together in ascending order of this.
     priority: float = 0.0
+    root_offset: int = 0  # only for the placement of the partitions
 
     def compute_key(self) -> Hashable:
         """Return a cache key. Reductions with equal keys give equal answers to a query."""
@@ -181,6 +193,19 @@ class AnswerRound(PeerRequest, frozen=True):
     def flatten_subtrees(self) -> "AnswerRound":
         """Return the request of a failover or a hedge, which would multiply at further levels."""
         return msgspec.structs.replace(self, fan_in=len(self.partitions))
+
+
+class ExtendIndex(PeerRequest, frozen=True):
+    """From the tailer of the callee's node. Reply: None, once the batches are indexed."""
+
+    reduction: Reduction
+    partition: int
+
+
+class SetOpenStreams(PeerRequest, frozen=True):
+    """From the tailer of the callee's node: other streams' indexes may expire. Reply: None."""
+
+    stream_ids: set[str]
 
 
 class ReleaseSnapshots(PeerRequest, frozen=True):

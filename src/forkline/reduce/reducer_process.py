@@ -1,6 +1,7 @@
 """Entry points of the reducer and archiver processes. Each runs until it is cancelled."""
 
 import asyncio
+import mmap
 import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -17,7 +18,9 @@ from forkline.reduce.coordinator.root import Root
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.memory.index_cache import IndexCache
+from forkline.reduce.memory.node_usage import NodeUsage
 from forkline.reduce.memory.reducer_heap import maintain_heap, share_heap_among_threads
+from forkline.reduce.partitions.root_placement import RootAssigner, RootLocator
 from forkline.reduce.partitions.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
 from forkline.reduce.partitions.tree import TreeNode
 from forkline.reduce.scheduling import DeadlineExecutor, ReduceQueues
@@ -39,31 +42,42 @@ ARCHIVER_THREAD_COUNT = 4
 GIL_SWITCH_INTERVAL_SECONDS = 0.0005
 
 
-async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) -> None:
-    """Serve as this node's reducer number `slot`."""
+async def run_reducer(
+    context: NodeContext, listener: socket.socket, slot: int, usage_memory: mmap.mmap | None = None
+) -> None:
+    """Serve as this node's reducer number `slot`. `usage_memory` is from `create_usage_memory`."""
     settings = context.settings
     _configure_threads(DeadlineExecutor(REDUCER_THREAD_COUNT))
     storage = LocalStorage(context)
-    budget_bytes = settings.memory_budget_bytes * INDEX_BUDGET_FRACTION / settings.reducer_count
-    pool_bytes = int(min(MAX_POOL_BYTES, budget_bytes * POOL_BUDGET_FRACTION))
+    budget_bytes = settings.memory_budget_bytes * INDEX_BUDGET_FRACTION
+    pool_bytes = int(
+        min(MAX_POOL_BYTES, budget_bytes * POOL_BUDGET_FRACTION / settings.reducer_count)
+    )
     MAPPING_POOL.max_idle_bytes = pool_bytes
     KERNEL_THREADS.extra_thread_count = min(settings.ingress_count - 1, MAX_EXTRA_THREAD_COUNT)
     dispatcher = Dispatcher(context)
     reader = StreamReader(context, storage, dispatcher)
-    cache = IndexCache(reader, int(budget_bytes), settings)
+    cache = IndexCache(reader, int(budget_bytes), settings, NodeUsage(usage_memory, slot))
     queues = ReduceQueues()
     endpoint = Endpoint(settings.name, f"{REDUCER_ROLE_PREFIX}{slot}")
     tree = TreeNode(endpoint, context.transport, cache, dispatcher)
-    root = Root(reader, cache, tree, queues, settings.reduce_fan_in)
+    roots = RootLocator(dispatcher)
+    root = Root(reader, cache, tree, queues, roots, settings.reduce_fan_in)
     progress = ProgressCounter(reader, cache, queues, settings.max_open_runs, root.count_cells)
 
-    async def check_idle(request: reducer_messages.CheckIdle) -> bool:
-        await storage.answer_ping(request)
-        return queues.is_idle and tree.is_idle
+    async def extend_index(request: reducer_messages.ExtendIndex) -> None:
+        stream_id = request.reduction.selections[0].stream.stream_id
+        async with queues.admit("tail", "indexed", stream_id):
+            await cache.extend_index(request.reduction, request.partition)
+
+    async def set_open_streams(request: reducer_messages.SetOpenStreams) -> None:
+        cache.set_open_streams(request.stream_ids)
 
     handlers: Handlers = {
         Ping: storage.answer_ping,
-        reducer_messages.CheckIdle: check_idle,
+        reducer_messages.AssignRoots: RootAssigner(context, dispatcher).assign_roots,
+        reducer_messages.ExtendIndex: extend_index,
+        reducer_messages.SetOpenStreams: set_open_streams,
         reducer_messages.ChoosePartitionCount: root.choose_partition_count,
         reducer_messages.PrepareSeal: root.prepare_seal,
         reducer_messages.CountSelection: root.count_selection,
@@ -85,8 +99,9 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     }
     with closing(await serve_peers(context, endpoint.role, listener, handlers)):
         async with asyncio.TaskGroup() as group:
-            tailer = Tailer(endpoint, storage, cache, dispatcher, queues, Jobs(group))
-            group.create_task(repeat_forever(tailer.poll_replica, MIN_POLL_INTERVAL_SECONDS))
+            if slot == 0:
+                tailer = Tailer(context, storage, dispatcher, roots, Jobs(group))
+                group.create_task(repeat_forever(tailer.poll_replica, MIN_POLL_INTERVAL_SECONDS))
             group.create_task(maintain_heap(cache, pool_bytes))
             while True:
                 index_seconds = len(cache.indexes) * EVICTION_SECONDS_PER_INDEX

@@ -90,12 +90,6 @@ class ReduceQueues:
         }
         self._running: list[_Operation] = []
 
-    @property
-    def is_idle(self) -> bool:
-        """Whether no long operation is in progress, and no queue is full."""
-        has_full_queue = any(queue.locked() for queue in self._queues.values())
-        return not (has_full_queue or any(operation.is_long for operation in self._running))
-
     @contextlib.asynccontextmanager
     async def admit(
         self, purpose: Purpose, cost_class: CostClass, stream_id: str

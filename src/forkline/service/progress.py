@@ -185,7 +185,7 @@ def _select_part(
         return None
     # The labels of 1,000 runs can be large. Only cells are counted by the index, whose key depends
     # on the rest of the configuration.
-    config = RunConfig()
+    config = RunConfig(expected_workers=run.config.expected_workers)
     if run.config.planned_entry_count:
         config = msgspec.structs.replace(run.config, labels={})
     return Selection(run.run_id, config, stream, batches, (*items,), get_roster(run))

@@ -40,10 +40,14 @@ from forkline.reduce.coordinator.finite_documents import require_finite
 from forkline.reduce.coordinator.run_gates import RunGates
 from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
-from forkline.reduce.memory.index_cache import SMALL_RECORD_COUNT, IndexCache
+from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.memory.reservations import combine_snapshots
-from forkline.reduce.partitions.partition_placement import MIN_PARTITIONED_RECORD_COUNT
+from forkline.reduce.partitions.partition_placement import (
+    MIN_PARTITIONED_RECORD_COUNT,
+    SMALL_RECORD_COUNT,
+)
 from forkline.reduce.partitions.query_codec import encode_value
+from forkline.reduce.partitions.root_placement import RootLocator
 from forkline.reduce.partitions.tree import TreeNode
 from forkline.reduce.reducer_messages import (
     AnswerRound,
@@ -105,8 +109,10 @@ class Root:
         cache: IndexCache,
         tree: TreeNode,
         queues: ReduceQueues,
+        roots: RootLocator,
         fan_in: int,
     ) -> None:
+        self._roots = roots
         self._reader = reader
         self._cache = cache
         self._tree = tree
@@ -507,6 +513,10 @@ class Root:
                 record_count=record_count,
                 priority=priority,
             )
+            if partition_count > 1:
+                stream, config = selections[0].stream, selections[0].config
+                offset = await self._roots.get_offset(stream, config.expected_workers)
+                reduction = replace(reduction, root_offset=offset)
             try:
                 async with self._queues.admit(
                     purpose, self._classify_cost(reduction), stream_ids[0]

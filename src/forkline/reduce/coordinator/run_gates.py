@@ -16,7 +16,7 @@ from forkline.gates.verdicts import decide_verdicts
 from forkline.pooling.record_survey import RecordSurvey, add_import_checks
 from forkline.records.encoding import split_records
 from forkline.reduce.memo import Memo
-from forkline.reduce.memory.index_cache import SMALL_RECORD_COUNT
+from forkline.reduce.partitions.partition_placement import SMALL_RECORD_COUNT
 from forkline.reduce.reducer_messages import EvaluateGate, SurveySelection
 from forkline.reduce.scheduling import CostClass, ReduceQueues, pause_for_urgent_work
 from forkline.replication.reducers import GateRequest, Selection

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 import shutil
 import time
 from collections import Counter
@@ -17,6 +18,7 @@ from forkline.metadata.model import Stream
 from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.reduce.memory.array_files import ArrayFile, ScratchSpace, verify_files
 from forkline.reduce.memory.memory_admission import AdmissionRequiredError, MemoryAdmission
+from forkline.reduce.memory.node_usage import NodeUsage, UsageKind
 from forkline.reduce.memory.reservations import (
     PartitionSnapshot,
     Reservation,
@@ -25,6 +27,7 @@ from forkline.reduce.memory.reservations import (
 )
 from forkline.reduce.partitions.partition_placement import (
     MIN_PARTITIONED_RECORD_COUNT,
+    SMALL_RECORD_COUNT,
     limit_partition_count,
 )
 from forkline.reduce.partitions.stream_index import StreamIndex
@@ -50,7 +53,6 @@ MAX_EAGER_BUDGET_FRACTION = 0.75
 MAX_UNADMITTED_BUDGET_FRACTION = 1 / 32
 # Small runs are admitted separately, up to this much, so that they wait for no large run.
 SMALL_RUN_BUDGET_FRACTION = 1 / 4
-SMALL_RECORD_COUNT = 5000  # these are indexed in about 0.1 s
 MIN_INDEX_LIMIT_BYTES = 64 * 2**20  # one index may take this much under any budget
 # An evicted index of an open run goes to disk, if its size is in this range. A smaller index is
 # rebuilt about as fast.
@@ -88,17 +90,28 @@ class IndexCache:
     """No index's memory exceeds the budget, and `evict_indexes` brings their sum under it.
 
     An index in use cannot be evicted, so builds and loads are admitted by their projected size.
+    `budget_bytes` is that of the node. A reducer can use what the others leave, and at least an
+    equal share.
     """
 
-    def __init__(self, reader: StreamReader, budget_bytes: int, settings: NodeSettings) -> None:
+    def __init__(
+        self,
+        reader: StreamReader,
+        budget_bytes: int,
+        settings: NodeSettings,
+        usage: NodeUsage | None = None,
+    ) -> None:
         self.budget_bytes = budget_bytes
+        self._usage = usage = usage or NodeUsage()
         self.indexes: dict[IndexKey, StreamIndex] = {}
         self.evicted_at: dict[tuple[str, ...], float] = {}  # by stream IDs, for lack of memory
         self._reader = reader
         self.reservations = Reservations()
         self._limit_bytes = max(budget_bytes, MIN_INDEX_LIMIT_BYTES)
-        self._admission = MemoryAdmission(self._limit_bytes)
-        self._small_admission = MemoryAdmission(int(SMALL_RUN_BUDGET_FRACTION * self._limit_bytes))
+        self._admission = MemoryAdmission(self._limit_bytes, usage, UsageKind.ADMISSIONS)
+        self._small_admission = MemoryAdmission(
+            int(SMALL_RUN_BUDGET_FRACTION * self._limit_bytes), usage, UsageKind.SMALL_ADMISSIONS
+        )
         self._use_counts: Counter[IndexKey] = Counter()
         self._settings = settings
         self._space = ScratchSpace(settings)
@@ -107,6 +120,14 @@ class IndexCache:
     @property
     def size_bytes(self) -> int:
         return sum(entry.size_bytes for entry in self.indexes.values())
+
+    def _get_available_bytes(self, kind: UsageKind, budget_fraction: float = 1) -> float:
+        """Return how much of a fraction of the budget this reducer's indexes of `kind` may take."""
+        node_bytes = budget_fraction * self.budget_bytes
+        available_bytes = node_bytes - self._usage.get_other_bytes(kind)
+        if kind == UsageKind.INDEXES:  # idle indexes give way to the active ones of any reducer
+            return available_bytes
+        return max(available_bytes, node_bytes / self._usage.reducer_count)
 
     def count_reducers(self, stream: Stream) -> int:
         """Return the reducers of the stream's nodes, if each has as many as this node."""
@@ -190,9 +211,11 @@ class IndexCache:
         keys = [key for key, _ in sources]
         reservation.index_keys[partition] = keys
         reservation.has_several_passes = self.needs_several_passes(reduction)
-        is_large = reservation.size_bytes > MAX_SPILLED_BUDGET_FRACTION * self._limit_bytes
+        stream = reduction.selections[0].stream
+        limit_bytes = self._get_limit_bytes(stream, reduction.partition_count)
+        is_large = reservation.size_bytes > MAX_SPILLED_BUDGET_FRACTION * limit_bytes
         if is_large and partition not in reservation.snapshots:
-            await self.reservations.wait_for_earlier_reduces(reservation, self._limit_bytes)
+            await self.reservations.wait_for_earlier_reduces(reservation, limit_bytes)
         with reservation.measure_round():
             if partition in reservation.snapshots:
                 with self._prevent_eviction(keys):
@@ -203,7 +226,7 @@ class IndexCache:
             ) as parts:
                 entries = list(filter(None, map(self.indexes.get, set(keys))))
                 reservation.sizes[partition] = sum(entry.size_bytes for entry in entries)
-                if len(reservation.sizes) > 1 and reservation.size_bytes > self._limit_bytes:
+                if len(reservation.sizes) > 1 and reservation.size_bytes > limit_bytes:
                     for entry in entries:  # every round will evict it
                         async with entry.lock:
                             await asyncio.to_thread(entry.reserve_spill_file)
@@ -245,11 +268,11 @@ class IndexCache:
         if key not in self.indexes and (
             key.stream_ids in self.evicted_at
             or self._is_outgrown(key)
-            or sum(entry.size_bytes for entry in self.indexes.values() if not entry.is_archived)
-            > MAX_EAGER_BUDGET_FRACTION * self.budget_bytes
+            or self._measure_active_bytes()
+            > self._get_available_bytes(UsageKind.ACTIVE_INDEXES, MAX_EAGER_BUDGET_FRACTION)
         ):
             return
-        entry = self._get_entry(key)
+        entry = self._get_entry(key, selection.stream)
         has_failed = entry.has_overflowed or entry.required_disk_bytes
         # An addition reads the mapped files, and only a reduce verifies them first.
         if not (has_failed or entry.array_files or entry.is_spilled or entry in self._spills):
@@ -295,7 +318,9 @@ class IndexCache:
         """Drop expired indexes, and then spill or drop others until `needed_bytes` are free."""
         now = time.monotonic()
         spilling_bytes = sum(entry.size_bytes for entry in self._spills)
-        excess_bytes = self.size_bytes + needed_bytes - spilling_bytes - self.budget_bytes
+        used_bytes = self.size_bytes + needed_bytes - spilling_bytes
+        active_limit_bytes = self._get_available_bytes(UsageKind.ACTIVE_INDEXES)
+        idle_limit_bytes = self._get_available_bytes(UsageKind.INDEXES)
         get_spare_disk_bytes = functools.cache(self._get_spare_disk_bytes)
         self.reservations.release_expired()
         reserved_ranks = self.reservations.rank_index_keys()
@@ -309,9 +334,7 @@ class IndexCache:
             # on every read when more runs than fit are polled in turn.
             if key in reserved_ranks:
                 return False, False, reserved_ranks[key], entry.created_at
-            is_idle = (
-                entry.is_archived or not entry.is_stream_open or now - entry.used_at > IDLE_SECONDS
-            )
+            is_idle = _is_idle(entry, now)
             return True, is_expired(entry), is_idle, -entry.used_at if is_idle else entry.created_at
 
         for key in sorted(self.indexes, key=get_eviction_priority, reverse=True):
@@ -321,16 +344,18 @@ class IndexCache:
                 entry.used_at = now
             if is_in_use:
                 continue
-            allowed_excess_bytes = self._limit_bytes - self.budget_bytes if is_reserved else 0
+            limit_bytes = idle_limit_bytes if _is_idle(entry, now) else active_limit_bytes
+            if is_reserved:
+                limit_bytes = max(active_limit_bytes, MIN_INDEX_LIMIT_BYTES)
             if entry.array_files or (entry.spill_file and is_reserved):
                 lacks_disk = self._measure_free_bytes(MIN_RETAINING_RESERVE_MULTIPLE) <= 0
             else:
                 lacks_disk = entry.spill_file is not None and get_spare_disk_bytes() <= 0
             if is_expired(entry) or lacks_disk:
-                excess_bytes -= entry.size_bytes
+                used_bytes -= entry.size_bytes
                 self._drop_index(key)
-            elif excess_bytes > allowed_excess_bytes and entry.size_bytes:
-                excess_bytes -= entry.size_bytes
+            elif used_bytes > limit_bytes and entry.size_bytes:
+                used_bytes -= entry.size_bytes
                 self.evicted_at[key.stream_ids] = now
                 may_spill = is_reserved or self._may_spill(entry, spilling_bytes)
                 if may_spill and (
@@ -342,6 +367,8 @@ class IndexCache:
                     self._spills[entry] = asyncio.create_task(self._spill_index(key, entry))
                 else:
                     self._drop_index(key)
+        self._usage.set_own_bytes(UsageKind.INDEXES, used_bytes)
+        self._usage.set_own_bytes(UsageKind.ACTIVE_INDEXES, self._measure_active_bytes())
         self.evicted_at = {
             stream_ids: evicted_at
             for stream_ids, evicted_at in self.evicted_at.items()
@@ -400,7 +427,7 @@ class IndexCache:
         operation = _Growth(self._admission, small_admission, self._limit_bytes)
 
         async def read_index(key: IndexKey, selections: Sequence[Selection]) -> list[T]:
-            entry = self._get_entry(key)
+            entry = self._get_entry(key, selections[0].stream)
             entry.is_archived |= any(item.stream.state == "archived" for item in selections)
             async with entry.lock:
                 if not files.issuperset(entry.array_files.values()):
@@ -439,10 +466,10 @@ class IndexCache:
             self.evict_indexes(needed_bytes)
             if self._spills:
                 await asyncio.wait(self._spills.values())
-        elif self.size_bytes > self.budget_bytes:
+        elif self.size_bytes > self._get_available_bytes(UsageKind.INDEXES):
             self.evict_indexes()
 
-    def _get_entry(self, key: IndexKey) -> StreamIndex:
+    def _get_entry(self, key: IndexKey, stream: Stream) -> StreamIndex:
         entry = self.indexes.get(key)
         if entry is None or not (entry.lock.locked() or self._is_usable(entry)):
             kept_keys = {*self.reservations.rank_index_keys(), *self._use_counts}
@@ -450,10 +477,20 @@ class IndexCache:
                 if other_key not in kept_keys:
                     self._drop_index(other_key)
             has_placeholders = key.roster_digest is not None
-            entry = StreamIndex(*key[1:4], self._limit_bytes, self._space, has_placeholders)
+            limit_bytes = self._get_limit_bytes(stream, key.partition_count)
+            entry = StreamIndex(*key[1:4], limit_bytes, self._space, has_placeholders)
             self.indexes[key] = entry
         entry.used_at = time.monotonic()
         return entry
+
+    def _get_limit_bytes(self, stream: Stream, partition_count: int) -> int:
+        """Divide the budget among the node's reducers that compute one reduce at the same time."""
+        count = min(math.ceil(partition_count / len(stream.replicas)), self._usage.reducer_count)
+        return max(self.budget_bytes // count, MIN_INDEX_LIMIT_BYTES)
+
+    def _measure_active_bytes(self) -> int:
+        now = time.monotonic()
+        return sum(entry.size_bytes for entry in self.indexes.values() if not _is_idle(entry, now))
 
     def _is_usable(self, entry: StreamIndex) -> bool:
         """An index that lacked disk space repeats its refusal, unbuilt, until the space is free."""
@@ -555,6 +592,10 @@ def _list_keys(
         )
         keys.append((key, group))
     return keys
+
+
+def _is_idle(entry: StreamIndex, now: float) -> bool:
+    return entry.is_archived or not entry.is_stream_open or now - entry.used_at > IDLE_SECONDS
 
 
 def _get_expiry_seconds(entry: StreamIndex) -> float:

@@ -4,6 +4,8 @@ import asyncio
 import threading
 from collections.abc import Hashable
 
+from forkline.reduce.memory.node_usage import NodeUsage, UsageKind
+
 CHECK_INTERVAL_SECONDS = 0.005
 
 
@@ -16,10 +18,12 @@ class AdmissionRequiredError(Exception):
 
 
 class MemoryAdmission:
-    """Admits operations in order of arrival, while their sizes add up to at most `limit_bytes`."""
+    """Admits operations in order of arrival, while those of the node add up to `limit_bytes`."""
 
-    def __init__(self, limit_bytes: int) -> None:
+    def __init__(self, limit_bytes: int, usage: NodeUsage, kind: UsageKind) -> None:
         self._limit_bytes = limit_bytes
+        self._usage = usage
+        self._kind = kind
         self._sizes: dict[Hashable, float] = {}
         self._lock = threading.Lock()
         self._queue = asyncio.Lock()
@@ -43,11 +47,20 @@ class MemoryAdmission:
     def end_admission(self, operation: Hashable) -> None:
         with self._lock:
             self._sizes.pop(operation, None)
+            self._usage.set_own_bytes(self._kind, sum(self._sizes.values()))
 
     def _try_admission(self, operation: Hashable, size_bytes: float, *, is_first: bool) -> bool:
         size_bytes = min(size_bytes, self._limit_bytes)
         with self._lock:
-            has_capacity = sum(self._sizes.values()) + size_bytes <= self._limit_bytes
+            # Reducers have no common queue, so each one's equal share keeps it from starving.
+            available_bytes = max(
+                self._limit_bytes - self._usage.get_other_bytes(self._kind),
+                self._limit_bytes / self._usage.reducer_count,
+            )
+            has_capacity = sum(self._sizes.values()) + size_bytes <= available_bytes
+            if not self._sizes and 2 * available_bytes > self._limit_bytes:
+                has_capacity = True  # small builds elsewhere must not block one of nearly the limit
             if operation in self._sizes or (is_first and has_capacity):
                 self._sizes[operation] = size_bytes
+                self._usage.set_own_bytes(self._kind, sum(self._sizes.values()))
             return operation in self._sizes

@@ -6,8 +6,11 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from forkline.metadata.model import Stream
+from forkline.rpc.transport import REDUCER_ROLE_PREFIX
 from forkline.schema import MAX_PARTITION_COUNT, RunConfig
 
+FIRST_REDUCER_ROLE = f"{REDUCER_ROLE_PREFIX}0"
+SMALL_RECORD_COUNT = 5000  # these are indexed in about 0.1 s
 # Partitions divide the memory, but cost CPU time and round trips; see journal/reduce-partitions.md.
 MIN_PARTITIONED_RECORD_COUNT = 100_000
 MIN_PLANNED_RECORD_COUNT = 5000

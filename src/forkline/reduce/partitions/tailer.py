@@ -9,17 +9,22 @@ import time
 from msgspec.structs import replace
 
 from forkline.concurrency import Jobs
+from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage
-from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.partitions.partition_placement import plan_partition_count
 from forkline.reduce.partitions.remote_tailer import peek_parts
-from forkline.reduce.reducer_messages import ChoosePartitionCount, Reduction
-from forkline.reduce.scheduling import ReduceQueues
+from forkline.reduce.partitions.root_placement import RootLocator
+from forkline.reduce.reducer_messages import (
+    ChoosePartitionCount,
+    ExtendIndex,
+    Reduction,
+    SetOpenStreams,
+)
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import ListOpenStreamIds, ListOpenStreams, OpenStream
-from forkline.rpc.transport import Endpoint
+from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint
 
 # The interval follows the ingest rate: it halves after a poll that finds work, and otherwise grows.
 MIN_POLL_INTERVAL_SECONDS = 0.01  # only while a run of this reducer is nearly complete, or spread
@@ -44,23 +49,24 @@ logger = logging.getLogger(__name__)
 
 
 class Tailer:
-    """Follows the local replica for the partitions that a reduce would assign to `endpoint`."""
+    """Follows the local replica, and has the node's reducers index their partitions.
+
+    A node has one tailer, so that the cost of polling does not grow with its reducers.
+    """
 
     def __init__(
         self,
-        endpoint: Endpoint,
+        context: NodeContext,
         storage: LocalStorage,
-        cache: IndexCache,
         dispatcher: Dispatcher,
-        queues: ReduceQueues,
+        roots: RootLocator,
         jobs: Jobs[str],
     ) -> None:
-        self._endpoint = endpoint
+        self._context = context
         self._storage = storage
-        self._cache = cache
         self._dispatcher = dispatcher
+        self._roots = roots
         self._jobs = jobs
-        self._queues = queues
         self._version = self._full_listing_version = 0
         self._next_full_listing_at = 0.0
         self._interval_seconds = MIN_POLL_INTERVAL_SECONDS
@@ -81,7 +87,10 @@ class Tailer:
             self._next_full_listing_at = time.monotonic() + FULL_LISTING_INTERVAL_SECONDS
             self._full_listing_version = self._version
             open_ids = await self._storage.call_replica(ListOpenStreamIds(), set[str])
-            self._cache.set_open_streams(open_ids)
+            settings, call = self._context.settings, self._context.transport.call
+            for slot in range(settings.reducer_count):
+                reducer = Endpoint(settings.name, f"{REDUCER_ROLE_PREFIX}{slot}")
+                call(reducer, SetOpenStreams(open_ids), type(None), FULL_LISTING_INTERVAL_SECONDS)
             self._own_stream_ids &= open_ids
             for stream_id in self._visited_record_counts.keys() - open_ids:
                 del self._visited_record_counts[stream_id]
@@ -127,19 +136,22 @@ class Tailer:
         await asyncio.sleep(started_at + interval_seconds - time.monotonic())
 
     async def _visit_stream(self, item: OpenStream, *others: Selection) -> bool:
-        """Returns whether this reducer has a partition of the run."""
+        """Returns whether this node has a partition of the run."""
         stream, has_partition = item.stream, False
         selection = Selection("", item.config, stream, item.batches, (), item.roster, others=others)
         partition_count = plan_partition_count(item.config, stream, item.record_count)
+        offset = await self._roots.get_offset(stream, item.config.expected_workers)
         if partition_count > 1:
             request = ChoosePartitionCount(item.config, stream, item.record_count)
-            partition_count = await self._dispatcher.call_reducer(stream, 0, request, int)
+            partition_count = await self._dispatcher.call_reducer(stream, offset, request, int)
         reduction = Reduction((selection,), item.config.fixed_kinds, partition_count)
         for partition in range(partition_count):
-            if await self._dispatcher.is_preferred(self._endpoint, stream, partition):
+            if reducer := await self._dispatcher.find_local_reducer(stream, partition + offset):
                 has_partition = True
-                async with self._queues.admit("tail", "indexed", stream.stream_id):
-                    await self._cache.extend_index(reduction, partition)
+                timeout_seconds = self._context.settings.reduce_timeout_seconds
+                await self._context.transport.call(
+                    reducer, ExtendIndex(reduction, partition), type(None), timeout_seconds
+                )
         self._visited_record_counts[stream.stream_id] = item.record_count
         if has_partition:
             self._own_stream_ids.add(stream.stream_id)

@@ -45,11 +45,6 @@ class TreeNode:
         self._transport = transport
         self._dispatcher = dispatcher
 
-    @property
-    def is_idle(self) -> bool:
-        """Whether this reducer holds no partition of a reduce in progress."""
-        return not self._cache.reservations
-
     async def run_round(
         self, request: AnswerRound, queries: Sequence[Query], mapped_files: dict[bytes, Endpoint]
     ) -> tuple[list[Any], list[SharedEvidence]]:
@@ -96,7 +91,7 @@ class TreeNode:
         try:
             return await self._dispatcher.call_reducer(
                 request.reduction.selections[0].stream,
-                partitions[0],
+                partitions[0] + request.reduction.root_offset,
                 msgspec.structs.replace(request, partitions=partitions),
                 PartitionSums,
             )
@@ -118,7 +113,8 @@ class TreeNode:
         """Tell every reducer that may have taken part in a reduce that it has ended."""
         stream, endpoints = reduction.selections[0].stream, set()
         for partition in range(reduction.partition_count):
-            endpoints.update(await self._dispatcher.list_reducers(stream, partition))
+            position = partition + reduction.root_offset
+            endpoints.update(await self._dispatcher.list_reducers(stream, position))
         request = ReleaseSnapshots(reduction)
         for endpoint in endpoints:
             self._transport.call(endpoint, request, type(None), RELEASE_TIMEOUT_SECONDS)

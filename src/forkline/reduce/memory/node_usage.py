@@ -1,0 +1,36 @@
+"""The memory that each reducer of a node uses, so that they can share one budget."""
+
+import mmap
+from enum import IntEnum
+
+
+class UsageKind(IntEnum):
+    INDEXES = 0
+    ACTIVE_INDEXES = 1  # those of open runs that were used recently
+    ADMISSIONS = 2  # the projected growth of the builds and loads in progress
+    SMALL_ADMISSIONS = 3  # the same, for small runs
+
+
+def create_usage_memory(reducer_count: int) -> mmap.mmap:
+    """Return the memory of `NodeUsage`, which forked processes share."""
+    return mmap.mmap(-1, 8 * len(UsageKind) * reducer_count)
+
+
+class NodeUsage:
+    """Each reducer writes only the 64-bit counters of its own `slot`, so they need no lock."""
+
+    def __init__(self, memory: mmap.mmap | None = None, slot: int = 0) -> None:
+        self._counters = memoryview(memory or create_usage_memory(1)).cast("q")
+        self._first_index = slot * len(UsageKind)
+        self.reducer_count = len(self._counters) // len(UsageKind)
+        for kind in UsageKind:  # a previous process of this slot may have been killed
+            self.set_own_bytes(kind, 0)
+
+    def set_own_bytes(self, kind: UsageKind, size_bytes: float) -> None:
+        self._counters[self._first_index + kind] = int(size_bytes)
+
+    def get_other_bytes(self, kind: UsageKind) -> int:
+        """Return the sum over the node's other reducers."""
+        return (
+            sum(self._counters[kind :: len(UsageKind)]) - self._counters[self._first_index + kind]
+        )
