@@ -55,5 +55,19 @@ numbers and not IDs, so overlapping faults give a lower bound.
 | Ready after a restart with 50,000 sealed and 50,000 deleted runs (`benchmarks.scenarios.stored_runs`) | 11.9 s | 12.4 s |
 
 **Cost.** A new disk is unready until it has all its archives. By its constants, the reconciler starts at most 512 copies a second, so 2.2 million small archives would take over an
-hour. A node that cannot reach etcd while its peers can is unready, although it serves open runs. A running node finds a dead peer after up to 4 s, and may be ready
-meanwhile with data that only one peer holds. Neither check reads archives, so corruption stays unknown until a scrub.
+hour. A node that cannot reach etcd while its peers can is unready, although it serves open runs. Neither check reads archives, so corruption stays unknown until a scrub.
+
+## The seconds after a peer's death
+
+The background verdicts were up to 4 s old: two repairs to notice a missed batch, 3 s for a late append, and 1 to 2 s to declare a peer down. A node that lagged
+passed `/readyz` meanwhile, and wiping the remaining holder lost records.
+
+| Option | Outcome |
+|---|---|
+| Shorter timers | Not built. Any window loses the records of an orchestrator that acts within it |
+| Unready whenever a peer is silent, until the next comparison | Not built. Both survivors would be unready together after every death |
+| Compare once after a peer falls silent | Not built. A peer that is cut off from only this node still acknowledges, and can die later |
+| Each probe asks the peers, and compares only if one is silent or catching up | Chosen: `replication/redundancy_check.py` |
+
+A healthy cluster pays one small request to each peer. The comparison covers only the streams that a peer reports as changed, and waits 0.2 s for one
+silent peer. Under load, a dying ingress leaves its last appends on one survivor, so the probe pulls them at once instead of failing.

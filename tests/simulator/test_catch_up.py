@@ -201,10 +201,49 @@ def test_lagging_node_is_ready_only_while_two_peers_hold_what_it_lacks(is_sealed
             await seal_run(other)
         await assert_readiness(cluster, cluster.machines, True, 15)
         third.kill_node()
-        await asyncio.sleep(4)
         await assert_readiness(cluster, [lagging], False, 5)
         await assert_readiness(cluster, [other], True, 5)
         await wait_until_ready(cluster, [lagging])
+
+    simulate(steps)
+
+
+@pytest.mark.parametrize("state", ["open", "closed", "archived"])
+@pytest.mark.parametrize("fault", [Machine.kill_node, Machine.lose_power])
+def test_first_probe_after_a_peers_death_finds_a_record_that_was_just_missed(fault, state):
+    async def steps(cluster):
+        lagging, other, third = cluster.machines
+        await wait_until_ready(cluster, cluster.machines)
+        delay_copies(cluster, lagging, 10)
+        blockage = block_messages(cluster, [other.ingress_name], [lagging.replica_name])
+        await create_run(other)
+        await submit_records(other, [0])
+        if state != "open":
+            await seal_run(other)
+        while state == "archived" and get_stored_run(cluster).is_active:
+            await asyncio.sleep(0.001)
+        delay_copies(cluster, lagging, 10)
+        cluster.network.unblock(blockage)
+        fault(third)
+        await assert_readiness(cluster, [lagging], False, 5)
+        await assert_readiness(cluster, [other], True, 1)
+        await wait_until_ready(cluster, [lagging])
+
+    simulate(steps)
+
+
+@pytest.mark.parametrize("fault", [Machine.kill_node, Machine.lose_power])
+def test_probe_pulls_the_last_appends_of_a_dead_peer(fault):
+    async def steps(cluster):
+        lagging, _, dead = cluster.machines
+        await wait_until_ready(cluster, cluster.machines)
+        await create_run(dead)
+        drop_messages(cluster, lagging, "Append")
+        await submit_records(dead, [0])
+        fault(dead)
+        assert not lagging.get_status().log_bytes
+        assert await is_node_ready(cluster, lagging)
+        assert lagging.get_status().log_bytes
 
     simulate(steps)
 

@@ -17,7 +17,8 @@ On a disk that has kept its data, a required stream does not wait for peers that
 majority without this node has stored it, and a stopped cluster must be able to start one node at a
 time. A replaced disk does wait, because the peer that is down may have the only remaining copy.
 
-`is_caught_up` takes constant time, and a replica that lacks nothing sends no request.
+`is_caught_up` takes constant time, and a replica that lacks nothing sends no request. Its verdicts
+can be seconds old, so a readiness probe also needs `forkline.replication.redundancy_check`.
 journal/readiness.md has the alternatives.
 """
 
@@ -69,7 +70,7 @@ MAX_POLL_LAG_SECONDS = 10.0
 MAX_BATCH_DELAY_SECONDS = 3.0
 
 
-class _MissingCopy(msgspec.Struct, gc=False):
+class MissingCopy(msgspec.Struct, gc=False):
     """A stream that this replica lacks in whole or in part. A new disk can have millions."""
 
     replicas: Names
@@ -113,8 +114,8 @@ class CatchUp:
         self._poll_lag_began_at = math.inf  # since when a peer may have a much later poll
         self._is_store_down = False  # whether the peers that answer cannot poll it either
         # Both by stream ID, in the order of their next inspections.
-        self._blocking: OrderedDict[str, _MissingCopy] = OrderedDict()
-        self._tolerated: OrderedDict[str, _MissingCopy] = OrderedDict()
+        self._blocking: OrderedDict[str, MissingCopy] = OrderedDict()
+        self._tolerated: OrderedDict[str, MissingCopy] = OrderedDict()
 
     @property
     def is_caught_up(self) -> bool:
@@ -124,6 +125,26 @@ class CatchUp:
     def blocking_stream_count(self) -> int:
         return len(self._blocking)
 
+    @property
+    def is_poll_lagging(self) -> bool:
+        """Whether a peer may have polled the metadata store much later than this replica."""
+        return self._poll_lag_began_at < math.inf
+
+    def list_missing_copies(self) -> dict[str, MissingCopy]:
+        """Return the final streams whose records the disk lacks, by stream ID."""
+        return {
+            stream_id: copy
+            for stream_id, copy in itertools.chain(self._blocking.items(), self._tolerated.items())
+            if copy.state != "open" and not self.has_records(stream_id, copy)
+        }
+
+    def count_holders(self, stream_id: str, copy: MissingCopy, states: list[CopyState]) -> int:
+        """Return how many of the peers' `states` have what the disk lacks of `copy`."""
+        if copy.state == "archived":
+            return sum(state.has_archive for state in states)
+        missing = self._replica.store.find_missing(stream_id, copy.batches or {})
+        return _count_batch_holders(states, missing)
+
     def begin_comparison(self) -> None:
         """Begin a catch-up, because the replica may lack streams that it does not know of."""
         self._phase, self._began_at, self._is_store_down = "comparing", self._loop.time(), False
@@ -132,7 +153,7 @@ class CatchUp:
     def has_logged_records(self, stream_id: str) -> bool:
         """Whether the log is known to hold all records of a final stream that `track_run` got."""
         copy = self._get_missing_copy(stream_id)
-        return copy is not None and self._has_records(stream_id, copy)
+        return copy is not None and self.has_records(stream_id, copy)
 
     def track_run(self, run: Run) -> None:
         """Note which final streams of `run` the disk lacks. `run` can be outdated."""
@@ -153,6 +174,7 @@ class CatchUp:
             },
             poll_age_seconds=self._loop.time() - self._poller.polled_at,
             is_recovering=bool(self._repairer.list_recovering_streams()),
+            is_caught_up=self.is_caught_up,
         )
 
     async def run(self, jobs: Jobs[str]) -> NoReturn:
@@ -167,7 +189,7 @@ class CatchUp:
             if self._phase == "comparing" and self._has_compared_metadata():
                 self._phase, self._next_inspection_at = "copying", now
                 for stream in self._repairer.list_streams():
-                    copy = _MissingCopy(stream.replicas, "open", None, is_required=True)
+                    copy = MissingCopy(stream.replicas, "open", None, is_required=True)
                     self._set_verdict(stream.stream_id, copy, is_blocking=True)
             if now >= self._next_inspection_at or (self._phase == "copying" and not self._blocking):
                 jobs.start("inspection of copies", self._inspect_copies)
@@ -189,7 +211,7 @@ class CatchUp:
         )
 
     def _track_final_stream(
-        self, stream: Stream, run_version: int, known: _MissingCopy | None
+        self, stream: Stream, run_version: int, known: MissingCopy | None
     ) -> None:
         stream_id, is_comparing = stream.stream_id, self._phase == "comparing"
         if self._replica.archives.has_intact_archive(stream_id):
@@ -198,7 +220,7 @@ class CatchUp:
         manifest = stream.manifest
         if manifest is None and known and known.state != "open":
             manifest = known.batches
-        copy = _MissingCopy(
+        copy = MissingCopy(
             _intern_names(stream.replicas),
             "archived" if stream.state == "archived" else "closed",
             manifest,
@@ -206,11 +228,11 @@ class CatchUp:
             run_version=run_version,
         )
         is_blocking = is_comparing or stream_id in self._blocking
-        self._set_verdict(stream_id, copy, is_blocking and not self._has_records(stream_id, copy))
+        self._set_verdict(stream_id, copy, is_blocking and not self.has_records(stream_id, copy))
         if known is None and stream_id in self._tolerated:
             self._tolerated.move_to_end(stream_id, last=False)
 
-    def _has_records(self, stream_id: str, copy: _MissingCopy) -> bool:
+    def has_records(self, stream_id: str, copy: MissingCopy) -> bool:
         store = self._replica.store
         if self._replica.archives.has_intact_archive(stream_id):
             return True
@@ -219,14 +241,14 @@ class CatchUp:
             return omit_unfinished_transactions(store.list_batches(stream_id)) == copy.batches
         return copy.batches is not None and not store.find_missing(stream_id, copy.batches)
 
-    def _get_missing_copy(self, stream_id: str) -> _MissingCopy | None:
+    def _get_missing_copy(self, stream_id: str) -> MissingCopy | None:
         return self._blocking.get(stream_id) or self._tolerated.get(stream_id)
 
     def _forget_stream(self, stream_id: str) -> None:
         self._blocking.pop(stream_id, None)
         self._tolerated.pop(stream_id, None)
 
-    def _set_verdict(self, stream_id: str, copy: _MissingCopy, is_blocking: bool) -> None:
+    def _set_verdict(self, stream_id: str, copy: MissingCopy, is_blocking: bool) -> None:
         self._forget_stream(stream_id)
         (self._blocking if is_blocking else self._tolerated)[stream_id] = copy
 
@@ -237,11 +259,11 @@ class CatchUp:
         for stream, batches in self._repairer.list_missed_batches():
             if batches and not self._get_missing_copy(stream.stream_id):
                 due_at = now + MAX_BATCH_DELAY_SECONDS
-                copy = _MissingCopy(stream.replicas, "open", batches, False, due_at=due_at)
+                copy = MissingCopy(stream.replicas, "open", batches, False, due_at=due_at)
                 self._tolerated[stream.stream_id] = copy
         blocking_count = len(self._blocking)
         if page := self._take_page():
-            reports = await self._call_peers(_build_requests(page), CopyReport)
+            reports = await self._call_peers(build_report_requests(page), CopyReport)
             for stream_id, copy in page.items():
                 if self._get_missing_copy(stream_id) is copy:
                     self._update_verdict(stream_id, copy, reports)
@@ -252,19 +274,19 @@ class CatchUp:
         if now - max(self._poller.polled_at, self._created_at) > MAX_POLL_SKEW_SECONDS:
             await self._compare_polls()
 
-    def _take_page(self) -> dict[str, _MissingCopy]:
+    def _take_page(self) -> dict[str, MissingCopy]:
         """Return the next streams to ask about, and move them to the ends of their queues."""
         page = {}
         for queue in self._tolerated, self._blocking:
             for stream_id, copy in list(itertools.islice(queue.items(), INSPECTION_PAGE_SIZE)):
                 queue.move_to_end(stream_id)
-                if self._has_records(stream_id, copy):
+                if self.has_records(stream_id, copy):
                     self._release_stream(stream_id, copy)
                 elif copy.due_at <= self._loop.time():
                     page[stream_id] = copy
         return page
 
-    def _release_stream(self, stream_id: str, copy: _MissingCopy) -> None:
+    def _release_stream(self, stream_id: str, copy: MissingCopy) -> None:
         """The disk has the records. A final stream's manifest is kept until its archive arrives."""
         self._forget_stream(stream_id)
         if copy.state != "open" and not self._replica.archives.has_intact_archive(stream_id):
@@ -274,7 +296,7 @@ class CatchUp:
         self, requests: Mapping[str, PeerRequest], reply_type: type[R]
     ) -> dict[str, R]:
         """Send `requests` to those of their nodes that are peers, and ping the silent ones."""
-        requests = {name: requests[name] for name in self._list_peers(requests)}
+        requests = {name: requests[name] for name in self.list_peers(requests)}
         transport = self._context.transport
         replies = await call_replicas(transport, requests, reply_type, INSPECTION_TIMEOUT_SECONDS)
         for name in requests:
@@ -282,7 +304,7 @@ class CatchUp:
                 self._context.liveness.probe_endpoint(Endpoint(name))
         return replies
 
-    def _list_peers(self, names: Iterable[str]) -> list[str]:
+    def list_peers(self, names: Iterable[str]) -> list[str]:
         nodes = self._context.directory.nodes
         return [
             name
@@ -296,10 +318,10 @@ class CatchUp:
         return len(self._context.liveness.list_unreachable(names)) == len(names)
 
     def _update_verdict(
-        self, stream_id: str, copy: _MissingCopy, reports: Mapping[str, CopyReport]
+        self, stream_id: str, copy: MissingCopy, reports: Mapping[str, CopyReport]
     ) -> None:
         """Apply the module's table. The verdict stays if a silent peer is not known to be down."""
-        peers, majority = self._list_peers(copy.replicas), len(copy.replicas) // 2 + 1
+        peers, majority = self.list_peers(copy.replicas), len(copy.replicas) // 2 + 1
         states = [reports[name].copies[stream_id] for name in peers if name in reports]
         silent_names = [name for name in peers if name not in reports]
         is_conclusive = self._are_nodes_down(silent_names)
@@ -309,19 +331,16 @@ class CatchUp:
         is_open = copy.state == "open"
         if is_open and copy.batches is None and (is_conclusive or unknown_count < majority):
             copy.batches = unite_batches(state.batches for state in states)
-        if self._has_records(stream_id, copy):
+        if self.has_records(stream_id, copy):
             self._release_stream(stream_id, copy)
             return
         if not is_conclusive:
             return
-        if copy.state == "archived":
+        holder_count = self.count_holders(stream_id, copy, states)
+        if copy.state == "archived" and not holder_count:
             # A peer's restart makes its useless files and batches unverified again, so those can
             # prolong a wait, but not begin one.
-            is_undecided = stream_id in self._blocking and any(map(_may_build_archive, states))
-            holder_count = sum(state.has_archive for state in states) or int(is_undecided)
-        else:
-            missing = self._replica.store.find_missing(stream_id, copy.batches or {})
-            holder_count = _count_batch_holders(states, missing)
+            holder_count = stream_id in self._blocking and any(map(_may_build_archive, states))
         if copy.is_required and self._is_disk_replaced():
             # The recovery of an open stream already waits for the peers that it needs.
             is_blocking = holder_count > 0 or (bool(silent_names) and not is_open)
@@ -346,7 +365,7 @@ class CatchUp:
             if removed_names := tuple(directory.list_removed_names()):
                 requests = dict.fromkeys(directory.nodes, CheckLastCopies(removed_names))
                 replies = await self._call_peers(requests, bool)
-                silent_names = [name for name in self._list_peers(requests) if name not in replies]
+                silent_names = [name for name in self.list_peers(requests) if name not in replies]
                 if any(replies.values()) or not self._are_nodes_down(silent_names):
                     return
             if self._began_at == began_at:
@@ -362,7 +381,7 @@ class CatchUp:
         if self._began_at != began_at:
             return
         now = self._loop.time()
-        unknown_age_seconds = 0.0 if self._list_peers(requests) else math.inf
+        unknown_age_seconds = 0.0 if self.list_peers(requests) else math.inf
         peer_age_seconds = min(
             (report.poll_age_seconds for report in reports.values()), default=unknown_age_seconds
         )
@@ -380,7 +399,7 @@ def _intern_names(names: Names) -> Names:
     return names
 
 
-def _build_requests(page: Mapping[str, _MissingCopy]) -> dict[str, ReportCopies]:
+def build_report_requests(page: Mapping[str, MissingCopy]) -> dict[str, ReportCopies]:
     requests: dict[str, ReportCopies] = {}
     for stream_id, copy in page.items():
         for name in copy.replicas:

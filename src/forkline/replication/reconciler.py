@@ -23,12 +23,14 @@ from forkline.replication.last_copies import LastCopies
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.blockers import MAX_NAMED_RUNS, find_removed_quorum
 from forkline.replication.recovery.repair import Repairer
+from forkline.replication.redundancy_check import RedundancyCheck
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import (
     ApplyRun,
     Blocker,
     CheckArchive,
     CheckLastCopies,
+    CheckRedundancy,
     CheckRestoredCopy,
     CountUnderReplicatedRuns,
     GetLoad,
@@ -98,6 +100,10 @@ class Reconciler:
         self._catch_up = CatchUp(
             replica, witness, self.poller, archiver, self._repairer, self._has_found_missing_runs
         )
+        self._poll_jobs: Jobs[str] = Jobs(group)
+        self._redundancy_check = RedundancyCheck(
+            replica, self._catch_up, self._repairer, self.poller, self._start_run_poll
+        )
         self._reconcile_jobs: Jobs[str] = Jobs(group)
         self._reconcile_events: dict[str, asyncio.Event] = {}  # each is set when its job ends
         self._verify_jobs: Jobs[str] = Jobs(group)
@@ -137,6 +143,7 @@ class Reconciler:
         return {
             ApplyRun: self.apply_run,
             CheckLastCopies: self.check_last_copies,
+            CheckRedundancy: self._redundancy_check.check_redundancy,
             CheckRestoredCopy: self.check_restored_copy,
             CountUnderReplicatedRuns: self.count_under_replicated_runs,
             GetLoad: self.get_load,
@@ -153,7 +160,7 @@ class Reconciler:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._poll_forever(Jobs(group)))
+            group.create_task(self._poll_forever(self._poll_jobs))
             for step in (
                 self._retry_pending_runs,
                 self._sweep_runs,
@@ -201,9 +208,12 @@ class Reconciler:
         """Start the polls together, so that they share one request to the store."""
         while True:
             jobs.start("poll of nodes", self._poll_nodes)
-            jobs.start("poll of runs", self.poller.poll_notifications)
+            self._start_run_poll()
             jobs.start("poll of the copy flag", self._poll_copy_flag)
             await asyncio.sleep(self._compute_poll_interval())
+
+    def _start_run_poll(self) -> None:
+        self._poll_jobs.start("poll of runs", self.poller.poll_notifications)
 
     async def _poll_copy_flag(self) -> None:
         self._is_restored_copy = await self._registry.store.get(RESTORED_COPY_KEY) is not None

@@ -186,6 +186,11 @@ class CopyReport(msgspec.Struct, frozen=True, kw_only=True):
     copies: dict[str, CopyState]  # by stream ID
     poll_age_seconds: float  # since its last successful poll of the metadata store
     is_recovering: bool  # it may lack batches of open streams that its node has confirmed
+    is_caught_up: bool = False  # as in `ReplicaStatus`
+
+
+class CheckRedundancy(PeerRequest, frozen=True):
+    """Reply: None. Fails if the replica lacks earlier records that only one peer still holds."""
 
 
 class CheckLastCopies(PeerRequest, frozen=True):

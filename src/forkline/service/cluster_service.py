@@ -25,6 +25,7 @@ from forkline.replication.recovery.blockers import (
 )
 from forkline.replication.replica_messages import (
     Blocker,
+    CheckRedundancy,
     CountUnderReplicatedRuns,
     GetStatus,
     ListBlockers,
@@ -218,6 +219,12 @@ class ClusterService:
                 "to copy them"
             )
         await self._contact_checks.get(None)
+        await self._context.transport.call(
+            Endpoint(self._context.settings.name),
+            CheckRedundancy(),
+            type(None),
+            METADATA_TIMEOUT_SECONDS,
+        )
 
     async def initialize(self) -> None:
         await initialize_cluster(self._context)

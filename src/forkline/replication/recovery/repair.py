@@ -19,7 +19,7 @@ from forkline.replication.replica_messages import (
     StreamListing,
     StreamListings,
 )
-from forkline.rpc.transport import call_replicas
+from forkline.rpc.transport import Endpoint, call_replicas
 
 LISTING_TIMEOUT_SECONDS = 2.0
 MAX_CHANGES_WAIT_SECONDS = 0.02
@@ -103,6 +103,25 @@ class Repairer:
             and (batches is None or find_missing(stream_id, batches))
         }
         return [(self._streams[key], batches) for key, batches in self._missed_batches.items()]
+
+    def has_shared_streams(self, peer: str) -> bool:
+        """Whether `peer` is or was a replica of one of this process's open streams."""
+        return peer in self._unlisted_ids
+
+    def start_pull(self, stream_id: str, batches: BatchSet) -> None:
+        """Pull `batches` now and not at the next repair, if their stream is open or fenced."""
+        if stream := self._streams.get(stream_id):
+            self._jobs.start(stream_id, functools.partial(self._pull_missing, stream, batches, {}))
+
+    async def find_uncompared_streams(self, peer: str) -> list[Stream]:
+        """Return the open and fenced streams of which `peer` may have further batches by now."""
+        stream_ids = self._unlisted_ids.get(peer, {}).copy()
+        request = ListChangedStreams(self._peer_versions.get(peer, 0))
+        changes = await self._replica.context.transport.call(
+            Endpoint(peer), request, StreamChanges, LISTING_TIMEOUT_SECONDS
+        )
+        stream_ids |= dict.fromkeys(changes.stream_ids)
+        return list(filter(None, map(self._streams.get, stream_ids)))
 
     async def repair_changes(self) -> bool:
         """List the peers once, and start pulling what this node lacks. Return whether any answered.
