@@ -25,6 +25,7 @@ MAX_STRATUM_WEIGHT_COUNT = 256
 GAP_LABEL = "incomplete_import"  # marks a run that holds a partial log; its value says why
 NDJSON_TYPE = "application/x-ndjson"
 RECORD_COUNT_HEADER = "Forkline-Record-Count"  # a whole export has at least this many lines
+MAX_LABEL_LENGTH = 1024
 REQUEST_ID_HEADER = "Forkline-Request-Id"
 CLUSTER_ID_HEADER = "Forkline-Cluster-Id"
 # These options describe the workers of one run, so they never apply to the run it is compared with.

@@ -20,8 +20,8 @@ from forkline.cli.options import (
 from forkline.cli.output import print_result
 from forkline.cli.run_commands import Labels
 from forkline.cli.text import format_count, print_diagnostic
-from forkline.cli.transfer import MAX_LABEL_LENGTH
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
+from forkline.schema import MAX_LABEL_LENGTH
 
 if TYPE_CHECKING:
     from forkline.client import Client

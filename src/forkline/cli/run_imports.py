@@ -10,7 +10,6 @@ from forkline.errors import UnavailableError
 from forkline.importers.score_definition import ImportedRecords, may_be_imported
 from forkline.schema import RunInfo
 
-MODEL_LABEL = "imported_model"  # `runs submit` gives it to a run, if its token may
 PROBED_RECORD_COUNT = 1000
 
 

@@ -37,6 +37,7 @@ from forkline.importers.definition_checks import check_compared_scores, check_po
 from forkline.importers.file_reader import get_file_name
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
+from forkline.importers.run_labels import apply_run_labels
 from forkline.importers.score_definition import DefinedScores
 from forkline.pooling.record_survey import RecordSurvey
 from forkline.records.export_mark import OPTIONS_EXPORT_FIELD
@@ -515,6 +516,8 @@ def open_sources(
                     runs[index] = RunSource(client, run)
         run_arguments = resolve_arguments(arguments, list(runs.values()))
         options = selection.build_options(arguments, allow_incomplete, run_arguments)
+        for item in runs.values():
+            options = apply_run_labels(options, item.run.labels)
         files = {
             index: stack.enter_context(
                 FileSource(names, options, allow_unused_options=True, is_gated=True)

@@ -44,7 +44,6 @@ if TYPE_CHECKING:
     from forkline.schema import Roster, RunInfo
 
 MAX_EXPORT_ATTEMPTS = 3
-MAX_LABEL_LENGTH = 1024
 # Not JSON, so every reader of a truncated stream fails, even if it ignores the exit code.
 INCOMPLETE_MARKER = b"\nINCOMPLETE EXPORT: records are missing\n"
 
@@ -80,6 +79,7 @@ def submit_files(
     from forkline.cli.sources import FileSource, resolve_arguments
     from forkline.cli.spool import spool_records
     from forkline.gates.exports import get_run_arguments
+    from forkline.importers.run_labels import apply_run_labels
     from forkline.records.export_mark import remove_export_ids
 
     given, run_labels = method.build_arguments(), parse_assignments("--label", labels)
@@ -104,6 +104,7 @@ def submit_files(
         )
         is_existing_run = run is not None or not create
         options = dataclasses.replace(options, allow_unscored=is_existing_run, worker_id=worker_id)
+        options = apply_run_labels(options, run.labels if run else {})
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
         _check_worker_id(source, worker_id, run)
@@ -190,8 +191,8 @@ def _check_against_records(
 
 def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInfo | None") -> None:
     """Record the files' model and gaps in the run's labels, for later submissions and gates."""
-    from forkline.cli.run_imports import MODEL_LABEL
-    from forkline.schema import GAP_LABEL
+    from forkline.importers.run_labels import MODEL_LABEL
+    from forkline.schema import GAP_LABEL, MAX_LABEL_LENGTH
 
     logs, gaps = source.files.logs, source.gaps
     models = {log.model for log in logs if log.model}
@@ -249,8 +250,9 @@ def _adapt_to_run(
     options: "ImportOptions",
 ) -> None:
     """Make the run use the logs' selected metric, and refuse what it would pool wrongly."""
-    from forkline.cli.run_imports import MODEL_LABEL
     from forkline.gates.exports import get_run_arguments
+    from forkline.importers.run_labels import MODEL_LABEL
+    from forkline.schema import MAX_LABEL_LENGTH
 
     logs, required = source.files.logs, dict(arguments)
     run_arguments = get_run_arguments(run) if run else {}

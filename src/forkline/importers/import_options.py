@@ -67,6 +67,7 @@ class ImportOptions:
     has_planned_repeats: bool = False  # the method's option `repeats` is "planned"
     allow_unscored: bool = False  # the files are a part of a run, so all scores may be null
     is_run_metric: bool = False  # `metric` is that of a run, and not the caller's choice
+    is_run_test_id: bool = False  # the same for `test_id`
 
     @property
     def declares_one_metric(self) -> bool:
@@ -103,7 +104,8 @@ class ImportOptions:
     def check_options_used(self, kinds: Collection[InputKind]) -> None:
         """Raise an error if an option applies to none of the inputs, which are of `kinds`."""
         for name, expected_kinds in _KINDS_BY_OPTION.items():
-            if getattr(self, name) and set(kinds).isdisjoint(expected_kinds):
+            is_given = getattr(self, name) and not (name == "test_id" and self.is_run_test_id)
+            if is_given and set(kinds).isdisjoint(expected_kinds):
                 expected = ", ".join(f"{kind}s" for kind in expected_kinds)
                 raise InvalidRequestError(
                     f"{_format_flag(name)} applies to none of the inputs; it is for {expected}"

@@ -101,6 +101,8 @@ class ImportedLog:
     test_names: dict[str, str] = field(default_factory=dict)  # for people, by test ID
     # Keys that identify a test in every file of a data set, and the test ID that each has here.
     test_ids_by_key: dict[Hashable, str] = field(default_factory=dict)
+    # By test ID, if the tests are identified by name although the caller has not chosen that.
+    content_hashes: dict[str, str] = field(default_factory=dict)
     origins: dict[str, "SampleOrigin"] = field(default_factory=dict)  # by test ID
     attempt: "Attempt | None" = None
     manifest_keys: list[str] = field(default_factory=list)  # by which a manifest may list it

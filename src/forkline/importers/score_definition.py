@@ -125,11 +125,8 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         partial_tags=_limit_names(log.partial_tags),
         test_id=options.test_id,
     )
-    digests = (
-        (hash_content(key)[:16], hash_content(test_id)[:8])
-        for key, test_id in log.test_ids_by_key.items()
-        if options.test_id is None
-    )
+    identities = log.content_hashes.items() if options.test_id else log.test_ids_by_key.items()
+    digests = ((hash_content(key)[:16], hash_content(value)[:8]) for key, value in identities)
     trial_hashes = [] if log.is_worker_named else _hash_replicates(log)
     shard = [sorted(log.selected_scores), trial_hashes]
     return ImportDescription(

@@ -102,10 +102,12 @@ class TrialCounter:
         counts = self._count_trials()
         if len(set(counts.values())) == 1:
             return False
+        min_count = min(counts.values(), default=0)
         means: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
         sequences: dict[str, list[list[float]]] = defaultdict(list)
         for test_id, texts in self._first_scores.items():
-            trials = [_compute_metric_means(texts[rank]) for rank in sorted(texts)]
+            ranks = sorted(texts)[: 1 + (counts[test_id] > min_count)]
+            trials = [_compute_metric_means(texts[rank]) for rank in ranks]
             for metric, mean in trials[0].items():
                 means[metric][counts[test_id]].append(mean)
                 sequences[metric].append([trial[metric] for trial in trials if metric in trial])

@@ -24,6 +24,7 @@ from forkline.importers.inspect.log_scores import LogScores, list_declared_metri
 from forkline.importers.inspect.log_settings import get_scoring, get_seeds, get_settings
 from forkline.importers.inspect.manifests import build_manifest_keys
 from forkline.importers.inspect.trials import LogTrials, get_task_id
+from forkline.records.record_layout import DEFAULT_METRIC
 
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
 _MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags
@@ -49,7 +50,8 @@ def _describe_message(message: ChatMessage) -> list[object]:
     return [message.role, message.text, media]
 
 
-def _describe_question(sample: EvalSample) -> dict[str, object]:
+def describe_question(sample: EvalSample) -> dict[str, object]:
+    """Return the content that identifies `sample`."""
     messages: list[list[object]] = [["user", sample.input, []]]
     if not isinstance(sample.input, str):
         messages = [_describe_message(message) for message in sample.input]
@@ -69,7 +71,7 @@ def _identify_samples(
     so an integer may name another question after a shuffle or in another shard. It is used only
     where the content does not identify the sample.
     """
-    questions = {name: _describe_question(sample) for name, sample in samples.items()}
+    questions = {name: describe_question(sample) for name, sample in samples.items()}
     hashes = {name: hash_content(question) for name, question in questions.items()}
     hash_counts = Counter(hashes.values())
     identities = {}
@@ -193,6 +195,10 @@ def _declare_executions(
         imported.executions = {}
 
 
+def _name_planned_samples(log: EvalLog) -> dict[str, str]:
+    return {str(item): f"{log.eval.task}/{item}" for item in log.eval.dataset.sample_ids or ()}
+
+
 def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> None:
     """Fill in the scores and tags of `imported`."""
     if not log.samples:
@@ -208,8 +214,7 @@ def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) ->
         _add_scores(imported, log, options, test_ids)
     else:
         imported.offered_metrics = list_declared_metrics(log)
-    planned_ids = log.eval.dataset.sample_ids if options.test_id == "name" else None
-    planned_names = {str(item): f"{log.eval.task}/{item}" for item in planned_ids or ()}
+    planned_names = _name_planned_samples(log) if options.test_id == "name" else {}
     _declare_executions(imported, log, options, planned_names | test_ids)
     imported.tag_fields = TagFields(
         {name: {"task": log.eval.task} for name in planned_names.values()}
@@ -230,10 +235,13 @@ def import_log(
     source: Path | IO[bytes], log_format: Literal["eval", "json"], options: ImportOptions
 ) -> ImportedLog:
     """Return the scores of one log. Each sample is one test, whatever its epoch count."""
-    log = _read_log(source, log_format)
+    return convert_log(_read_log(source, log_format), options)
+
+
+def _convert_header(log: EvalLog, options: ImportOptions) -> ImportedLog:
     task_id, sample_count = get_task_id(log), len(log.samples or ())
-    is_success, planned_count = log.status == "success", _count_planned_samples(log)
-    imported = ImportedLog(
+    is_success = log.status == "success"
+    return ImportedLog(
         worker_id=options.worker_id or f"{log.eval.task}/{task_id}",
         is_worker_named=options.worker_id is not None,
         kind="Inspect AI log",
@@ -252,6 +260,22 @@ def import_log(
             frozenset(entry.log for entry in (log.eval.shards.ledger if log.eval.shards else ())),
         ),
     )
+
+
+def convert_plan(header: EvalLog, options: ImportOptions) -> ImportedLog:
+    """Return a null for each planned epoch of a task. Its tests are identified by name."""
+    imported, names = _convert_header(header, options), _name_planned_samples(header)
+    imported.metric, imported.scores = DEFAULT_METRIC, {DEFAULT_METRIC: {}}
+    _declare_executions(imported, header, options, names)
+    fields = {name: {"task": header.eval.task} for name in names.values()}
+    imported.tag_fields = TagFields(fields, {"task"})
+    return imported
+
+
+def convert_log(log: EvalLog, options: ImportOptions) -> ImportedLog:
+    """Return the scores of a log that has been read."""
+    imported, sample_count = _convert_header(log, options), len(log.samples or ())
+    is_success, planned_count = log.status == "success", _count_planned_samples(log)
     if not is_success or sample_count < planned_count:
         imported.gaps.append(
             f"the log has status {log.status!r} and {sample_count:,} of {planned_count:,} samples"

@@ -201,7 +201,7 @@ class LogScores:
         if not parameters:  # A failed log has only the definitions.
             definitions = self._log.eval.model_dump(include={"scorers", "metrics"})
             parameters = [definitions["metrics"] or definitions["scorers"]]
-        keys = set(_find_cluster_keys(parameters))
+        keys = set(find_cluster_keys(parameters))
         if len(keys) > 1:
             return self._options.cluster_by or select_choice("cluster_by", None, keys)
         return next(iter(keys), None)
@@ -437,14 +437,14 @@ def _get_function_name(metric: EvalMetric) -> str:
     return str(inner or metric.group or metric.name)
 
 
-def _find_cluster_keys(value: object) -> Iterator[str]:
+def find_cluster_keys(value: object) -> Iterator[str]:
     """Yield each `cluster` argument in nested metric definitions or parameters."""
     if isinstance(value, Mapping):
         if isinstance(key := value.get("cluster"), str):
             yield key
         value = list(value.values())
     for item in value if isinstance(value, list) else ():
-        yield from _find_cluster_keys(item)
+        yield from find_cluster_keys(item)
 
 
 def _format_sample(sample: EvalSample) -> str:

@@ -1,0 +1,105 @@
+"""The records of an Inspect AI task that has no finished log yet.
+
+They have the worker, trials and test IDs of its log, and higher retries. So a sample's score
+replaces the null of the plan, and the log replaces both.
+"""
+
+from collections import defaultdict
+from dataclasses import replace
+
+from inspect_ai.log import EvalLog, EvalSample
+
+from forkline.importers.import_description import AbsentLog
+from forkline.importers.import_options import ImportOptions
+from forkline.importers.imported_log import ImportedLog, hash_content
+from forkline.importers.inspect.log_reader import convert_log, convert_plan, describe_question
+from forkline.importers.inspect.log_scores import find_cluster_keys
+from forkline.importers.log_records import encode_logs
+from forkline.importers.tag_selection import assign_tags
+from forkline.records.record_limits import MAX_RETRY
+
+_RETRY_OFFSET = MAX_RETRY // 2  # above the creation time of any log, in milliseconds
+
+
+class RunningTask:
+    """Converts the plan and the finished samples of the task that has the log `header`."""
+
+    def __init__(self, header: EvalLog) -> None:
+        self.header = header
+        headline, reducers = header.eval.headline_metric, header.eval.config.epochs_reducer
+        self._reducer = (headline and headline.reducer) or (reducers or ["mean"])[0]
+        self._selected_score: tuple[str | None, str | None] = None, None  # scorer and key
+        self._pending_epochs: dict[str, list[EvalSample]] = defaultdict(list)  # by sample ID
+
+    @property
+    def cluster_by(self) -> str | None:
+        """The metadata key by which the task's metrics cluster, if there is exactly one."""
+        definitions = self.header.eval.model_dump(include={"scorers", "metrics"})
+        keys = set(find_cluster_keys(definitions["metrics"] or definitions["scorers"]))
+        return keys.pop() if len(keys) == 1 else None
+
+    def select_options(self, options: ImportOptions) -> ImportOptions:
+        """Return `options` with a choice wherever the task offers several scores.
+
+        Every metric is stored, so the choice of a scorer selects no headline for the run.
+        """
+        scorer, key = (None, None) if options.metric else self._selected_score
+        return replace(options, test_id="name", reducer=self._reducer, scorer=scorer, score_key=key)
+
+    def encode_plan(self, options: ImportOptions) -> list[bytes]:
+        """Return a null for each planned epoch. Gates refuse their run until it has the log."""
+        imported = convert_plan(self.header, options := self.select_options(options))
+        imported.absent_logs = [AbsentLog(self.header.eval.task, (imported.manifest_keys[0],))]
+        return _encode_provisional_log(imported, options)
+
+    def encode_sample(self, sample: EvalSample, options: ImportOptions) -> list[bytes]:
+        """Return the record of `sample`, or none if it has no score or its reducer needs more."""
+        if self._selected_score[0] is None and not self.header.eval.headline_metric:
+            for scorer, score in list((sample.scores or {}).items())[:1]:
+                keys = score.value if isinstance(score.value, dict) else ()
+                self._selected_score = scorer, next(iter(keys), None)
+        epochs = self._pending_epochs[name := str(sample.id)]
+        epochs.append(sample)
+        if self._reducer != "mean" and len(epochs) < (self.header.eval.config.epochs or 1):
+            return []
+        epochs = sorted(self._pending_epochs.pop(name), key=lambda item: item.epoch)
+        if not any(item.scores for item in epochs):
+            return []
+        options = self.select_options(options)
+        dataset = self.header.eval.dataset.model_copy(update={"sample_ids": [sample.id]})
+        specification = self.header.eval.model_copy(update={"dataset": dataset})
+        log = self.header.model_copy(update={"eval": specification, "samples": epochs})
+        if (imported := convert_log(log, options)).error:
+            raise imported.error
+        _remove_unfinished_epochs(imported)
+        # Shards may number their samples alike, and a gate must find that their content differs.
+        imported.content_hashes = dict.fromkeys(
+            imported.executions, hash_content(describe_question(sample))
+        )
+        has_scores = any(imported.executions.values())
+        return _encode_provisional_log(imported, options) if has_scores else []
+
+
+def _remove_unfinished_epochs(imported: ImportedLog) -> None:
+    for test_id, executions in imported.executions.items():
+        indexes = [index for index, item in enumerate(executions) if item.retry < MAX_RETRY]
+        executions[:] = [
+            executions[index]._replace(retry=executions[index].retry + _RETRY_OFFSET)
+            for index in indexes
+        ]
+        for scores in imported.scores.values():
+            if test_id in scores:
+                scores[test_id] = [scores[test_id][index] for index in indexes]
+
+
+def _encode_provisional_log(imported: ImportedLog, options: ImportOptions) -> list[bytes]:
+    """Only the whole log shows which other fields are tags, and what the task lacks."""
+    assign_tags([imported])
+    required_names = imported.tag_fields.required_names
+    imported.tags = {
+        test_id: {name: value for name, value in tags.items() if name in required_names}
+        for test_id, tags in imported.tags.items()
+    }
+    imported.omitted_tags, imported.gaps, imported.manifest_keys = (), [], []
+    imported.metadata = {"model": imported.model}
+    return list(encode_logs([imported], options))

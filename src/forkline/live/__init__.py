@@ -1,0 +1,1 @@
+"""Reporting from an evaluation harness while it runs."""

@@ -1,0 +1,56 @@
+"""The entry point that Inspect AI loads. It does nothing without `FORKLINE_RUN`."""
+
+import logging
+import os
+import shlex
+from typing import TYPE_CHECKING
+
+import anyio.to_thread
+from inspect_ai.hooks import Hooks, RunEnd, SampleEnd, TaskEnd, TaskStart, hooks
+from inspect_ai.log import EvalLog
+
+if TYPE_CHECKING:
+    from forkline.live.inspect_reporter import InspectReporter
+
+logger = logging.getLogger(__name__)
+
+
+@hooks(name="report", description="Reports each sample to the run FORKLINE_RUN")
+class ForklineHooks(Hooks):
+    """Passes the events of Inspect AI to an `InspectReporter`."""
+
+    def __init__(self) -> None:
+        self._reporters: dict[tuple[str, str], InspectReporter] = {}  # by URLs and run ID
+
+    def enabled(self) -> bool:
+        return bool(os.environ.get("FORKLINE_URL") and os.environ.get("FORKLINE_RUN"))
+
+    def needs_full_sample(self) -> bool:
+        return False
+
+    def _get_reporter(self) -> "InspectReporter":
+        from forkline.live.inspect_reporter import InspectReporter
+
+        key = os.environ["FORKLINE_URL"], os.environ["FORKLINE_RUN"]
+        if key not in self._reporters:
+            self._reporters[key] = InspectReporter(*key)
+        return self._reporters[key]
+
+    async def on_task_start(self, data: TaskStart) -> None:
+        self._get_reporter().start_task(EvalLog(eval=data.spec, plan=data.plan))
+
+    async def on_sample_end(self, data: SampleEnd) -> None:
+        self._get_reporter().add_sample(data.eval_id, data.sample)
+
+    async def on_task_end(self, data: TaskEnd) -> None:
+        # The log of a failed task would mark the run as partial, even after a retry succeeds.
+        if data.log.status == "success":
+            self._get_reporter().add_log(data.eval_id, data.log.location)
+
+    async def on_run_end(self, data: RunEnd) -> None:
+        if not await anyio.to_thread.run_sync(self._get_reporter().wait_until_sent):
+            logger.warning(
+                "Forkline has not stored all scores; complete the run with "
+                "`forkline runs submit %s LOG_DIRECTORY --create --test-id name`",
+                shlex.quote(os.environ["FORKLINE_RUN"]),
+            )

@@ -1,0 +1,176 @@
+"""A run that Inspect AI reports to while it evaluates has the result of the logs."""
+
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import inspect_ai
+import pytest
+from inspect_ai import Epochs
+from inspect_ai.scorer import accuracy, mean, scorer, stderr
+
+import forkline
+import forkline.live.inspect_hook
+from forkline.cli import main
+from forkline.importers import FileSet, ImportOptions
+from forkline.live import inspect_reporter
+from tests.importers.inspect_logs import ERROR, make_sample, read_score, write_log
+
+__all__ = ["write_log"]
+
+COMPARED_FIELDS = "estimate", "interval", "metrics", "repeated_pass_rates", "filled_estimates"
+TASK_SOURCE = """
+import os, random
+import anyio
+from inspect_ai import Task, task
+from inspect_ai.dataset import Sample
+from inspect_ai.scorer import Score, accuracy, scorer
+
+@scorer(metrics=[accuracy()])
+def coin():
+    async def score(state, target):
+        while state.sample_id > 20 and "BLOCKS" in os.environ:
+            await anyio.sleep(0.1)
+        return Score(value=random.choice("CI"))
+    return score
+
+@task
+def coins():
+    return Task([Sample(f"question {n}") for n in range(30)], solver=[], scorer=coin(), epochs=2)
+"""
+
+
+@pytest.fixture
+def client(cluster, run_id, monkeypatch):
+    monkeypatch.setenv("FORKLINE_URL", ",".join(cluster.urls))
+    monkeypatch.setenv("FORKLINE_RUN", run_id)
+    with forkline.Client(cluster.urls) as client:
+        yield client
+
+
+@scorer(metrics=[accuracy(), stderr(cluster="topic")])
+def clustered():
+    return read_score
+
+
+@scorer(metrics={"*": [mean()]})
+def keyed():
+    async def score(state, target):
+        return await read_score(state, target)
+
+    return score
+
+
+def draw_samples(values="CI", prefix="question", epoch_count=3):
+    rng = random.Random(prefix)
+    return [
+        make_sample(rng.choices(values, k=epoch_count), f"{prefix} {n}", topic=f"topic-{n % 6}")
+        for n in range(24)
+    ]
+
+
+def run_command(*arguments):
+    with pytest.raises(SystemExit) as raised:
+        main([*map(str, arguments), "--url", os.environ["FORKLINE_URL"]])
+    return raised.value.code or 0
+
+
+def assert_result_of_logs(result, locations, **options):
+    with FileSet(locations, ImportOptions(**options), on_notice=print) as files:
+        expected = forkline.pool(files.iterate_records(), **files.get_pooling_arguments())
+    for name in COMPARED_FIELDS:
+        assert getattr(result, name) == getattr(expected, name), name
+
+
+@pytest.mark.parametrize(
+    ("values", "task_options"),
+    [
+        ("CI", {"epochs": 3}),
+        (["C", "C", "I", ERROR], {"epochs": 3, "fail_on_error": False}),
+        ("CI", {"epochs": Epochs(3, "max")}),
+        ("CI", {"epochs": 3, "scorer": clustered()}),
+        ("CI", {"log_format": "json"}),
+    ],
+)
+def test_run_has_the_result_of_the_log(client, run_id, write_log, values, task_options):
+    log = write_log(draw_samples(values), **task_options)
+    assert client.get_result(run_id).record_count > 24
+    assert_result_of_logs(client.get_result(run_id), [log.location])
+    assert run_command("runs", "submit", run_id, log.location, "--seal") == 0
+    assert_result_of_logs(client.get_result(run_id), [log.location])
+    assert run_command("check", run_id, "--at-least", 0.05) == 0
+    assert run_command("compare", run_id, log.location, "--at-least", -0.9) == 0
+
+
+def test_every_key_of_a_score_is_reported(client, run_id, write_log):
+    values = [{"correct": correct, "polite": polite} for correct in (0, 1) for polite in (0, 1)]
+    log = write_log(draw_samples(values), scorer=keyed(), epochs=3)
+    result = client.get_result(run_id, metric="polite")
+    assert_result_of_logs(result, [log.location], metric="polite")
+
+
+def test_shards_report_to_one_run(client, run_id, write_log):
+    logs = [
+        write_log(draw_samples(), epochs=3, eval_options={"limit": limit})
+        for limit in [(0, 10), (10, 24)]
+    ]
+    assert_result_of_logs(client.seal(run_id), [log.location for log in logs])
+
+
+def test_gate_refuses_shards_that_number_different_samples_alike(client, run_id, write_log):
+    for prefix in "ab":
+        write_log(draw_samples(prefix=prefix))
+    client.seal(run_id)
+    with pytest.raises(forkline.ConflictError, match="different content"):
+        client.evaluate_gate(run_id, at_least=0.05)
+
+
+def test_second_model_is_not_reported(client, run_id, write_log):
+    log = write_log(draw_samples())
+    write_log(draw_samples("C"), model="mockllm/other")
+    assert_result_of_logs(client.seal(run_id), [log.location])
+
+
+def test_gate_refuses_the_run_of_a_failed_task(client, run_id, write_log):
+    samples = [*draw_samples("C"), make_sample([ERROR], "last")]
+    assert write_log(samples, eval_options={"max_samples": 1}).status == "error"
+    assert client.seal(run_id).missing_scores.count == 1
+    with pytest.raises(forkline.RunIncompleteError, match="lacks the logs of task"):
+        client.evaluate_gate(run_id, at_least=0.05)
+
+
+def test_outage_does_not_fail_the_evaluation(client, run_id, write_log, monkeypatch):
+    monkeypatch.setattr(inspect_reporter, "REQUEST_TIMEOUT_SECONDS", 0.3)
+    with socket.create_server(("127.0.0.1", 0)) as silent, monkeypatch.context() as patch:
+        patch.setenv("FORKLINE_URL", f"http://127.0.0.1:{silent.getsockname()[1]}")
+        log = write_log(draw_samples(), epochs=3)
+    assert log.status == "success"
+    assert run_command("runs", "submit", run_id, log.location, "--create", "--seal") == 0
+    assert_result_of_logs(client.get_result(run_id), [log.location])
+
+
+def test_retry_of_a_killed_process_completes_the_run(
+    client, run_id, write_log, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "coins.py").write_text(TASK_SOURCE)
+    client.create_run(run_id)
+    command = "eval coins.py --model mockllm/model --display none --max-samples 60 --log-buffer 25"
+    process = subprocess.Popen(
+        [sys.executable, "-m", "inspect_ai", *command.split()], env=os.environ | {"BLOCKS": "1"}
+    )
+    try:
+        while not (missing := client.get_result(run_id).missing_scores) or missing.count > 20:
+            assert process.poll() is None
+            time.sleep(0.1)
+    finally:
+        process.send_signal(signal.SIGKILL)
+        process.wait()
+    assert missing.test_count == 10
+    [log] = inspect_ai.eval_retry(str(next(tmp_path.glob("logs/*.eval"))), display="none")
+    assert_result_of_logs(client.seal(run_id), [log.location])
+    assert client.evaluate_gate(run_id, at_least=0.05).decision == "pass"
