@@ -184,3 +184,12 @@ def test_other_metric_with_missing_scores_has_no_winner():
     metrics = forkline.compare(build_records(a), build_records(b)).metrics
     assert metrics["other"].interval.lower > 0
     assert (metrics["score"].verdict, metrics["other"].verdict) == ("a_higher", "inconclusive")
+
+
+def test_excluded_retry_does_not_lower_the_expected_workers(run_on_cluster, client, run_id):
+    records = [{"worker_id": f"w{n}", "trial": "0", "scores": {f"t{n}": 1}} for n in range(8)]
+    retry = records[0] | {"worker_id": "speculative", "retry": 1}
+    create_run(client, run_id, [*records, retry], expected_workers=10)
+    exclusions = "--exclude-worker=speculative", "--exclude-worker=w7", "--allow-incomplete"
+    run_on_cluster("runs", "amend", run_id, f"{run_id}-amended", *exclusions)
+    assert client.get_run(f"{run_id}-amended").expected_workers == 9

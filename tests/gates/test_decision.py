@@ -352,3 +352,40 @@ def test_missing_shard_may_be_a_whole_stratum():
     weights = {"suite-0": 1.0, "suite-1": 1.0}
     gate = build_gate([records], [1], stratum_weights=weights, **arguments)
     assert evaluate_gate(*gate).decision == "pass"
+
+
+def build_trials(prefix, count, scores):
+    return [{"worker_id": f"{prefix}{n}", "trial": str(n), "scores": scores} for n in range(count)]
+
+
+def create_planned_baseline(client, run_id):
+    records = build_trials("old", 3, BASELINE)
+    roster = [entry | {"trial": str(n)} for n, entry in enumerate(build_roster(records))]
+    return create_run(client, f"{run_id}-baseline", records, roster=roster).run_id
+
+
+def test_roster_of_the_baseline_does_not_bound_further_records(client, run_id):
+    baseline_id = create_planned_baseline(client, run_id)
+    create_run(client, run_id, build_trials("new", 3, BETTER), is_sealed=False)
+    with pytest.raises(forkline.RunIncompleteError, match="is open, and has no expected workers"):
+        client.evaluate_gate(run_id, baseline_id, at_least=0)
+    client.seal(run_id)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit_many(run_id, build_trials("late", 9, WORSE)[3:])
+    with pytest.raises(forkline.RunIncompleteError, match="omits late records"):
+        client.evaluate_gate(run_id, baseline_id, at_least=0)
+
+
+def test_absent_workers_of_the_baseline_are_not_those_of_the_candidate(client, run_id):
+    baseline_id = create_planned_baseline(client, run_id)
+    create_run(client, run_id, build_trials("new", 3, BETTER), expected_workers=5)
+    [part] = client.evaluate_gate(run_id, baseline_id, at_least=0).missing.parts
+    assert part.description.endswith("lacks 2 of 5 workers")
+
+
+def test_open_run_is_pending_after_the_first_record_of_every_worker(client, run_id):
+    create_run(client, run_id, build_records(BETTER, 1), is_sealed=False, expected_workers=1)
+    gate = {"at_least": 0.1, "expected_tests": len(BETTER) + 50, "missing_score": "random"}
+    with pytest.raises(forkline.RunIncompleteError, match="no known range"):
+        client.evaluate_gate(run_id, **gate)
+    assert client.evaluate_gate(run_id, score_range=(0, 1), **gate).missing.parts

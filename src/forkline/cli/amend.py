@@ -33,6 +33,7 @@ MAX_NAMED_WORKERS = 10
 
 class _WorkerField(msgspec.Struct):
     worker_id: str
+    retry: int = 0
     metadata: dict[str, object] = {}
 
 
@@ -67,7 +68,7 @@ class Amendment:
         if self._excluded_workers:
             self._check_exclusions()
         expected_count = source.expected_workers
-        expected_workers = expected_count and max(1, expected_count - len(self._excluded_workers))
+        expected_workers = expected_count and max(1, expected_count - self._count_excluded_jobs())
         roster = self._build_roster() if source.roster_digest else None
         client.create_run(
             new_run_id,
@@ -92,6 +93,17 @@ class Amendment:
                 f"run {new_run_id!r} holds records that are not from this amendment"
             )
         return result
+
+    def _count_excluded_jobs(self) -> int:
+        """Count the excluded workers, without those that may only have retried another's job."""
+        excluded = self._excluded_workers
+        if self._source.roster_digest or not excluded:
+            return len(excluded)
+        if not (retry_count := self._client.get_survey(self._source.run_id).retry_worker_count):
+            return len(excluded)
+        records = map(_WORKER_DECODER.decode, self._iterate_lines())
+        retrying = excluded - {record.worker_id for record in records if not record.retry}
+        return len(excluded) - min(retry_count, len(retrying))
 
     def _build_roster(self) -> "Roster | None":
         """Return the source's roster without the excluded workers, unless nothing remains."""

@@ -146,7 +146,7 @@ def bound_null_shares(imputed: Sequence[FilledEstimate], evidence: GateEvidence)
 
 
 def _find_random_sides(
-    evidence: GateEvidence, missing_shares: Sequence[float]
+    evidence: GateEvidence, missing_shares: Sequence[float], pending_sides: Sequence[int]
 ) -> tuple[set[int | None], list[str]]:
     """Return the sides whose missing scores count as random, and why any other one's do not.
 
@@ -157,7 +157,7 @@ def _find_random_sides(
         options = evidence.options.select_side(side)
         if options.get_missing_score(get_metric(evidence)) != "random":
             continue
-        if evidence.is_pending(side):  # Failures often take longest.
+        if side in pending_sides:  # Failures often take longest.
             notes.append(f"{run.name} is open, so its missing scores do not count as random")
         elif share > options.get_max_missing_share() + 1e-12:
             notes.append(
@@ -185,7 +185,14 @@ def _cover_missing_scores(
         1 - (1 - _bound_null_share(evidence, options, side)) * (1 - share)
         for side, share in enumerate(counted_shares)
     ]
-    random_sides, notes = _find_random_sides(evidence, missing_shares)
+    # Every worker of an open run may have sent a record, and still owe further ones.
+    pending_sides = [
+        side
+        for side in range(len(results))
+        if evidence.get_completeness(side).is_open
+        if evidence.is_pending(side) or any(part.side in (side, None) for part in parts)
+    ]
+    random_sides, notes = _find_random_sides(evidence, missing_shares, pending_sides)
     parts = merge_common_tests([part for part in parts if part.side not in random_sides])
     shares = [
         _describe_null_scores(evidence, side)
@@ -194,8 +201,7 @@ def _cover_missing_scores(
         # The nulls of an open run include the pending cells of its roster, which nothing waives.
         if not options.allow_incomplete or (evidence.is_pending(side) and result.missing_cell_count)
     ]
-    pending_sides = list(filter(evidence.is_pending, range(len(results))))
-    is_sequential = options.assume_random_order and bool(pending_sides)
+    is_sequential = options.assume_random_order and any(map(evidence.is_pending, pending_sides))
     if pending_sides and not (
         is_sequential or evidence.options.get_score_range(get_metric(evidence))
     ):

@@ -18,6 +18,8 @@ class Completeness(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     expected_workers: int | None = None
     missing_worker_count: int = 0
     missing_cell_count: int | None = None  # None unless a roster lists tests
+    # The run expects nothing itself. The three fields above may be from its baseline's roster.
+    lacks_own_size: bool = False
     has_late_records: bool = False
     lost_disks: tuple[str, ...] = ()
     # The value of GAP_LABEL: "" without that label, and None if the labels could not be read.
@@ -34,6 +36,7 @@ class Completeness(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
             expected_workers=run.expected_workers,
             missing_worker_count=run.missing_worker_count or 0,
             missing_cell_count=(run.missing_cell_count or 0) if run.planned_entry_count else None,
+            lacks_own_size=not (run.expected_workers or run.planned_entry_count),
             has_late_records=run.has_late_records,
             lost_disks=tuple(run.lost_disks),
             partial_label=run.labels.get(GAP_LABEL, ""),
@@ -74,7 +77,8 @@ class Completeness(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     @property
     def has_known_size(self) -> bool:
         """Whether the run says what it expects, by a number of workers or by a roster."""
-        return (self.expected_workers, self.missing_cell_count) != (None, None)
+        sizes = self.expected_workers, self.missing_cell_count
+        return not self.lacks_own_size and sizes != (None, None)
 
     def check_bounded(self, allow_incomplete: bool) -> None:
         """Raise `RunIncompleteError` if the amount that is absent has no bound.

@@ -54,7 +54,10 @@ def keep_own_workers(result: Result, own: Result) -> Result:
     missing_count = own.missing_worker_count
     if missing_count is None:
         missing_count = max(0, own.expected_workers - own.worker_count)
-    planned_count = min(missing_count, result.planned_missing_worker_count)
+    # The roster's absent workers are the candidate's only if it names the reported ones too.
+    named_count = (result.expected_workers or 0) - (result.missing_worker_count or 0)
+    has_same_names = named_count >= own.expected_workers - missing_count
+    planned_count = min(missing_count, result.planned_missing_worker_count) * has_same_names
     return replace(
         result,
         expected_workers=own.expected_workers,

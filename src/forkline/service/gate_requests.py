@@ -90,6 +90,7 @@ async def _read_completeness(lifecycle: Lifecycle, run: Run) -> Completeness:
             return Completeness(run_id=run.run_id, partial_label=None)
     return Completeness(
         run_id=run.run_id,
+        lacks_own_size=not (run.config.expected_workers or run.config.planned_entry_count),
         has_late_records=await has_late_records(lifecycle, run),
         lost_disks=tuple(lifecycle.runs.homes.list_lost_disks([run])[0]),
         partial_label=run.labels.get(GAP_LABEL, ""),
