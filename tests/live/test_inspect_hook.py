@@ -163,9 +163,11 @@ def test_retry_of_a_killed_process_completes_the_run(
     process = subprocess.Popen(
         [sys.executable, "-m", "inspect_ai", *command.split()], env=os.environ | {"BLOCKS": "1"}
     )
+    deadline = time.monotonic() + 120
     try:
         while not (missing := client.get_result(run_id).missing_scores) or missing.count > 20:
             assert process.poll() is None
+            assert time.monotonic() < deadline
             time.sleep(0.1)
     finally:
         process.send_signal(signal.SIGKILL)

@@ -299,6 +299,7 @@ class ImportedRecords:
         absent_logs = (log for log in self._absent_logs if self._manifest_keys.isdisjoint(log.keys))
         if names := sorted({log.task for log in absent_logs}):
             gaps.append(
-                f"{self._name} lacks the logs of {format_names(names)}, which a manifest lists"
+                f"{self._name} lacks the logs of {format_names(names)}, which a manifest lists or "
+                "an unfinished evaluation has announced"
             )
         return gaps

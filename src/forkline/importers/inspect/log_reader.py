@@ -24,7 +24,6 @@ from forkline.importers.inspect.log_scores import LogScores, list_declared_metri
 from forkline.importers.inspect.log_settings import get_scoring, get_seeds, get_settings
 from forkline.importers.inspect.manifests import build_manifest_keys
 from forkline.importers.inspect.trials import LogTrials, get_task_id
-from forkline.records.record_layout import DEFAULT_METRIC
 
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
 _MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags
@@ -262,10 +261,10 @@ def _convert_header(log: EvalLog, options: ImportOptions) -> ImportedLog:
     )
 
 
-def convert_plan(header: EvalLog, options: ImportOptions) -> ImportedLog:
+def convert_plan(header: EvalLog, metrics: list[str], options: ImportOptions) -> ImportedLog:
     """Return a null for each planned epoch of a task. Its tests are identified by name."""
     imported, names = _convert_header(header, options), _name_planned_samples(header)
-    imported.metric, imported.scores = DEFAULT_METRIC, {DEFAULT_METRIC: {}}
+    imported.metric, imported.scores = metrics[0], {metric: {} for metric in metrics}
     _declare_executions(imported, header, options, names)
     fields = {name: {"task": header.eval.task} for name in names.values()}
     imported.tag_fields = TagFields(fields, {"task"})

@@ -5,6 +5,7 @@ replaces the null of the plan, and the log replaces both.
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import replace
 
 from inspect_ai.log import EvalLog, EvalSample
@@ -13,7 +14,7 @@ from forkline.importers.import_description import AbsentLog
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import ImportedLog, hash_content
 from forkline.importers.inspect.log_reader import convert_log, convert_plan, describe_question
-from forkline.importers.inspect.log_scores import find_cluster_keys
+from forkline.importers.inspect.log_scores import find_cluster_keys, list_declared_metrics
 from forkline.importers.log_records import encode_logs
 from forkline.importers.tag_selection import assign_tags
 from forkline.records.record_limits import MAX_RETRY
@@ -25,7 +26,7 @@ class RunningTask:
     """Converts the plan and the finished samples of the task that has the log `header`."""
 
     def __init__(self, header: EvalLog) -> None:
-        self.header = header
+        self.header, self._is_planned = header, False
         headline, reducers = header.eval.headline_metric, header.eval.config.epochs_reducer
         self._reducer = (headline and headline.reducer) or (reducers or ["mean"])[0]
         self._selected_score: tuple[str | None, str | None] = None, None  # scorer and key
@@ -46,9 +47,18 @@ class RunningTask:
         scorer, key = (None, None) if options.metric else self._selected_score
         return replace(options, test_id="name", reducer=self._reducer, scorer=scorer, score_key=key)
 
-    def encode_plan(self, options: ImportOptions) -> list[bytes]:
-        """Return a null for each planned epoch. Gates refuse their run until it has the log."""
-        imported = convert_plan(self.header, options := self.select_options(options))
+    def encode_plan(
+        self, options: ImportOptions, scored_metrics: Iterable[str] = ()
+    ) -> list[bytes]:
+        """Return a null for each planned epoch. Gates refuse their run until it has the log.
+
+        A null names its metric, so only the first call that knows the metrics returns records.
+        """
+        metrics = list(scored_metrics) or list_declared_metrics(self.header)
+        if self._is_planned or not metrics:
+            return []
+        self._is_planned, options = True, self.select_options(options)
+        imported = convert_plan(self.header, metrics, options)
         imported.absent_logs = [AbsentLog(self.header.eval.task, (imported.manifest_keys[0],))]
         return _encode_provisional_log(imported, options)
 
@@ -76,8 +86,9 @@ class RunningTask:
         imported.content_hashes = dict.fromkeys(
             imported.executions, hash_content(describe_question(sample))
         )
+        records = self.encode_plan(options, imported.scores)
         has_scores = any(imported.executions.values())
-        return _encode_provisional_log(imported, options) if has_scores else []
+        return records + (_encode_provisional_log(imported, options) if has_scores else [])
 
 
 def _remove_unfinished_epochs(imported: ImportedLog) -> None:
