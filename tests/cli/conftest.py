@@ -34,6 +34,7 @@ def run_command(capsys, monkeypatch, tmp_path) -> Callable[..., Outcome]:
 
     def run(*arguments: object, exit_code: int = 0, stdin: bytes = b"") -> Outcome:
         monkeypatch.setattr("sys.stdin", io.TextIOWrapper(io.BytesIO(stdin)))
+        capsys.readouterr()  # Inspect AI lists its hooks when it writes its first log.
         with pytest.raises(SystemExit) as raised:
             main([str(argument) for argument in arguments])
         outcome = Outcome(*capsys.readouterr())

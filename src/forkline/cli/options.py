@@ -382,6 +382,7 @@ class ImportSelection:
             for name in ("metric", "cluster_by", "stratify_by", "weight_by", "where")
         }
         fields["has_planned_repeats"] = arguments.get("repeats") == "planned"
+        fields["has_missing_score"] = arguments.get("missing_score") is not None
         if fields["cluster_by"] == NO_CLUSTERS:
             del fields["cluster_by"]
         given = {name: value for name, value in fields.items() if value is not None}

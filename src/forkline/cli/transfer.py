@@ -170,7 +170,7 @@ def _check_selection(source: "FileSource", options: "ImportOptions") -> None:
     for name, value in options.where.items():
         logs = source.files.logs
         values = {log.tags.get(key, {}).get(name) for log in logs for key in log.selected_scores}
-        if source.files.kinds != {"table"} or len(values) > 1:
+        if not source.files.kinds <= {"table", "agent harness result"} or len(values) > 1:
             raise InvalidRequestError(
                 f"--where {name}={value} selects no model or run of a table; submit all tests, "
                 "and pass that option to `check` or `compare`"

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from forkline.errors import InvalidRecordError
+from forkline.importers.agents.harnesses import find_job_reader, list_json_keys
 from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.file_reader import is_inspect_json
 from forkline.importers.import_options import format_names
@@ -17,13 +18,25 @@ DATA_SUFFIXES = (
     *(".json", ".jsonl", ".ndjson", ".archive", ".eval"),
     *(".csv", ".tsv", ".parquet", ".xlsx", ".ods"),
 )
+_JOB_FILE_NAMES = "result.json", "results.json"
 _DATE = r"\d{4}-\d\d-\d\dT"
 # What Inspect AI and lm-evaluation-harness name their logs, and the files beside them.
 _LOG_NAME = re.compile(rf"(.*\.eval|{_DATE}.*\.json|samples_.*\.jsonl)(\.gz)?")
 _SIDECAR_NAME = re.compile(rf"(logs|listing|eval-set|results.*|.*_{_DATE}.*)\.json(\.gz)?")
 
 
+def _is_harness_result(path: Path) -> bool:
+    if path.suffix != ".json" or not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return find_job_reader(list_json_keys(file.read(CHUNK_SIZE))) is not None
+
+
 def _iterate_data_files(directory: Path) -> Iterator[Path]:
+    """The other files in the directory of an agent harness's job are its trials and artifacts."""
+    if any(_is_harness_result(directory / name) for name in _JOB_FILE_NAMES):
+        yield from filter(_is_harness_result, sorted(directory.glob("[!.]*")))
+        return
     for name in sorted(os.listdir(directory)):
         path = directory / name
         if name.startswith((".", "~$")):  # checkpoints, buffers and lock files
@@ -74,6 +87,7 @@ def expand_directory(path: str | Path) -> list[str | Path]:
         item
         for item in paths
         if not (_LOG_NAME.fullmatch(item.name) or _SIDECAR_NAME.fullmatch(item.name))
+        or _is_harness_result(item)
     ]
     if logs and others:
         raise InvalidRecordError(

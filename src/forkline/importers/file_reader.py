@@ -10,9 +10,11 @@ from collections.abc import Iterator
 from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import IO, BinaryIO, Literal, cast
+from typing import IO, BinaryIO, Literal, TypeAlias, cast
 
 from forkline.errors import InvalidRecordError
+from forkline.importers.agents.agent_job import convert_jobs
+from forkline.importers.agents.harnesses import find_job_reader, list_json_keys
 from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import ImportedLog
@@ -25,10 +27,13 @@ from forkline.importers.tables.cells import (
     read_text_table,
 )
 from forkline.importers.tables.columns import count_known_columns
+from forkline.importers.tables.json_tables import read_json_table
 from forkline.records import record_files
 from forkline.records.formats.partial_format import PARTIAL_MAGIC
 from forkline.records.record_layout import ARCHIVE_MAGIC
 from forkline.records.validation import FIELDS
+
+FileContent: TypeAlias = list[ImportedLog] | Table | Iterator[bytes]
 
 JSON_SUFFIXES = (".json", ".jsonl", ".ndjson")
 TEXT_TABLE_SUFFIXES = (".csv", ".tsv")
@@ -37,6 +42,7 @@ _GZIP_MAGIC = b"\x1f\x8b"
 _ZIP_MAGIC = b"PK\x03\x04"
 _SPREADSHEET_MEMBER = re.compile(rb"\[Content_Types\]\.xml|xl/work|opendocument\.spreadsheet")
 _FIRST_KEY = re.compile(rb'\s*(?:\[\s*)?\{\s*"([\w-]+)"')
+_RECORD_KEYS = frozenset(("estimate", "precision", "evidence", "scores"))
 _INSPECT_FIELD = re.compile(rb"version|status|eval|plan|results|stats|error|samples|reductions")
 _INSPECT_KEY = re.compile(rb'"eval"\s*:\s*\{')
 _LM_EVAL_KEY = re.compile(rb'"doc_id"\s*:')
@@ -59,7 +65,7 @@ class ArchiveRecords(Iterator[bytes]):
 
 def _import_inspect_log(
     source: Path | IO[bytes], log_format: Literal["eval", "json"], options: ImportOptions
-) -> ImportedLog:
+) -> list[ImportedLog]:
     options.check_score_options("Inspect AI log")
     try:
         from forkline.importers.inspect.log_reader import import_log
@@ -67,7 +73,7 @@ def _import_inspect_log(
         raise InvalidRecordError(
             f"reading an Inspect AI log needs `pip install 'forkline[inspect]'` ({error})"
         ) from error
-    return import_log(source, log_format, options)
+    return [import_log(source, log_format, options)]
 
 
 def _iterate_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
@@ -91,9 +97,17 @@ def _is_text_table(head: bytes, path: Path | None) -> bool:
     return name.endswith(TEXT_TABLE_SUFFIXES) or not head.lstrip().startswith((b"{", b"["))
 
 
-def _read_text(
-    chunks: Iterator[bytes], path: Path | None, options: ImportOptions
-) -> ImportedLog | Table | Iterator[bytes]:
+def _is_json_table(keys: set[bytes], options: ImportOptions) -> bool:
+    """Return whether a first object with `keys` is no record, and names a test or a score."""
+    names = [key.decode(errors="replace") for key in keys]
+    has_result = not _RECORD_KEYS.isdisjoint(names)
+    if has_result and ("worker_id" in names or not count_known_columns(names, options)):
+        return False
+    is_row = not set(FIELDS).isdisjoint(names)  # and not an object of rows
+    return count_known_columns([x if is_row else x.removeprefix(".") for x in names], options) > 0
+
+
+def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOptions) -> FileContent:
     head = next(chunks, b"")
     chunks = chain([head], chunks)
     if _is_text_table(head, path):
@@ -110,7 +124,14 @@ def _read_text(
             )
         if _LM_EVAL_KEY.search(head):
             options.check_score_options("harness samples file")
-            return import_samples(_iterate_lines(chunks), find_task_results(path), options)
+            return [import_samples(_iterate_lines(chunks), find_task_results(path), options)]
+    keys = list_json_keys(head.lstrip().removeprefix(b"["))
+    if read_jobs := find_job_reader(keys):
+        options.check_score_options("agent harness result")
+        return convert_jobs(read_jobs(b"".join(chunks), path), options)
+    if _is_json_table(keys, options):
+        options.check_score_options("table")
+        return read_json_table(b"".join(chunks), partial(count_known_columns, options=options))
     return record_files.parse_record_chunks(chunks)
 
 
@@ -119,7 +140,7 @@ def _read_stream(
     path: Path | None,
     options: ImportOptions,
     stack: contextlib.ExitStack,
-) -> ImportedLog | Table | Iterator[bytes]:
+) -> FileContent:
     head = file.read(record_files.CHUNK_SIZE)
     if is_compressed := head.startswith(_GZIP_MAGIC):
         if file.seekable():
@@ -162,10 +183,8 @@ def get_file_name(path: str | Path) -> str:
 
 
 @contextlib.contextmanager
-def open_file(
-    path: str | Path, options: ImportOptions
-) -> Iterator[ImportedLog | Table | Iterator[bytes]]:
-    """Yield a log, a table, or a lazy iterator of another file's stored records."""
+def open_file(path: str | Path, options: ImportOptions) -> Iterator[FileContent]:
+    """Yield logs, a table, or a lazy iterator of another file's stored records."""
     file_path = None if str(path) == "-" else Path(path)
     with contextlib.ExitStack() as stack:
         file = stack.enter_context(open(file_path, "rb")) if file_path else sys.stdin.buffer

@@ -194,6 +194,8 @@ class FileSet:
                     "choose with --cluster-by"
                 )
             arguments["cluster_by"] = self._options.cluster_by or min(names)
+        if self.logs and all(log.has_planned_repeats for log in self.logs):
+            arguments |= {} if self._record_files else {"repeats": "planned"}
         fractional, unbounded = set[str](), set[str]()
         for log in self.logs:
             for metric, scores in log.scores.items():
@@ -233,7 +235,7 @@ class FileSet:
         for path, records in self._record_files:
             opened = contextlib.nullcontext(records) if records else open_file(path, self._options)
             with opened as content, name_file_in_errors(get_file_name(path)):
-                if isinstance(content, ImportedLog | Table):
+                if isinstance(content, list | Table):
                     raise InvalidRecordError("the file changed while it was read")
                 if (first_record := next(content, None)) is not None:
                     for stored in chain([first_record], content):
@@ -265,9 +267,10 @@ class FileSet:
             if isinstance(content, ArchiveRecords):
                 self.archive_paths.append(content.path)
                 is_reopenable = content.path == Path(path)
-            if isinstance(content, ImportedLog):
-                content.file_name = get_file_name(path)
-                self.logs.append(content)
+            if isinstance(content, list):
+                for log in content:
+                    log.file_name = get_file_name(path)
+                self.logs += content
             elif isinstance(content, Table):
                 table = dataclasses.replace(content, file_name=get_file_name(path))
                 with name_file_in_errors(table.file_name):

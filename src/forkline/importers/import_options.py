@@ -10,7 +10,9 @@ from forkline.records.record_layout import DEFAULT_METRIC
 
 MAX_LISTED_NAMES = 10
 
-InputKind: TypeAlias = Literal["Inspect AI log", "harness samples file", "table", "record file"]
+InputKind: TypeAlias = Literal[
+    "Inspect AI log", "harness samples file", "agent harness result", "table", "record file"
+]
 
 # These define a test's score, so an input that ignored one would hold another quantity.
 _KINDS_BY_SCORE_OPTION: dict[str, InputKind] = {
@@ -22,8 +24,9 @@ _KINDS_BY_SCORE_OPTION: dict[str, InputKind] = {
 _LOG_KINDS: tuple[InputKind, ...] = ("Inspect AI log", "harness samples file")
 _KINDS_BY_OPTION: dict[str, tuple[InputKind, ...]] = {
     **{name: (kind,) for name, kind in _KINDS_BY_SCORE_OPTION.items()},
-    **dict.fromkeys(("test_id", "ignore_reported_score"), _LOG_KINDS),
-    **dict.fromkeys(("score_values", "tag_columns"), (*_LOG_KINDS, "table")),
+    **dict.fromkeys(("test_id", "ignore_reported_score"), (*_LOG_KINDS, "agent harness result")),
+    "score_values": (*_LOG_KINDS, "table"),
+    "tag_columns": (*_LOG_KINDS, "agent harness result", "table"),
     **dict.fromkeys(("test_columns", "score_columns", "repeat_columns"), ("table",)),
     "retry_column": ("table",),
     **dict.fromkeys(("worker_column", "lineage_columns", "no_summary_rows"), ("table",)),
@@ -65,6 +68,7 @@ class ImportOptions:
     weight_by: str | None = None
     where: Mapping[str, str] = field(default_factory=dict)  # also selects one run of a table
     has_planned_repeats: bool = False  # the method's option `repeats` is "planned"
+    has_missing_score: bool = False  # the method's option `missing_score` is declared
     allow_unscored: bool = False  # the files are a part of a run, so all scores may be null
     is_run_metric: bool = False  # `metric` is that of a run, and not the caller's choice
     is_run_test_id: bool = False  # the same for `test_id`

@@ -80,6 +80,7 @@ class ImportedLog:
     is_worker_named: bool = False  # by a column or the caller; otherwise the ID is derived
     # What tells jobs with the same tests apart: a log's seeds, or the repeat cells of a table.
     replicate_keys: Collection[object] = ()
+    has_planned_repeats: bool = False  # the source says so, as the option of that name does
     source_metrics: dict[str, str] = field(default_factory=dict)  # names in the file, by alias
     offered_metrics: Collection[str] = ()  # the metrics of a log, or the columns of a table
     score_scale: ScoreScale | None = None  # of `metric` in a table

@@ -135,7 +135,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         sample_digests=dict(heapq.nsmallest(_MAX_SAMPLE_DIGEST_COUNT, digests)),
         shard_hash=None if log.is_worker_named else hash_content(shard)[:16],
         trial_hashes=trial_hashes,
-        has_planned_repeats=options.has_planned_repeats,
+        has_planned_repeats=options.has_planned_repeats or log.has_planned_repeats,
         manifest_keys=log.manifest_keys if log.kind == "Inspect AI log" else [],
         absent_logs=log.absent_logs,
     )

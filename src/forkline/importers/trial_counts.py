@@ -161,7 +161,11 @@ def remove_possible_reruns(all_logs: Sequence[ImportedLog], on_notice: Diagnosti
     Raises:
         ConflictError: A log that adds tests repeats only the failures of earlier ones.
     """
-    logs = [log for log in all_logs if log.kind != "table" and log.executions]
+    logs = [
+        log
+        for log in all_logs
+        if log.kind != "table" and log.executions and not log.has_planned_repeats
+    ]
     if len({log.task for log in logs}) == len(logs):
         return
     counters = _count_trials_by_task(logs)

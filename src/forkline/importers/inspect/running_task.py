@@ -79,6 +79,7 @@ class RunningTask:
         dataset = self.header.eval.dataset.model_copy(update={"sample_ids": [sample.id]})
         specification = self.header.eval.model_copy(update={"dataset": dataset})
         log = self.header.model_copy(update={"eval": specification, "samples": epochs})
+        log.status = "started" if self._reducer == "mean" else "success"  # It has every epoch.
         if (imported := convert_log(log, options)).error:
             raise imported.error
         _remove_unfinished_epochs(imported)

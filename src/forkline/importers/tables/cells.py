@@ -73,7 +73,8 @@ def normalize_cell(cell: object) -> str | None:
     return match[1] or match[2] if match else text
 
 
-def _strip_cell(cell: object) -> object:
+def strip_cell(cell: object) -> object:
+    """Return text without its outer spaces, or None if nothing remains."""
     return cell.strip() or None if isinstance(cell, str) else cell
 
 
@@ -194,7 +195,7 @@ def read_parquet_table(data: bytes) -> Table:
         with contextlib.suppress(InvalidRecordError), _convert_parquet_errors():
             # The library panics on an interval, at any depth, and Rust prints the panic.
             if "Interval(" not in str(table.column(index).type):
-                return list(map(_strip_cell, table.column(index).to_pylist()))
+                return list(map(strip_cell, table.column(index).to_pylist()))
         return list(map(UnreadableCell, range(table.num_rows)))
 
     positions = [f"row {index + 1}" for index in range(table.num_rows)]

@@ -1,0 +1,156 @@
+"""What the results of every agent harness have in common, and their conversion to a log."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime
+from typing import TypeVar
+
+import msgspec
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.import_options import ImportOptions, select_choice
+from forkline.importers.imported_log import (
+    Execution,
+    ImportedLog,
+    RepeatsByTest,
+    TagFields,
+    check_reported_score,
+    describe_samples,
+    shorten_name,
+)
+from forkline.importers.tables.json_tables import iterate_json_values
+from forkline.records.record_layout import DEFAULT_METRIC
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Episode:
+    """One attempt of an agent at a test."""
+
+    test_id: str
+    scores: Mapping[str, float | None]  # by metric
+    tags: Mapping[str, object] = field(default_factory=dict)
+
+    def get_score(self, metric: str) -> float | None:
+        """Return the score in `metric`, or None if it is absent or NaN."""
+        score = self.scores.get(metric)
+        return None if score is None or math.isnan(score) else float(score)
+
+
+@dataclass(kw_only=True)
+class AgentJob:
+    """The planned attempts of one agent at one data set."""
+
+    job_id: str  # equal for copies of its results, and different for a replicate
+    task: str | None
+    model: str | None
+    metric: str | None  # the harness's headline; None if it has several
+    episodes: list[Episode]  # those of a test are in the order of their trials
+    start_time: datetime | None = None
+    zeroed_metrics: Collection[str] = ()  # in which the harness counts an error as 0
+    task_tag: str = "task"
+    selectors: dict[str, str] = field(default_factory=dict)  # further names of `model`, for `where`
+    reported_score: float | None = None  # the mean of `metric` over `episodes`
+    planned_count: int = 0  # of episodes
+    has_planned_repeats: bool = False  # unequal numbers of attempts all count
+    gaps: list[str] = field(default_factory=list)
+    settings: dict[str, object] = field(default_factory=dict)  # these two are as in `ImportedLog`
+    scoring: dict[str, object] = field(default_factory=dict)
+
+    def get_selected_names(self, options: ImportOptions) -> dict[str, str | None]:
+        """Return this job's value of each name by which `options.where` selects a model."""
+        names = {"model": self.model, **self.selectors}
+        return {name: names[name] for name in options.where if name in names}
+
+
+def parse_documents(data: bytes, document_type: type[T], subject: str) -> list[T]:
+    """Return the JSON values in `data`. An error says that they are no valid `subject`."""
+    documents = []
+    for position, value in iterate_json_values(data):
+        try:
+            documents.append(msgspec.convert(value, document_type))
+        except msgspec.ValidationError as error:
+            raise InvalidRecordError(f"{position}: not a valid {subject}: {error}") from None
+    return documents
+
+
+def parse_document(data: bytes, document_type: type[T], subject: str) -> T:
+    """Return the one value of `parse_documents`."""
+    if len(documents := parse_documents(data, document_type, subject)) != 1:
+        raise InvalidRecordError(f"a {subject} must be one JSON value, got {len(documents)}")
+    return documents[0]
+
+
+def _check_job(job: AgentJob, options: ImportOptions) -> None:
+    if not job.episodes:
+        raise InvalidRecordError("the job has no finished attempt")
+    if job.metric and job.reported_score is not None:
+        mean = sum(item.get_score(job.metric) or 0 for item in job.episodes) / len(job.episodes)
+        is_truncated = bool(job.gaps) or len(job.episodes) < job.planned_count
+        subject = "the reported score"
+        check_reported_score(mean, job.reported_score, subject, options, is_truncated=is_truncated)
+
+
+def convert_jobs(jobs: list[AgentJob], options: ImportOptions) -> list[ImportedLog]:
+    """Return the log of each job whose model `options.where` does not exclude."""
+    selected = (x for x in jobs if x.get_selected_names(options).items() <= options.where.items())
+    return [_convert_job(job, options) for job in selected]
+
+
+def _convert_job(job: AgentJob, options: ImportOptions) -> ImportedLog:
+    """Return the log of `job`. Its headline is stored as `score`, unless `options` name it."""
+    _check_job(job, options)
+    if options.test_id == "name" and job.task:
+        job.episodes = [replace(x, test_id=f"{job.task}/{x.test_id}") for x in job.episodes]
+    names = {key for item in job.episodes for key in item.scores if item.get_score(key) is not None}
+    names |= {job.metric} if job.metric else set()
+    metric = select_choice("metric", options.get_requested_metric(names) or job.metric, names)
+    start = job.start_time or datetime.fromtimestamp(0, UTC)
+    retry = max(0, round(start.replace(tzinfo=start.tzinfo or UTC).timestamp() * 1000))
+    worker_id = options.worker_id or shorten_name(job.job_id)
+    error_scores = dict.fromkeys(() if options.has_missing_score else job.zeroed_metrics, 0.0)
+    scores: dict[str, RepeatsByTest] = {name: {} for name in sorted(names)}
+    executions: dict[str, list[Execution]] = defaultdict(list)
+    for episode in job.episodes:
+        trial = shorten_name(f"{worker_id}/attempt={len(executions[episode.test_id]) + 1}")
+        executions[episode.test_id].append(Execution(trial, retry))
+        for name, column in scores.items():
+            score = episode.get_score(name)
+            repeats = column.setdefault(episode.test_id, [])
+            repeats.append(error_scores.get(name) if score is None else score)
+    # `where` is also an option of the method, which needs the tag that selected this job.
+    tags = {job.task_tag: job.task} | job.get_selected_names(options)
+    log = ImportedLog(
+        worker_id=worker_id,
+        is_worker_named=options.worker_id is not None,
+        kind="agent harness result",
+        metric=metric,
+        scores=scores,
+        sample_counts=Counter(item.test_id for item in job.episodes),
+        executions=dict(executions),
+        tag_fields=TagFields(
+            {item.test_id: {**tags, **item.tags} for item in job.episodes}, options.required_tags
+        ),
+        model=job.model,
+        task=job.task,
+        settings=job.settings,
+        scoring=job.scoring,
+        offered_metrics=sorted(names),
+        has_planned_repeats=job.has_planned_repeats,
+        gaps=list(job.gaps),
+    )
+    if (count := len(job.episodes)) < job.planned_count:
+        log.gaps.append(f"the job has {count:,} of its {job.planned_count:,} attempts")
+    if failed := [item.test_id for item in job.episodes if item.get_score(metric) is None]:
+        is_zero = metric in error_scores
+        value = "0, as in the harness; --missing-score changes that" if is_zero else "missing"
+        log.diagnostics.append(
+            describe_samples(failed, count, f"have no score and count as {value}")
+        )
+    if metric == job.metric != options.metric and DEFAULT_METRIC not in names:
+        log.metric, log.source_metrics = DEFAULT_METRIC, {DEFAULT_METRIC: metric}
+        scores[DEFAULT_METRIC] = scores.pop(metric)
+    return log

@@ -1,0 +1,143 @@
+"""Harbor jobs: a `result.json` with totals, and one in the directory of each trial."""
+
+from collections import defaultdict
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.agents.agent_job import AgentJob, Episode, parse_document
+from forkline.importers.file_errors import name_file_in_errors
+
+
+class _Model(Struct):
+    name: str
+
+
+class _Agent(Struct):
+    name: str
+    version: str | None = None
+    model_info: _Model | None = None
+
+
+class _Usage(Struct):
+    cost_usd: float | None = None
+
+
+class _Verifier(Struct):
+    rewards: dict[str, float] | None = None
+
+
+class _Policy(Struct):
+    has_valid_reward: bool
+
+
+class _Exception(Struct):
+    policy: _Policy | None = None  # Releases without it count every reward.
+
+
+class _Step(Struct, kw_only=True):
+    agent_result: _Usage | None = None
+    exception_info: _Exception | None = None
+
+
+class _AgentConfig(Struct):
+    kwargs: dict[str, Any] = {}
+
+
+class _Config(Struct):
+    timeout_multiplier: float = 1.0
+    agent_timeout_multiplier: float | None = None
+    agent: _AgentConfig | None = None
+
+
+class _Trial(_Step, kw_only=True):
+    task_name: str
+    trial_name: str
+    agent_info: _Agent
+    source: str | None = None
+    config: _Config | None = None
+    verifier_result: _Verifier | None = None
+    step_results: list[_Step] | None = None
+
+    def get_rewards(self) -> dict[str, float]:
+        errors = (step.exception_info for step in (self, *(self.step_results or ())))
+        is_valid = all(item.policy.has_valid_reward for item in errors if item and item.policy)
+        return (self.verifier_result.rewards or {}) if is_valid and self.verifier_result else {}
+
+    def compute_cost(self) -> float | None:
+        steps = [self] if self.agent_result else self.step_results or []
+        costs = [step.agent_result.cost_usd for step in steps if step.agent_result]
+        return None if None in costs or not costs else sum(filter(None, costs))
+
+    def list_agent_names(self) -> list[str]:
+        model = self.agent_info.model_info
+        return [self.agent_info.name, *([model.name] if model else [])]
+
+
+class _Evaluation(Struct):
+    metrics: list[dict[str, Any]] = []
+
+
+class _Stats(Struct):
+    evals: dict[str, _Evaluation] = {}
+
+
+class _Job(Struct):
+    id: str
+    n_total_trials: int
+    stats: _Stats
+    started_at: datetime | None = None
+    trial_results: list[_Trial] = []
+
+
+def _read_trials(directory: Path) -> list[_Trial]:
+    trials = []
+    for path in directory.glob("[!.]*/result.json"):
+        with name_file_in_errors(str(path)):
+            trials.append(parse_document(path.read_bytes(), _Trial, "Harbor trial"))
+    return trials
+
+
+def read_harbor_job(data: bytes, path: Path | None) -> list[AgentJob]:
+    """Return a job for each agent, model and data set."""
+    job = parse_document(data, _Job, "Harbor job")
+    if not (all_trials := job.trial_results or (path and _read_trials(path.parent))):
+        raise InvalidRecordError("no trial of this Harbor job has a result.json beside this file")
+    groups: dict[str, list[_Trial]] = defaultdict(list)
+    trials_by_name = {trial.trial_name: trial for trial in all_trials}
+    for _, trial in sorted(trials_by_name.items()):
+        groups["__".join([*trial.list_agent_names(), trial.source or "adhoc"])].append(trial)
+    jobs = [_build_job(job, key, trials) for key, trials in groups.items()]
+    if (count := len(trials_by_name)) != job.n_total_trials:
+        for item in jobs:
+            item.gaps.append(f"the job has {count:,} of its {job.n_total_trials:,} trials")
+    return jobs
+
+
+def _build_job(job: _Job, key: str, trials: list[_Trial]) -> AgentJob:
+    names = {name for trial in trials for name in trial.get_rewards()} or {"reward"}
+    metric = min(names) if len(names) == 1 else "reward" if "reward" in names else None
+    reported_name = "mean" if len(names) == 1 else metric or ""
+    reported = (item.get(reported_name) for item in job.stats.evals.get(key, _Evaluation()).metrics)
+    first, config = trials[0], trials[0].config or _Config()
+    return AgentJob(
+        job_id=f"harbor/{job.id}/{key}",
+        task=first.source,
+        model="@".join(first.list_agent_names()),
+        metric=metric,
+        episodes=[
+            Episode(trial.task_name, {"cost_usd": trial.compute_cost(), **trial.get_rewards()})
+            for trial in trials
+        ],
+        start_time=job.started_at,
+        zeroed_metrics=names,
+        reported_score=next((item for item in reported if isinstance(item, int | float)), None),
+        settings={
+            "agent.version": first.agent_info.version,
+            "agent.kwargs": (config.agent and config.agent.kwargs) or None,
+            "timeout_multiplier": config.agent_timeout_multiplier or config.timeout_multiplier,
+        },
+    )

@@ -1,0 +1,171 @@
+"""The results of each agent harness give that harness's own number, or are refused."""
+
+import json
+
+import pytest
+
+import forkline
+from forkline.errors import ConflictError, InvalidRecordError, RunIncompleteError
+from forkline.importers import FileSet, ImportOptions
+
+
+def write_json(path, document):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(json.dumps(document, indent=1))
+    return path
+
+
+def pool_files(*paths, **options):
+    with FileSet(paths, ImportOptions(**options), print) as files:
+        return forkline.pool(files.iterate_records(), **files.get_pooling_arguments()), files.gaps
+
+
+def write_harbor_job(directory, rewards_by_agent, job_id="job", **trial_fields):
+    """Each agent has a list of rewards for each task. None is a trial that errored."""
+    evaluations, count = {}, 0
+    for agent, tasks in rewards_by_agent.items():
+        trials = [
+            (task, *item) for task, rewards in enumerate(tasks) for item in enumerate(rewards)
+        ]
+        for task, attempt, reward in trials:
+            name = f"task-{task}__{agent}{attempt}"
+            trial = {
+                "task_name": f"task-{task}",
+                "trial_name": name,
+                "source": "suite",
+                "agent_info": {"name": agent, "model_info": {"name": "llm"}},
+                "agent_result": {"cost_usd": task + 0.5},
+                "verifier_result": None if reward is None else {"rewards": {"reward": reward}},
+            }
+            write_json(directory / name / "result.json", trial | trial_fields)
+            write_json(directory / name / "agent" / "trajectory.json", {"steps": []})
+        mean = sum(reward or 0 for *_, reward in trials) / len(trials)
+        evaluations[f"{agent}__llm__suite"], count = (
+            {"metrics": [{"mean": mean}]},
+            count + len(trials),
+        )
+    write_json(directory / "config.json", {"n_attempts": 2})
+    job = {"id": job_id, "n_total_trials": count, "stats": {"evals": evaluations}}
+    return write_json(directory / "result.json", job).parent
+
+
+HARBOR_REWARDS = {"agent": [[1, 1], [1, None], [0, 0], [1, 0]]}
+
+
+def test_harbor_job_counts_an_error_as_zero(tmp_path):
+    result, gaps = pool_files(write_harbor_job(tmp_path, HARBOR_REWARDS))
+    assert (result.estimate, result.missing_scores, gaps) == (0.5, None, [])
+    assert result.repeated_pass_rates[0].pass_at_k.estimate == 0.75
+    assert result.metrics["cost_usd"].estimate == 2
+    result, _ = pool_files(tmp_path, has_missing_score=True, metric="reward")
+    assert (result.metric, result.estimate, result.missing_scores.count) == ("reward", 0.625, 1)
+
+
+def test_harbor_jobs_are_replicates_and_a_copy_adds_nothing(tmp_path):
+    write_harbor_job(tmp_path / "a", HARBOR_REWARDS)
+    write_harbor_job(tmp_path / "b", {"agent": [[1, 1]] * 4}, "other")
+    expected, _ = pool_files(tmp_path)
+    write_harbor_job(tmp_path / "copy", HARBOR_REWARDS)
+    assert (expected.estimate, pool_files(tmp_path)[0]) == (0.75, expected)
+
+
+def test_harbor_job_with_two_agents_needs_a_choice(tmp_path):
+    write_harbor_job(tmp_path, HARBOR_REWARDS | {"other": [[1, 1]] * 4})
+    with pytest.raises(ConflictError, match="different models"):
+        pool_files(tmp_path)
+    assert pool_files(tmp_path, where={"model": "other@llm"})[0].estimate == 1
+
+
+def test_harbor_job_without_a_failed_trial_is_partial(tmp_path):
+    write_harbor_job(tmp_path, HARBOR_REWARDS)
+    (tmp_path / "task-2__agent0" / "result.json").unlink()
+    with pytest.raises(RunIncompleteError, match=r"reported score is 0\.5"):
+        pool_files(tmp_path)
+    assert "7 of its 8 trials" in pool_files(tmp_path, allow_incomplete=True)[1][0]
+
+
+def test_harbor_reward_does_not_count_after_an_error_that_invalidates_it(tmp_path):
+    write_harbor_job(
+        tmp_path, HARBOR_REWARDS, exception_info={"policy": {"has_valid_reward": False}}
+    )
+    with pytest.raises(InvalidRecordError, match="mean of the samples is 0, but"):
+        pool_files(tmp_path)
+
+
+@pytest.mark.parametrize(("dataset_size", "gap"), [(4, None), (5, "4 of its 5"), (None, "without")])
+def test_terminal_bench_run(tmp_path, dataset_size, gap):
+    trials = [
+        {"trial_name": f"t{index}.1-of-1", "task_id": f"t{index}", "is_resolved": is_resolved}
+        for index, is_resolved in enumerate([True, False, None, False])
+    ]
+    write_json(tmp_path / "results.json", {"id": "run", "results": trials, "accuracy": 0.25})
+    write_json(tmp_path / "t0" / "t0.1-of-1" / "results.json", trials[0])
+    if dataset_size:
+        write_json(tmp_path / "run_metadata.json", {"dataset_size": dataset_size, "n_attempts": 1})
+    result, gaps = pool_files(tmp_path)
+    assert result.estimate == 0.25
+    assert [gap in item for item in gaps] == [True] * bool(gap)
+
+
+def write_tau2_results(path, domain, rewards, user="user-llm", is_indexed=False):
+    simulations = [
+        {"id": f"{task}-{trial}", "task_id": str(task), "trial": trial}
+        | ({"reward": reward or 0} if is_indexed else {"reward_info": {"reward": reward or 0}})
+        | {"termination_reason": "infrastructure_error" if reward is None else "user_stop"}
+        for task, trials in enumerate(rewards)
+        for trial, reward in enumerate(trials)
+    ]
+    info = {"num_trials": 2, "user_info": {"llm": user}, "agent_info": {"llm": "agent-llm"}}
+    results = {
+        "info": info | {"environment_info": {"domain_name": domain}},
+        "tasks": [{"id": str(task)} for task in range(len(rewards))],
+        "simulation_index" if is_indexed else "simulations": simulations,
+    }
+    return write_json(path, results)
+
+
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_tau2_domains_have_their_own_tasks(tmp_path, is_indexed):
+    write_tau2_results(tmp_path / "a.json", "airline", [[1, 1], [1, 0]], is_indexed=is_indexed)
+    write_tau2_results(tmp_path / "b.json", "retail", [[0, 0], [1, None]], is_indexed=is_indexed)
+    result, gaps = pool_files(tmp_path)
+    assert (result.estimate, result.missing_scores.count, gaps) == (0.625, 1, [])
+
+
+@pytest.mark.parametrize("cause", ["error_ids", "incomplete_ids"])
+def test_swe_bench_report_counts_every_instance(tmp_path, cause):
+    report = {
+        "total_instances": 4,
+        "resolved_instances": 1,
+        "resolved_ids": ["a__b-1"],
+        "unresolved_ids": ["a__b-2"],
+        "empty_patch_ids": ["c__d-e-3"],
+        cause: ["c__d-e-4"],
+    }
+    result, gaps = pool_files(write_json(tmp_path / "model.run.json", report))
+    assert (result.estimate, bool(gaps)) == (0.25, cause == "incomplete_ids")
+
+
+def test_reports_of_single_swe_bench_instances_are_partial(tmp_path):
+    for name in "a__b-1", "a__b-2":
+        report = {name: {"patch_successfully_applied": True, "resolved": name == "a__b-1"}}
+        write_json(tmp_path / name / "report.json", report)
+    result, gaps = pool_files(tmp_path)
+    assert result.estimate == 0.5
+    assert "report of the whole run" in gaps[0]
+
+
+def write_metr_runs(path):
+    attempts = [("a", 0), ("a", 1), ("a", 1), ("a", 1), ("b", 0), ("b", 1)]
+    runs = [
+        {"task_id": task, "run_id": f"{alias}{index}", "alias": alias, "score_binarized": score}
+        for alias in ("Old", "New")
+        for index, (task, score) in enumerate(attempts)
+    ]
+    path.write_text("\n".join(map(json.dumps, runs)))
+    return path
+
+
+def test_every_metr_run_of_a_task_counts(tmp_path):
+    result, _ = pool_files(write_metr_runs(tmp_path / "runs.jsonl"), where={"alias": "New"})
+    assert (result.estimate, result.missing_scores) == (0.625, None)

@@ -1,0 +1,54 @@
+"""A table in JSON has the result of the same table in CSV."""
+
+import json
+
+import pandas as pd
+import pytest
+
+from forkline.errors import InvalidRecordError
+from tests.importers.test_agent_harnesses import pool_files
+
+FRAME = pd.DataFrame({"id": list("abcde"), "score": [1, 0, None, 1, 1], "repo": list("xxyyy")})
+LINES = FRAME.to_json(orient="records", lines=True)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        LINES.encode(),
+        LINES.replace("\n", "\r\n\r\n").encode("utf-8-sig"),
+        LINES.encode("utf-16"),
+        FRAME.to_json(orient="records", indent=2).encode(),
+        FRAME.to_json().encode(),
+        FRAME.set_index("id").to_json(orient="index").encode(),
+        json.dumps(FRAME.to_dict("records")).encode(),  # with NaN
+        json.dumps(FRAME.to_dict("list")).encode(),
+    ],
+)
+def test_layouts_have_one_result(tmp_path, content):
+    FRAME.to_csv(tmp_path / "a.csv", index=False)
+    (tmp_path / "a.json").write_bytes(content)
+    (result, _), (expected, _) = (pool_files(tmp_path / name) for name in ("a.json", "a.csv"))
+    assert (result.estimate, result.missing_scores.count) == (0.75, 1)
+    assert result.interval == expected.interval
+
+
+def test_nested_keys_are_columns(tmp_path):
+    rows = [{"id": index, "grades": {"judge": index % 2}} for index in range(4)]
+    (path := tmp_path / "a.json").write_text(json.dumps(rows))
+    assert pool_files(path, score_columns=["grades.judge"])[0].estimate == 0.5
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ('{"id": "f", "sco', "line 6: not valid JSON"),
+        ("[1]", "line 6: a row must be a JSON object"),
+        ('{"id": "f", "score": 0, "score": 1}', "line 6: .* key 'score' twice"),
+        ('{"score": 1}', "line 6: column 'id' is empty"),
+    ],
+)
+def test_invalid_line_is_named(tmp_path, line, message):
+    (path := tmp_path / "a.jsonl").write_text(LINES + line)
+    with pytest.raises(InvalidRecordError, match=message):
+        pool_files(path)
