@@ -105,7 +105,7 @@ class MissingScores(msgspec.Struct, frozen=True, kw_only=True):
     """
 
     count: int
-    # Means have no `test_count`, and the last two only if the weights and the range are known.
+    # Means have no `test_count`. The last two need known weights, and for means a range.
     test_count: int | None = None  # distinct tests that have no score at all
     share: float | None = None  # of the estimate's weight, if all repeats counted
     present_mean: float | None = None  # of the tests, weighted by their fraction that is present

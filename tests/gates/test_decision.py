@@ -389,3 +389,9 @@ def test_open_run_is_pending_after_the_first_record_of_every_worker(client, run_
     with pytest.raises(forkline.RunIncompleteError, match="no known range"):
         client.evaluate_gate(run_id, **gate)
     assert client.evaluate_gate(run_id, score_range=(0, 1), **gate).missing.parts
+
+
+def test_random_order_does_not_cover_further_records_of_reported_workers(client, run_id):
+    create_run(client, run_id, build_records(BETTER, 4), is_sealed=False, expected_workers=4)
+    with pytest.raises(forkline.RunIncompleteError, match="may send further records"):
+        client.evaluate_gate(run_id, at_least=0.1, assume_random_order=True)

@@ -130,3 +130,21 @@ def test_untagged_nulls_with_a_declared_score_may_be_in_the_slice():
     records = [{"worker_id": "w", "scores": scores, "tags": tags}]
     [part] = gate_records(records, where={"language": "go"}, missing_score=0).parts
     assert part.share == pytest.approx(0.2)
+
+
+def test_one_further_trial_of_the_baseline_excuses_no_absent_trials():
+    candidate = declare_trials(build_seeds(4, None), worker_id="w")
+    scores = dict.fromkeys(set().union(*(item["scores"] for item in candidate)), 1)
+    baseline = [item | {"scores": scores} for item in candidate]
+    [expected] = gate_difference(candidate, baseline).parts
+    further = {"worker_id": "w", "trial": "further", "scores": {min(scores): 1}}
+    parts = gate_difference(candidate, [*baseline, further]).parts
+    assert parts[0].description == expected.description
+
+
+@pytest.mark.parametrize("score", [1, 2.5])
+def test_null_without_its_stratum_is_not_random(score):
+    tags = {f"t{n}": {"kind": str(n % 2)} for n in range(100)}
+    records = [{"worker_id": "w", "scores": dict.fromkeys(tags, score) | {"u": None}, "tags": tags}]
+    with pytest.raises(forkline.RunIncompleteError, match="under --stratify-by is unknown"):
+        forkline.evaluate_gate(records, stratify_by="kind", missing_score="random", at_least=0.5)

@@ -95,6 +95,8 @@ def _cover_per_test_estimates(gated: GateInterval, evidence: GateEvidence) -> Ga
 def measure_null_share(result: Result) -> float:
     if not (missing := result.missing_scores):
         return 0.0
+    if missing.share is None and result.metrics:  # A test without a score lacks its weight.
+        return 1.0
     if missing.share is None:  # of means
         return missing.count / (missing.count + get_design(result).pair_count)
     return missing.share
@@ -265,15 +267,16 @@ def _describe_null_scores(evidence: GateEvidence, side: int) -> MissingShare:
     # Of a metric other than the headline, only the share is known.
     amount = f"{count:,} score{'s' * (count > 1)}" if count else "scores"
     description = f"{name} lacks {amount}"
+    is_weighted = evidence.options.weight_by or evidence.options.stratify_by
+    lacks_imputation = evidence.value_range and not evidence.document.filled_estimates
+    if is_weighted and (missing.share is None or lacks_imputation):
+        raise _build_weight_error(description, "--allow-incomplete", evidence)
     if missing.share is None:
         raise RunIncompleteError(
             f"{description}, whose weight in the estimate is unknown; pass --missing-score random "
             "and a --max-missing-share that covers them, or --allow-incomplete, if that is "
             "unrelated to the scores"
         )
-    is_weighted = evidence.options.weight_by or evidence.options.stratify_by
-    if is_weighted and evidence.value_range and not evidence.document.filled_estimates:
-        raise _build_weight_error(description, "--allow-incomplete", evidence)
     if not evidence.document.filled_estimates:
         raise _build_range_error(description, "--allow-incomplete")
     return MissingShare(description=description, share=missing.share)

@@ -273,13 +273,16 @@ class _RunCounts:
 
     def _count_absent_trials(self, other: "_RunCounts", is_expected_suite: bool) -> int:
         """Return the declared trials that tests lack, beyond the share that `other` lacks too."""
-        design, fraction = self._design, 1.0
+        design = self._design
+        trial_count: float = design.max_worker_count or 0
         if self._is_paired:
+            # A few further trials in `other` lower its fraction, and hardly raise its mean count.
             fraction = other._overlap / (other._design.max_worker_count or other._overlap)
+            trial_count = max(fraction * trial_count, min(trial_count, other._overlap))
         elif not is_expected_suite:
             return 0
         planned_count = design.pair_count * (1 + self._missing_count / self._result.worker_count)
-        return round(fraction * (design.max_worker_count or 0) * self._test_count - planned_count)
+        return round(trial_count * self._test_count - planned_count)
 
     def _count_absent_workers(self, other: "_RunCounts", is_expected_suite: bool) -> int:
         """Return the workers of one test each that a run without `expected_workers` lacks.

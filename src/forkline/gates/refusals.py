@@ -121,10 +121,12 @@ def check_pending_records(evidence: GateEvidence, options: GateOptions) -> None:
     open_sides = [side for side in sides if evidence.get_completeness(side).is_open]
     has_sealed_suite = len(open_sides) < len(sides) and not options.allow_different_tests
     is_declared = options.expected_tests or options.expected_worker_tests
-    if has_sealed_suite or is_declared or options.assume_random_order:
+    if has_sealed_suite or is_declared:
         return
     for side in open_sides:
-        if not evidence.results[side].has_planned_tests:
+        # The interval for repeated looks measures progress in workers, so it needs missing ones.
+        is_sequential = options.assume_random_order and evidence.is_pending(side)
+        if not (is_sequential or evidence.results[side].has_planned_tests):
             raise RunIncompleteError(
                 f"{evidence.inputs[side].name} is open, and a worker that has reported may send "
                 "further records; pass --expected-worker-tests, or give the run a --roster that "
