@@ -14,10 +14,15 @@ from forkline.pooling.means.explanation import explain_means
 from forkline.pooling.means.imputation import ReportedMeans
 from forkline.pooling.means.mean_comparison import compare_means
 from forkline.pooling.means.mean_run import MeanRun, pool_means
-from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
+from forkline.pooling.queries import (
+    RecordColumns,
+    Rounds,
+    RoundsCache,
+    gather_rounds,
+    route_queries,
+)
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.pooling.scores.score_comparison import compare_scores, pair_runs
-from forkline.pooling.scores.score_design import add_design
 from forkline.pooling.scores.score_explanation import explain_scores
 from forkline.pooling.scores.score_scale import choose_scale
 from forkline.pooling.scores.scored_run import (
@@ -58,7 +63,7 @@ def compute_result(columns: RecordColumns, options: PoolingOptions) -> Rounds[Re
     if result := (yield from _report_no_estimate(columns, options, metric, run)):
         return result
     if run:
-        return (yield from _pool_by_test(run)).result
+        return (yield from _pool_by_test(run, columns)).result
     return (yield from _pool_as_means(columns, options, metric)).result
 
 
@@ -69,7 +74,7 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
     if result := (yield from _report_no_estimate(columns, options, metric, run)):
         return _explain_no_estimate(result)
     if run:
-        pooled = yield from _pool_by_test(run)
+        pooled = yield from _pool_by_test(run, columns)
         explanation = yield from explain_scores(pooled)
     else:
         means = yield from _pool_as_means(columns, options, metric)
@@ -164,10 +169,9 @@ def _compare_by_test(
         rounds = _report_no_estimate(run.columns, run.options, metric, run)
         if result := (yield from route_queries(side, rounds)):
             check_metric(result, f"side {'AB'[side]} of the comparison: ")
-    sides = map(_pool_by_test, pair_runs(*runs))
-    return (
-        yield from compare_scores(*(yield from gather_rounds(map(route_queries, (0, 1), sides))))
-    )
+    sides = map(_pool_by_test, pair_runs(*runs), (a, b))
+    pooled = yield from gather_rounds(map(route_queries, (0, 1), sides))
+    return (yield from compare_scores(pooled[0], pooled[1], options))
 
 
 def _design_scored_run(
@@ -235,8 +239,8 @@ def _report_no_estimate(
         missing = MissingScores(count=columns.metrics.count_missing_scores(metric))
         result = msgspec.structs.replace(result, missing_scores=missing)
     if run:
-        metrics = yield from pool_metrics(run)
-        summaries = {name: metrics[name].build_summary() for name in sorted(metrics)}
+        metrics = yield from pool_metrics(run, run.designs, RoundsCache())
+        summaries = {name: metrics[name].summary for name in sorted(metrics)}
         result = msgspec.structs.replace(result, metrics=summaries)
     return result
 
@@ -265,14 +269,12 @@ def _report_invalid_weights(
     )
 
 
-def _pool_by_test(run: ScoredRun) -> Rounds[PooledRun]:
-    columns, pooled = run.columns, (yield from pool_scores(run))
-    result = yield from add_design(pooled)
-    warnings = result.warnings
-    if _is_ambiguous(columns, run.options, run.metric):
-        warnings += ("ambiguous_metric",)
-    result = msgspec.structs.replace(result, warnings=warnings)
-    return replace(pooled, result=result)
+def _pool_by_test(run: ScoredRun, columns: RecordColumns) -> Rounds[PooledRun]:
+    pooled = yield from pool_scores(run, columns.cache)
+    if not _is_ambiguous(columns, run.options, run.metric):
+        return pooled
+    warnings = *pooled.result.warnings, "ambiguous_metric"
+    return replace(pooled, result=msgspec.structs.replace(pooled.result, warnings=warnings))
 
 
 def _pool_as_means(columns: RecordColumns, options: PoolingOptions, metric: str) -> Rounds[MeanRun]:
@@ -346,7 +348,7 @@ def _check_score_range(columns: RecordColumns, options: PoolingOptions) -> None:
     if not options.score_range:
         return
     for metric, column in columns.metrics.by_name.items():
-        choose_scale(metric, column, options)
+        choose_scale(metric, column.is_pass_fail, column.observed_range, options)
     bounds = get_estimate_range(options.score_range, options.metric)
     means = columns.estimates[columns.metrics.test_counts == 0]
     if bounds and ((means < bounds[0]) | (means > bounds[1])).any():

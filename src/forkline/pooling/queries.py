@@ -9,11 +9,11 @@ ID. A view is a kind mask: in it, a record holds its IDs whose mask intersects t
 its IDs if none does.
 """
 
-import abc
 import functools
 import math
-from collections.abc import Callable, Generator, Iterable, Sequence
-from dataclasses import dataclass
+import threading
+from collections.abc import Callable, Generator, Hashable, Iterable, Sequence
+from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
@@ -25,6 +25,41 @@ from forkline.records.record_layout import ALL_KINDS_MASK
 
 Floats: TypeAlias = NDArray[np.float64]
 Integers: TypeAlias = NDArray[np.int64]
+T = TypeVar("T")
+
+_MAX_CACHED_WEIGHT = 1024  # A result of 64 metrics caches about 300.
+
+
+class RoundsCache:
+    """What the method has derived from one record set, for later reads of it. Thread-safe.
+
+    A value is a function of the record set and its key, so no result depends on what is cached.
+    No caller waits for another: rounds may be suspended or abandoned between any two queries.
+    """
+
+    def __init__(self) -> None:
+        self._items: dict[Hashable, tuple[Any, int]] = {}
+        self._weight, self._lock = 0, threading.Lock()
+
+    def get(self, key: Hashable) -> Any:
+        """Return the value of `key`, or None."""
+        with self._lock:
+            if item := self._items.pop(key, None):
+                self._items[key] = item
+        return item and item[0]
+
+    def put(self, key: Hashable, value: T, weight: int = 1) -> T:
+        """Store and return `value`. Evict the least recently used above _MAX_CACHED_WEIGHT."""
+        with self._lock:
+            self._weight += weight - self._items.pop(key, (None, 0))[1]
+            self._items[key] = value, weight
+            while self._weight > _MAX_CACHED_WEIGHT:
+                self._weight -= self._items.pop(next(iter(self._items)))[1]
+        return value
+
+    def get_or_run(self, key: Hashable, rounds: "Rounds[T]", weight: int = 1) -> "Rounds[T]":
+        """Return the value of `key`, or else run `rounds` and store theirs."""
+        return self.get(key) or self.put(key, (yield from rounds), weight)
 
 
 @dataclass(frozen=True)
@@ -58,6 +93,8 @@ class RecordColumns:
     # Of `with_placeholders`. For each placeholder: the cells that its owner lacks, and its repeats.
     count_missing_cells: Callable[[], tuple[Integers, Integers]] | None = None
     needs_worker_layout: bool = False  # the run expects workers, so it may lack some
+    # Of the method for scores. A copy with other records must not reach `methods` with this cache.
+    cache: RoundsCache = field(default_factory=RoundsCache)
 
     def get_path(self, node: int) -> list[str]:
         """Return the names from the root of the fork tree to `node`."""
@@ -106,9 +143,7 @@ class OwnerQuery:
     view: int = ALL_KINDS_MASK
 
 
-T = TypeVar("T")
-
-# The dataclasses that a `MergedQuery` or its answer may contain, by name.
+# The dataclasses and structs that a `MergedQuery` or its answer may contain, by name.
 MERGED_QUERY_TYPES: dict[str, type] = {}
 
 
@@ -149,19 +184,20 @@ class KeyedSums:
         return cls.from_rows(keys, np.concatenate([part.sums for part in parts]))
 
 
-class MergedQuery(abc.ABC):
-    """A query whose answer is not one array. It names its whole input, so it needs no session.
+class MergedQuery:
+    """A query that defines how its answers merge. It names its whole input.
 
     Subclasses are registered frozen dataclasses. Queries and answers consist of None, numbers,
-    strings, bytes, lists, dicts with string keys, numeric arrays and registered dataclasses.
+    strings, bytes, lists, dicts with string keys, numeric arrays and registered types.
     """
 
-    @abc.abstractmethod
     def merge_answers(self, answers: Sequence[Any]) -> Any:
         """Combine one answer from each partition. No bit depends on how the IDs were split.
 
         The merged answer of some partitions can take the position of a partition's answer.
+        By default, the answers are arrays of integers that add.
         """
+        return functools.reduce(np.add, answers)
 
     def bound_answer_bytes(self) -> int:
         """Return the most bytes of the merged answer, or 0 if it need not be limited."""
@@ -226,9 +262,11 @@ def gather_rounds(
 
     A round has several tasks only if their answers are at most `max_answer_bytes`.
     """
-    running = dict(enumerate(tasks))
-    values: dict[int, T] = {}
-    answers: dict[int, Any] = dict.fromkeys(running)
+    running = list(tasks)
+    if len(running) == 1:
+        return [(yield from running[0])]
+    values: list[Any] = [None] * len(running)
+    answers: dict[int, Any] = dict.fromkeys(range(len(running)))
     pending: dict[int, list[Query]] = {}
     while True:
         for index in list(answers):
@@ -237,13 +275,13 @@ def gather_rounds(
             except StopIteration as stop:
                 values[index] = stop.value
         if not pending:
-            return [values[index] for index in running]
-        queries, answer_bytes = dict[int, list[Query]](), 0
+            return values
+        queries, spans, answer_bytes = list[Query](), {}, 0
         for index in sorted(pending):
-            merged = [query for query in pending[index] if isinstance(query, MergedQuery)]
-            answer_bytes += sum(query.bound_answer_bytes() for query in merged)
+            for query in pending[index] if max_answer_bytes < math.inf else ():
+                answer_bytes += isinstance(query, MergedQuery) and query.bound_answer_bytes()
             if queries and answer_bytes > max_answer_bytes:
                 break
-            queries[index] = pending.pop(index)
-        remaining = iter((yield [query for batch in queries.values() for query in batch]))
-        answers = {index: [next(remaining) for _ in batch] for index, batch in queries.items()}
+            spans[index] = slice(len(queries), len(queries) + len(pending[index]))
+            queries += pending.pop(index)
+        answers = dict(zip(spans, map((yield queries).__getitem__, spans.values()), strict=True))

@@ -2,9 +2,11 @@
 
 import random
 import tracemalloc
+from dataclasses import replace
 
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import DEFAULT_OPTIONS, LocalReduction, encode_records
+from forkline.pooling.queries import RoundsCache
 from forkline.pooling.scores import covered_fits
 
 WORKER_COUNT = 10_000
@@ -19,7 +21,8 @@ def measure_explanation_bytes(tag_count):
         for i, n in enumerate(rng.choices(range(100), k=WORKER_COUNT))
     )
     reduction = LocalReduction(encode_records(records))
-    reduction.run_rounds(compute_explanation(reduction.columns, DEFAULT_OPTIONS))  # loads kernels
+    columns = replace(reduction.columns, cache=RoundsCache())
+    reduction.run_rounds(compute_explanation(columns, DEFAULT_OPTIONS))  # loads kernels
     tracemalloc.start()
     try:
         reduction.run_rounds(compute_explanation(reduction.columns, DEFAULT_OPTIONS))

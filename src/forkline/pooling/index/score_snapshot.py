@@ -53,8 +53,6 @@ class ScoreSnapshot:
                     return self._count_repeats(query.sample)
                 case queries.MissingCountsQuery():
                     return self._count_missing_scores(query.sample)
-                case queries.CellCountsQuery():
-                    return self.get_cells(query.sample).cells.counts
                 case queries.AttemptsQuery(sample):
                     counts = self._get_attempts(sample).counts
                     return KeyedSums.count_keys(counts[self._select_tests(sample)])

@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import cached_property, partial
 
 import numpy as np
+from msgspec import structs
 
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array
@@ -188,7 +189,9 @@ def _get_summed_selection(selection: ScoreSelection) -> ScoreSelection:
     Imputing changes entries only if lists of repeats are unequal, and then alike for any score.
     """
     has_own_entries = selection.imputed_score is not None and selection.max_attempt_count > 0
-    return replace(selection, imputed_score=0.0 if has_own_entries else None, is_indicator=False)
+    return structs.replace(
+        selection, imputed_score=0.0 if has_own_entries else None, is_indicator=False
+    )
 
 
 def _limit_omitted_counts(counts: Array, column: int, selection: ScoreSelection) -> Array:

@@ -16,15 +16,15 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.numerics.bounded_interval import has_outlying_rate
-from forkline.pooling.queries import Floats, Integers, Rounds
+from forkline.pooling.queries import Floats, Integers
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factors import Factor
 from forkline.pooling.scores.group_spread import design_for_effects
-from forkline.pooling.scores.sample_sums import FittedRun, SampleSums, has_branch_term, sum_sample
+from forkline.pooling.scores.sample_sums import SampleSums, has_branch_term
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.structure.branch_sizes import is_size_informative
 from forkline.pooling.structure.fork_sizes import fit_siblings
-from forkline.results import Branch, InfluentialRecord, Interval
+from forkline.results import Branch, Interval
 
 _MAX_BRANCH_COUNT = 100
 _MAX_OUTLIER_COUNT = 10
@@ -155,32 +155,6 @@ def describe_branches(fit: ScoreFit) -> BranchStatistics:
         list(map(describe_branch, _find_largest(distances, _MAX_OUTLIER_COUNT))),
         max_stddev,
     )
-
-
-def list_influential_records(fit: ScoreFit) -> Rounds[list[InfluentialRecord]]:
-    """Delete each record from an estimate in which every record is a branch."""
-    records = replace(fit.details.sums.runs[0].factors[0].records, max_copy_counts=None)
-    columns, factor = records.columns, records.build_factor("branches", records.positions)
-    sample = replace(fit.sample, cluster_by=None, other_cluster_tags=[])
-    sums = yield from sum_sample(sample, [FittedRun([factor], fit.scale)])
-    assert sums
-    effects, column = estimate_branch_effects(sums), columns.metrics.by_name[sample.metric]
-    complements = np.maximum(1 - effects.weights, np.finfo(np.float64).eps)
-    influences = effects.weights * effects.deviations / complements * sums.centerings[0].unit
-    estimates = np.zeros(len(columns.estimates))
-    estimates[column.positions] = column.compute_estimates()
-    ranks = np.lexsort((-effects.weights, -np.abs(influences)))[:_MAX_OUTLIER_COUNT]
-    return [
-        InfluentialRecord(
-            record_id=columns.record_ids[position].tobytes().hex(),
-            worker_id=columns.node_names[columns.node_indexes[position]],
-            estimate=float(estimates[position]),
-            weight=float(effects.weights[row]),
-            influence=float(influences[row]),
-        )
-        for row, position in zip(ranks, records.positions[ranks], strict=True)
-        if effects.weights[row] > 0
-    ]
 
 
 def _find_largest(values: Floats, count: int) -> Integers:

@@ -5,16 +5,19 @@ they may be the tests' own inputs. Its term is scaled by the size of its effects
 """
 
 import math
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
+from msgspec import structs
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.numerics.arithmetic import has_ties
 from forkline.pooling.queries import Integers, KeyedSums, Rounds, gather_rounds
 from forkline.pooling.scores.factors import Factor, RecordSet, rate_minority
+from forkline.pooling.scores.metric_scores import MetricScores
+from forkline.pooling.scores.score_overlaps import rank_records
 from forkline.pooling.scores.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
     FULL_CONTEXT_SHARE,
@@ -29,6 +32,11 @@ from forkline.pooling.structure.input_sets import (
     find_shard_sets,
     rate_heterogeneity,
 )
+from forkline.pooling.structure.key_groups import (
+    find_first_rows,
+    number_keys,
+    sort_rows,
+)
 from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
 _CONTEXT_KINDS = sorted({*KIND_MASKS.values(), UNSPECIFIED_KIND_MASK} - {TEST_CASE_MASK})
@@ -39,52 +47,56 @@ _MIN_DIVIDED_SHARE, _MIN_DIFFERING_SHARE = 0.9, 0.4
 _MIN_SEARCHED_SET_COUNT, _MAX_SEARCHED_SET_COUNT, _MAX_MEMBER_COUNT = 32, 512, 2**18
 
 
-def find_context_factors(records: RecordSet, metric: str) -> Rounds[list[Factor]]:
+def find_context_factors(records: RecordSet, scores: MetricScores) -> Rounds[list[Factor]]:
     """Return factors of disjoint sets of records that share an ID. No kind displaces another."""
     columns = records.columns
     kinds = _CONTEXT_KINDS if columns.metrics.max_context_size else []
     rows = yield from gather_rounds(
-        _find_kind_factors(records, metric, kind)
+        _find_kind_factors(records, scores, kind)
         for kind in kinds
         if columns.view_sizes[kind].any()
     )
     return [factor for row in rows for factor in row]
 
 
-def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[list[Factor]]:
+def _find_kind_factors(records: RecordSet, scores: MetricScores, kind: int) -> Rounds[list[Factor]]:
+    if kind in records.derived:
+        return list(records.derived[kind])
     # The setting of one record counts only in a run of one branch, which has no other term for it.
     min_holder_count = 1 if kind & SETTING_KINDS else 2
-    branches = records.tree_factors[0].grouping
+    branches = scores.select_scores(records.branches.grouping)
     ranks = np.arange(len(records.columns.estimates), dtype=np.int32)
-    query = HolderSetsQuery(metric, branches, ranks, kind, min_holder_count)
+    query = HolderSetsQuery(scores.metric, branches, ranks, kind, min_holder_count)
     setting_labels, ambiguous_labels, test_sets = yield from _list_sets(records, query)
     can_overlap = records.columns.view_sizes[kind].max() > 1
     if can_overlap and has_ties(np.r_[setting_labels, ambiguous_labels] >> LABEL_HASH_BITS):
         # The hashes order equally even sets, so they must not depend on record IDs.
-        query = replace(query, ranks=(yield from records.rank_records(metric)))
+        query = replace(query, ranks=(yield from rank_records(records, scores)))
         setting_labels, ambiguous_labels, test_sets = yield from _list_sets(records, query)
     rows, ambiguous_rows = yield from _arrange_ambiguous_sets(
         records, query, ambiguous_labels, test_sets
     )
-    rated_rows = [(row, _rate_sets(records, metric, row)) for row in ambiguous_rows]
+    rater, rated_rows = _SetRater(records, scores), []
+    for row in ambiguous_rows:
+        rated_rows.append((row, (yield from rater.rate_sets(row))))
     if len(setting_labels):
         labels, shares = yield from _rank_sets(records, query, setting_labels)
         rows += _arrange_sets(labels * (shares >= FULL_CONTEXT_SHARE))
         partial_rows = _arrange_sets(labels * (shares < FULL_CONTEXT_SHARE))
         rows += filter(_divides_records, partial_rows)
         if labels[:, 1].any():
-            covers, rated_covers = yield from _find_covers(records, query, setting_labels, labels)
+            covers, rated_covers = yield from _find_covers(rater, query, setting_labels, labels)
             rows += [x for x in covers if not any(_have_equal_groups(x, row) for row in rows)]
             rated_rows += rated_covers
             if not any(np.bincount(cover)[cover].min() > 1 for cover in covers):
-                rating = _rate_sets(records, metric, np.arange(len(labels)))
-                rated_rows += [(row, rating) for row in partial_rows if _divides_some_records(row)]
+                for row in filter(_divides_some_records, partial_rows):
+                    rated_rows.append((row, (yield from rater.rate_sets(np.arange(len(row))))))
     factors, has_local_setting = [], None
     for row, rating in [*((row, 1.0) for row in rows), *rated_rows]:
         if not rating:
             continue
         # An ID that only a few records lack is common to the run, unless they have another one.
-        has_several_sets = len(np.unique(row[row > 0])) > 1
+        has_several_sets = np.count_nonzero(np.bincount(row)[1:]) > 1
         relevance = 1.0 if has_several_sets else rate_minority(row, records.test_counts)
         if relevance < 1 and kind & SETTING_KINDS and 2 * np.count_nonzero(row) > len(row):
             if has_local_setting is None:
@@ -92,6 +104,8 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
             relevance = 1.0 if has_local_setting[row == 0].any() else relevance
         if relevance:
             factors.append(records.build_factor("context", row, relevance * rating))
+    if query.ranks is ranks and not rater.moments:  # No score was read, so any metric has these.
+        records.derived[kind] = factors
     return factors
 
 
@@ -114,7 +128,8 @@ def _rank_sets(
     set_count: int = CONTEXT_GROUPS_PER_RECORD,
 ) -> Rounds[list[Integers]]:
     """Return the `set_count` most even of each record's sets among `labels`, and their shares."""
-    [answer] = yield [ContextQuery(query, labels, records.columns.metrics.test_counts, set_count)]
+    set_count = min(set_count, int(records.columns.view_sizes[query.kind].max()) + 1)
+    [answer] = yield [ContextQuery(query, labels, records.all_test_counts, set_count)]
     return np.split(answer[records.positions], 2, axis=1)
 
 
@@ -125,8 +140,8 @@ def _find_local_settings(
 
     `query` omits the sets within one of several branches, such as that of a single record.
     """
-    whole = records.build_factor("branches", np.zeros_like(records.positions)).grouping
-    query = replace(query, branches=whole)
+    whole = records.build_grouping(np.zeros_like(records.positions))
+    query = replace(query, branches=structs.replace(whole, selection=query.branches.selection))
     setting_labels, ambiguous_labels, _ = yield from _list_sets(records, query)
     if not len(labels := np.setdiff1d(np.r_[setting_labels, ambiguous_labels], known_labels)):
         return np.zeros(len(records.positions), np.bool_)
@@ -158,17 +173,24 @@ def _arrange_ambiguous_sets(
     return _arrange_sets(labels * is_shard), _arrange_sets(labels * ~is_shard)
 
 
-def _rate_sets(records: RecordSet, metric: str, row: Integers) -> float:
-    """Return the weight of an ambiguous factor, which has the set `row` of each record."""
-    column = records.columns.metrics.by_name[metric]
-    _, rows, column_rows = np.intersect1d(records.positions, column.positions, return_indices=True)
-    estimates = column.compute_estimates()[column_rows]
-    variances = 1 / column.compute_precisions(0, first_only=False)[column_rows]
-    return rate_heterogeneity(row[rows], estimates, variances)
+@dataclass
+class _SetRater:
+    records: RecordSet
+    scores: MetricScores
+    moments: tuple[Array, ...] = ()  # the rows with a score, their means and their variances
+
+    def rate_sets(self, row: Integers) -> Rounds[float]:
+        """Return the weight of an ambiguous factor, which has the set `row` of each record."""
+        if not self.moments:
+            column, positions = (yield from self.scores.load_column()), self.records.positions
+            _, rows, own_rows = np.intersect1d(positions, column.positions, return_indices=True)
+            variances = 1 / column.compute_precisions(0, first_only=False)[own_rows]
+            self.moments = rows, column.compute_estimates()[own_rows], variances
+        return rate_heterogeneity(row[self.moments[0]], *self.moments[1:])
 
 
 def _find_covers(
-    records: RecordSet, query: HolderSetsQuery, all_labels: Integers, labels: Integers
+    rater: _SetRater, query: HolderSetsQuery, all_labels: Integers, labels: Integers
 ) -> Rounds[tuple[list[Integers], list[tuple[Integers, float]]]]:
     """Return the factors in which nearly every record has a set, and ambiguous ones with a weight.
 
@@ -179,21 +201,20 @@ def _find_covers(
     if record_count <= (100 * len(all_labels) ** 2).bit_length():
         return [], []  # two of so many sets can be complements by chance
     if labels[:, -1].any():
-        set_count = min(
-            max(_MIN_SEARCHED_SET_COUNT, _MAX_MEMBER_COUNT // record_count),
-            _MAX_SEARCHED_SET_COUNT,
-            int(records.columns.view_sizes[query.kind].max()) + 1,
-        )
-        labels, _ = yield from _rank_sets(records, query, all_labels, set_count)
+        set_count = max(_MIN_SEARCHED_SET_COUNT, _MAX_MEMBER_COUNT // record_count)
+        set_count = min(set_count, _MAX_SEARCHED_SET_COUNT)
+        labels, _ = yield from _rank_sets(rater.records, query, all_labels, set_count)
     flags = np.zeros((2, len(all_labels)), np.bool_)
     covers = _search_covers(labels[:, :_MIN_SEARCHED_SET_COUNT], record_count, flags)
     # Among more sets, or without some records, many divisions arise by chance.
     # The effects of the sets that are found make those of such a division differ too.
-    ratings, rated_covers = [_rate_sets(records, query.metric, row) for row in covers], []
+    ratings, rated_covers = [], []
+    for row in covers:
+        ratings.append((yield from rater.rate_sets(row)))
     for min_count in (record_count, math.ceil(_MIN_DIVIDED_SHARE * record_count)):
         if unexplained_share := 1 - max(ratings, default=0):
             for row in _search_covers(labels, min_count, flags):
-                ratings.append(_rate_sets(records, query.metric, row))
+                ratings.append((yield from rater.rate_sets(row)))
                 rated_covers.append((row, unexplained_share * ratings[-1]))
     return covers, rated_covers
 
@@ -216,8 +237,7 @@ def _search_covers(labels: Integers, min_count: int, all_flags: Array) -> list[I
 
 
 def _have_equal_groups(row: Integers, other_row: Integers) -> bool:
-    pair_count = len(np.unique(row * (other_row.max() + 1) + other_row))
-    return pair_count == len(np.unique(row)) == len(np.unique(other_row))
+    return np.array_equal(find_first_rows(row), find_first_rows(other_row))
 
 
 def _arrange_sets(labels: Integers) -> list[Integers]:
@@ -231,9 +251,9 @@ def _arrange_sets(labels: Integers) -> list[Integers]:
 
 def _list_members(labels: Integers) -> tuple[Integers, Integers]:
     """Return the records of each set, the most even set first, and the offset of each set."""
-    rows, columns = np.nonzero(labels)
-    sets = np.unique(-labels[rows, columns], return_inverse=True)[1]
-    return rows[np.argsort(sets, kind="stable")], np.r_[0, np.cumsum(np.bincount(sets))]
+    cells = np.flatnonzero(labels != 0)
+    sets = number_keys(-labels.ravel()[cells])[1]
+    return sort_rows(cells // labels.shape[1], sets), np.append(0, np.cumsum(np.bincount(sets)))
 
 
 @compile_kernel

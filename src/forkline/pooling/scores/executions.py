@@ -5,21 +5,20 @@ import hashlib
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.queries import Integers, RecordColumns
+from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.score_queries import PLACEHOLDER_RANK, Executions
 from forkline.pooling.structure.declared_tree import merge_declared_workers, place_placeholders
 from forkline.pooling.structure.declared_trials import find_reruns, number_trials
+from forkline.pooling.structure.key_groups import find_first_rows, number_keys
 
 
-def resolve_declarations(
-    columns: RecordColumns, branch_depth: int | None
-) -> tuple[RecordColumns, Executions]:
-    """Return `columns` with the fork tree that the declarations imply, and their executions."""
+def resolve_declarations(columns: RecordColumns, branch_depth: int | None) -> RecordSet:
+    """Return all records of `columns`, with the fork tree that the declarations imply."""
     is_placeholder, has_trial = columns.is_placeholder, columns.trial_indexes >= 0
     columns, is_unplaced = place_placeholders(columns)
     trials = number_trials(columns)
-    ranks = 2 * np.unique(columns.retries, return_inverse=True)[1]
+    ranks = 2 * number_keys(columns.retries)[1]
     if has_trial.any():
         columns = merge_declared_workers(columns, branch_depth)
         ranks += has_trial & _find_copies(columns)
@@ -31,10 +30,12 @@ def resolve_declarations(
         is_met, is_planned = is_settled & is_placeholder, is_planned & ~is_settled
         trials[is_met] = trials.max() + 1 + np.arange(np.count_nonzero(is_met))
     arrays = np.array([trials, ranks, np.where(is_planned, workers, -1)], np.int32)
-    digest = hashlib.sha256(columns.record_ids.tobytes()).digest()
-    return columns, Executions(
+    digest = hashlib.sha256(columns.record_ids.data).digest() + str(branch_depth).encode()
+    executions = Executions(
         arrays[0], arrays[1], arrays[2], is_unplaced, is_settled, find_reruns(columns), digest
     )
+    positions = np.arange(len(trials))
+    return RecordSet(columns, executions, branch_depth, positions, columns.metrics.test_counts)
 
 
 def _find_settled_entries(columns: RecordColumns, trials: Integers, is_by_worker: Array) -> Array:
@@ -46,10 +47,7 @@ def _find_settled_entries(columns: RecordColumns, trials: Integers, is_by_worker
     owners = np.where(is_by_worker, trials.max() + 1 + columns.worker_indexes, trials)
     rows = np.zeros(owners.max() + 1, np.int64)
     rows[owners[~is_placeholder]] = np.flatnonzero(~is_placeholder)
-    rows, test_sets = (
-        rows[owners],
-        columns.test_set_indexes,
-    )  # a record of each owner, if it has one
+    rows, test_sets = rows[owners], columns.test_set_indexes  # a record of each owner, if any
     is_open = is_placeholder[rows] | (owners[rows] != owners) | (test_sets[rows] != test_sets)
     is_open |= ~is_placeholder & (trials[rows] != trials)
     # A record of a planned worker may also meet the placeholder of its trial.
@@ -67,12 +65,11 @@ def _find_copies(columns: RecordColumns) -> Array:
     Averaging them would change no slot, but they would add to the size of their fork.
     """
     nodes, metrics = columns.node_indexes, columns.metrics
-    keys = hash_keys(columns.trial_indexes, columns.retries, nodes, columns.evidence_set_indexes)
-    _, firsts, executions = np.unique(keys, return_index=True, return_inverse=True)
-    contents = hash_keys(
-        metrics.fingerprints.view(np.int64), metrics.list_fingerprints.view(np.int64)
+    firsts = find_first_rows(
+        columns.trial_indexes, columns.retries, nodes, columns.evidence_set_indexes
     )
-    is_copy: Array = np.bincount(executions, contents != contents[firsts][executions]) == 0
-    is_copy = is_copy[executions]
-    is_copy[firsts] = False
+    is_copy: Array = firsts != np.arange(len(firsts))
+    for words in (metrics.fingerprints, metrics.list_fingerprints) if is_copy.any() else ():
+        words = words.view(np.int64)
+        is_copy &= (np.bincount(firsts, words != words[firsts]) == 0)[firsts]
     return is_copy

@@ -6,25 +6,24 @@ further forks, and the prompts and other IDs that some records share (`context_f
 
 from dataclasses import dataclass, field, replace
 from functools import cached_property
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
-from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
+from forkline.pooling.queries import Floats, Integers, RecordColumns
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
-from forkline.pooling.scores.metric_columns import MetricColumn
-from forkline.pooling.scores.score_overlaps import ComparedScoreOverlaps, ScoreOverlaps
-from forkline.pooling.scores.score_queries import Grouping, Sample, ScoreSelection
+from forkline.pooling.scores.score_queries import Executions, Grouping, ScoreSelection
 from forkline.pooling.scores.sibling_weights import compute_sibling_multipliers
 from forkline.pooling.structure.branches import find_branch_nodes
-from forkline.pooling.structure.tie_breaks import (
-    Ranking,
-    compute_ranking,
-    link_paths,
-    rank_compared_records,
+from forkline.pooling.structure.key_groups import (
+    find_first_rows,
+    list_distinct_rows,
+    number_keys,
+    number_labels,
+    sort_rows,
 )
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
@@ -36,93 +35,115 @@ _REPLICATE_SCORE_COUNT = 30
 _MAX_EVEN_WORKER_VARIANCE = 0.001  # of workers' sizes, relative to the mean of their lineage
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class RecordSet:
-    """The records at `positions` in `columns`: a whole run, or one hypothesis about it."""
+    """The records at `positions` in `columns`: a whole run, or one hypothesis about it.
+
+    Nothing here depends on a metric, so metrics in which the same tests count share one object.
+    """
 
     columns: RecordColumns
-    positions: Integers
+    executions: Executions
     branch_depth: int | None
-    selection: ScoreSelection
-    # Of each record in `columns`: the most holders with which its scores may still be copies.
-    max_copy_counts: Integers | None = None
-    # The cache of `rank_records`, which all hypotheses of a run share.
-    _ranks_by_metric: dict[str, Ranking] = field(default_factory=dict)
+    positions: Integers
+    all_test_counts: Integers  # of each record in `columns`: its tests that count
+    # Values that read no score, by what was asked.
+    derived: dict[object, Any] = field(default_factory=dict, init=False)
 
     @cached_property
     def test_counts(self) -> Integers:
-        return self.columns.metrics.test_counts[self.positions]
-
-    @property
-    def fingerprints(self) -> Floats:
-        return self.columns.metrics.fingerprints[self.positions]
-
-    def select_column(self, metric: str) -> MetricColumn:
-        """Return the rows of `metric` for the records at `positions`."""
-        column = self.columns.metrics.by_name[metric]
-        if len(self.positions) == len(self.columns.estimates):
-            return column
-        rows = np.isin(column.positions, self.positions)
-        return MetricColumn(
-            column.positions[rows], column.test_counts[rows], column.summaries[rows]
-        )
-
-    def rank_records(self, metric: str) -> Rounds[Array]:
-        """Rank all records in `columns`, in an order that no renaming changes."""
-        if metric not in self._ranks_by_metric:
-            columns, overlaps = self.columns, self._build_overlaps(metric)
-            edges = [link_paths(columns.node_indexes, columns.node_parents)]
-            ranking = yield from compute_ranking([columns.metrics.test_counts], overlaps, edges)
-            self._ranks_by_metric[metric] = ranking
-        return self._ranks_by_metric[metric].ranks.astype(np.int32)
-
-    def has_ranked_by_names(self, metric: str) -> bool:
-        """Return whether `rank_records` ordered records that only another run may distinguish."""
-        return metric in self._ranks_by_metric and self._ranks_by_metric[metric].may_have_symmetry
-
-    def rank_with_run(self, other: "RecordSet", metric: str, side: int) -> Rounds["RecordSet"]:
-        """Return this set, which is `side` of a comparison, ranked by the graph of both runs."""
-        a, b = self.columns, other.columns
-        overlaps = ComparedScoreOverlaps(
-            self._build_overlaps(metric), other._build_overlaps(metric), (side, 1 - side)
-        )
-        keys = [np.r_[a.metrics.test_counts, b.metrics.test_counts]]
-        ranks = (yield from rank_compared_records(a, b, keys, overlaps))[: len(a.estimates)]
-        ranking = Ranking(np.argsort(np.argsort(ranks)), False)
-        return replace(self, _ranks_by_metric={metric: ranking})
-
-    def _build_overlaps(self, metric: str) -> ScoreOverlaps:
-        run = replace(self, positions=np.arange(len(self.columns.estimates)))
-        grouping = run.build_factor("branches", np.zeros_like(run.positions)).grouping
-        return ScoreOverlaps(self.columns, Sample(metric, grouping, {}, None))
-
-    @property
-    def tree_factors(self) -> list["Factor"]:
-        """The branches, and then the other forks that add a term."""
-        return [replace(factor, records=self) for factor in self._detached_tree_factors]
+        return self.all_test_counts[self.positions]
 
     @cached_property
-    def _detached_tree_factors(self) -> list["Factor"]:
-        """They refer to a copy: a reference cycle would keep the run's index after its eviction."""
-        return _find_tree_factors(replace(self))
+    def has_shared_trials(self) -> bool:
+        """Whether several records of `columns` have one trial."""
+        return bool(np.bincount(self.executions.trials).max() > 1)
+
+    @cached_property
+    def has_declared_ties(self) -> bool:
+        """Whether the declarations may keep a score of `columns` from counting."""
+        has_trial = (self.columns.trial_indexes >= 0) & ~self.columns.is_placeholder
+        return bool(self.executions.ranks.any() or (self.has_shared_trials and has_trial.any()))
+
+    @cached_property
+    def tree_factors(self) -> list["Factor"]:
+        """The branches, and then the other forks that add a term."""
+        return _find_tree_factors(self)
+
+    @property
+    def branches(self) -> "Factor":
+        return self.tree_factors[0]
+
+    @cached_property
+    def branch_sizes(self) -> Floats:
+        """The sum of `test_counts` in each branch."""
+        return sum_by_group(self.branches.record_groups, self.test_counts.astype(np.float64))
 
     @cached_property
     def clone_branch_counts(self) -> Integers:
         """How many branches have each record's tests and scores, or 0 if no other record has."""
-        sets = self.columns.test_set_indexes[self.positions]
-        rows, result = np.flatnonzero(np.bincount(sets)[sets] > 1), np.zeros_like(self.positions)
-        keys = sets[rows] * len(sets) + np.unique(self.fingerprints[rows], return_inverse=True)[1]
-        _, classes, counts = np.unique(keys, return_inverse=True, return_counts=True)
-        pairs = np.unique(classes * len(sets) + self.tree_factors[0].record_groups[rows])
-        result[rows] = (np.bincount(pairs // len(sets)) * (counts > 1))[classes]
-        return result
+        fingerprints = (self.columns.metrics.fingerprints[self.positions] + 0.0).view(np.int64)
+        firsts = find_first_rows(self.columns.test_set_indexes[self.positions], fingerprints)
+        if (sizes := np.bincount(firsts)).max() < 2:
+            return np.zeros_like(firsts)
+        counts = np.bincount(firsts[list_distinct_rows(firsts, self.branches.record_groups)])
+        return np.take(counts * (sizes > 1), firsts)
+
+    @cached_property
+    def _worker_order(self) -> Integers:
+        return sort_rows(np.arange(len(self.positions)), self.executions.trials[self.positions])
+
+    @cached_property
+    def _uncached(self) -> "RecordSet":
+        """Factors refer to this copy: a reference cycle would keep the index after its eviction."""
+        return replace(self)
+
+    def select(self, is_kept: Array) -> "RecordSet":
+        """Return the records for which `is_kept`."""
+        return self if is_kept.all() else replace(self, positions=self.positions[is_kept])
+
+    def select_counted(self, test_counts: Integers) -> tuple["RecordSet", "RecordSet"]:
+        """Return the records of `columns` with `test_counts`, with and without placeholders."""
+        positions = np.flatnonzero(test_counts > 0)
+        planned = replace(self, positions=positions, all_test_counts=test_counts.copy())
+        return planned, planned.select(~self.columns.is_placeholder[positions])
+
+    def find_lineage_factors(self, includes_workers: bool) -> list["Factor"]:
+        """Return the factor of the lineages if sibling forks are uneven, and else none.
+
+        With `includes_workers`, each worker is a group if the workers of a lineage are uneven.
+        """
+        if (key := ("lineages", includes_workers)) not in self.derived:
+            self.derived[key] = _find_lineage_factors(self, includes_workers)
+        return list(self.derived[key])
+
+    def group_equal_tests(self, is_declared: bool) -> Integers:
+        """Number the records of `columns` that may continue each other, and give the others -1.
+
+        They have the same tests. A declared record, or one with a single test, continues only
+        records of its own trial.
+        """
+        if (key := ("equal tests", is_declared)) not in self.derived:
+            columns, positions = self.columns, self.positions
+            has_trial = (columns.is_placeholder | (columns.trial_indexes >= 0))[positions]
+            has_trial |= is_declared | (self.test_counts == 1)
+            trials = (self.executions.trials[positions] + 1) * has_trial
+            firsts = find_first_rows(trials, columns.test_set_indexes[positions])
+            groups = np.full(len(columns.estimates), -1)
+            groups[positions] = np.where(np.bincount(firsts)[firsts] > 1, firsts, -1)
+            self.derived[key] = groups
+        return np.asarray(self.derived[key])
 
     def build_factor(self, kind: FactorKind, labels: Integers, relevance: float = 1.0) -> "Factor":
         """Group the records that have equal `labels`, which are small and not negative."""
-        is_used, workers = np.bincount(labels) > 0, self.selection.executions.trials[self.positions]
-        groups = (np.cumsum(is_used) - 1)[labels]
-        grouping = Grouping.from_groups(self.positions, groups, workers, self.selection)
-        return Factor(kind, self, grouping, np.flatnonzero(is_used), groups, relevance)
+        return Factor(kind, self._uncached, *number_labels(labels), relevance)
+
+    def build_grouping(self, groups: Integers) -> Grouping:
+        """Return the `Grouping` of the records in `groups`, which are numbered without gaps."""
+        order = sort_rows(self._worker_order, groups[self._worker_order])
+        positions, selection = self.positions[order], ScoreSelection(self.executions)
+        workers = self.executions.trials[positions]
+        return Grouping.from_sorted(positions, groups[order], workers, selection)
 
 
 @dataclass(frozen=True)
@@ -131,7 +152,6 @@ class Factor:
 
     kind: FactorKind
     records: RecordSet
-    grouping: Grouping
     labels: Integers  # of each group: a tree node, or 0 for the records in no fork or set
     record_groups: Integers
     relevance: float = 1.0  # multiplies the factor's margin
@@ -139,12 +159,17 @@ class Factor:
     # The cache of `split_groups`, by the digest of the branches.
     _parts: dict[bytes, "FactorParts"] = field(default_factory=dict, init=False, compare=False)
 
+    @cached_property
+    def grouping(self) -> Grouping:
+        return self.records.build_grouping(self.record_groups)
+
     def split_groups(self, factor: "Factor") -> "FactorParts":
         """Return the intersections of these branches with the groups of `factor`."""
         if self.grouping.digest not in factor._parts:
             keys = self.record_groups * len(factor.labels) + factor.record_groups
-            keys, record_parts = np.unique(keys, return_inverse=True)
-            grouping = self.records.build_factor(factor.kind, record_parts).grouping
+            (keys, record_parts), grouping = number_keys(keys), self.grouping
+            if len(keys) > len(self.labels):
+                grouping = self.records.build_grouping(record_parts)
             branches, groups = (x.astype(np.int32) for x in np.divmod(keys, len(factor.labels)))
             parts = FactorParts(grouping, record_parts, branches, groups)
             factor._parts[self.grouping.digest] = parts
@@ -167,20 +192,15 @@ def rate_minority(labels: Integers, test_counts: Array) -> float:
     return compute_relevance(float(sizes.max() / sizes.sum()), int(np.count_nonzero(sizes)))
 
 
-def find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Factor]:
-    """Return the factor of the lineages if sibling forks are uneven, and else none.
-
-    With `includes_workers`, it has a group for each worker if the workers of a lineage are uneven.
-    """
+def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Factor]:
     columns, positions = records.columns, records.positions
     if records.branch_depth == 0 or len(positions) < 2:
         return []
     parents, workers = columns.node_parents, columns.node_indexes[positions]
     # A worker's records on the same tests count once.
-    pairs = workers * len(columns.estimates) + columns.test_set_indexes[positions]
-    rows = np.unique(pairs, return_index=True)[1]
+    rows = list_distinct_rows(workers, columns.test_set_indexes[positions])
     sizes = sum_by_group(workers[rows], records.test_counts[rows].astype(np.float64))
-    if not len(nodes := np.flatnonzero(sizes)):
+    if not len(nodes := np.flatnonzero(sizes > 0)):
         return []
     lineages, sizes = parents[nodes], sizes[nodes]
     lineage_sizes = sum_by_group(lineages, sizes)
@@ -188,11 +208,11 @@ def find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fac
     variance = sum_ordered(np.square(ratios - 1)) / len(ratios)
     if includes_workers and variance > _MAX_EVEN_WORKER_VARIANCE:
         return [replace(records.build_factor("lineages", workers), is_flat=True)]
-    branches = records.tree_factors[0]
+    branches = records.branches
     # A worker that is a branch is a group of its own. Its node has a larger index than its parent.
     labels = np.maximum(parents[workers], branches.labels[branches.record_groups])
     sizes = sum_by_group(labels[rows], records.test_counts[rows].astype(np.float64))
-    nodes = np.flatnonzero(sizes)
+    nodes = np.flatnonzero(sizes > 0)
     if compute_sibling_multipliers(columns, branches.labels, nodes, sizes[nodes]) is None:
         return []
     return [records.build_factor("lineages", labels)]
@@ -216,21 +236,23 @@ def _find_tree_factors(records: RecordSet) -> list[Factor]:
     while branch_depth is None and (rating := rate_minority(roots, test_counts)) < 1:
         trunk_end = np.argmax(np.bincount(roots, test_counts))
         is_trunk = roots == trunk_end
-        if len(np.unique(roots[roots > 0])) > 1:  # otherwise a few records only lack their lineage
+        if (
+            np.count_nonzero(np.bincount(roots)[1:]) > 1
+        ):  # otherwise a few records only lack their lineage
             ratio = min(1.0, int(test_counts[~is_trunk].sum()) / _REPLICATE_SCORE_COUNT)
             rating = 1.0 if is_parent[roots].any() else max(rating, ratio * ratio * ratio)
         inner_roots = _split_first_fork(nodes[is_trunk], parents)
         if inner_roots.min() == inner_roots.max():
             relevance = rating
             break
-        if trunk_end in nodes and len(np.unique(roots)) > MIN_REPLICATE_COUNT:
+        if trunk_end in nodes and np.count_nonzero(np.bincount(roots)) > MIN_REPLICATE_COUNT:
             break  # the descendants of one of several workers are that worker's branch
         if rating:
             forks.append(records.build_factor("fork", roots, rating))
         roots[is_trunk], kind = inner_roots, kind if trunk_end else "workers"
     # Workers beside the forks may lack a fork's effect, and must not dilute its variance.
     is_forked = is_parent[roots]
-    if not is_forked.all() and len(np.unique(roots[is_forked])) > 1:
+    if not is_forked.all() and np.count_nonzero(np.bincount(roots[is_forked])) > 1:
         forks.append(records.build_factor("fork", roots * is_forked))
     branches = records.build_factor(kind, roots, relevance)
     return [replace(branches, is_flat=kind == "workers" or not is_forked.any()), *forks]

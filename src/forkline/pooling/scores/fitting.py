@@ -3,11 +3,11 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from enum import IntEnum
 
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
 from forkline.pooling.queries import Rounds, gather_rounds
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
-from forkline.pooling.scores.factors import Factor
 from forkline.pooling.scores.margins import Bound, FactorTerm, TestTerm
 from forkline.pooling.scores.sample_sums import FittedRun, SampleSums, sum_sample
 from forkline.pooling.scores.score_fit import FitDetails, ScoreFit
@@ -19,54 +19,41 @@ from forkline.results import Interval
 _ROUND_BYTES_PER_RECORD, _MIN_ROUND_BYTES, _MAX_ROUND_BYTES = 128, 2**22, 2**28
 
 
-def fit_scores(
-    samples: Sequence[Sample], factors: Sequence[Factor], scale: ScoreScale, confidence: float
-) -> Rounds[list[ScoreFit | None]]:
-    """Fit samples of one metric, weighted by `factors[0]`.
+class Detail(IntEnum):
+    """What a caller reads of a fit. Each level includes the previous one."""
 
-    A sample gives None if it has no test, or one without a valid weight.
-    """
-    return _fit_samples(samples, [FittedRun(factors, scale)], confidence)
+    INTERVAL = 0
+    DISTRIBUTION_FREE_INTERVAL = 1
+    BRANCH_EFFECTS = 2
 
 
-def fit_differences(
-    samples: Sequence[Sample], a: FittedRun, b: FittedRun, confidence: float
-) -> Rounds[list[ScoreFit | None]]:
-    """Fit run A minus run B on their common tests. The queries are routed to both sides.
-
-    `grouping` and `other_grouping` of a sample give only the repeat limits of run A and run B.
-    """
-    return _fit_samples(samples, [a, b], confidence)
-
-
-def fit_pass_rates(
-    samples: Sequence[Sample], branches: Factor, mean_fit: ScoreFit
-) -> Rounds[list[ScoreFit | None]]:
-    """Fit samples that have an `attempt_count`.
-
-    Such a rate combines the attempts of several groups, so no group has a value of its own. The
-    effects of groups of records are those of `mean_fit`, in proportion to the tests' spread.
-    """
-    runs, confidence = [FittedRun([branches], mean_fit.scale)], mean_fit.interval.confidence
-    return _fit_samples(samples, runs, confidence, mean_fit.details)
-
-
-def _fit_samples(
+def fit_samples(
     samples: Sequence[Sample],
     runs: list[FittedRun],
     confidence: float,
+    detail: Detail,
     effect_source: FitDetails | None = None,
 ) -> Rounds[list[ScoreFit | None]]:
+    """Fit samples of one run, or of run A minus run B, whose queries are routed to both sides.
+
+    A sample gives None if it has no test, or one without a valid weight. One with an
+    `attempt_count` combines the attempts of several groups, so no group has a value of its own. The
+    effects of groups of records are then those of `effect_source`, in proportion to the tests'
+    spread.
+    """
+
     def fit_sample(sample: Sample) -> Rounds[ScoreFit | None]:
-        sums = yield from sum_sample(sample, runs)
-        return _fit_sums(sums, confidence, effect_source) if sums else None
+        sums = yield from sum_sample(sample, runs, detail == Detail.BRANCH_EFFECTS)
+        return _fit_sums(sums, confidence, detail, effect_source) if sums else None
 
     size_bytes = _ROUND_BYTES_PER_RECORD * sum(len(run.factors[0].record_groups) for run in runs)
     max_answer_bytes = min(max(size_bytes, _MIN_ROUND_BYTES), _MAX_ROUND_BYTES)
     return gather_rounds(map(fit_sample, samples), max_answer_bytes)
 
 
-def _fit_sums(sums: SampleSums, confidence: float, effect_source: FitDetails | None) -> ScoreFit:
+def _fit_sums(
+    sums: SampleSums, confidence: float, detail: Detail, effect_source: FitDetails | None
+) -> ScoreFit:
     builder, scale = TermBuilder(sums), sums.runs[0].scale
     if len(sums.runs) > 1:
         scale = scale.subtract(sums.runs[1].scale, *(item.own_mean for item in sums.centerings))
@@ -89,7 +76,7 @@ def _fit_sums(sums: SampleSums, confidence: float, effect_source: FitDetails | N
     evidence = details.widen_interval(floor, [Weighting(evidence_terms)] if evidence_terms else [])
     interval = details.widen_interval(evidence, weightings[len(evidence_terms) == len(terms) :])
     distribution_free = None
-    if scale.bounds:
+    if scale.bounds and detail >= Detail.DISTRIBUTION_FREE_INTERVAL:
         covered, compute_margin = (
             weightings if terms else [],
             Bound.compute_distribution_free_margin,

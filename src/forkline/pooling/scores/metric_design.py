@@ -5,21 +5,28 @@ retries. The first one has all records and gives the estimate. A declared run ha
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 
-import msgspec
 import numpy as np
+from msgspec import structs
 
-from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.queries import Rounds, RoundsCache, gather_rounds
 from forkline.pooling.scores.context_factors import find_context_factors
-from forkline.pooling.scores.factors import Factor, RecordSet, find_lineage_factors
-from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.factors import Factor, RecordSet
+from forkline.pooling.scores.metric_scores import MetricScores
 from forkline.pooling.scores.moment_queries import TotalsQuery
-from forkline.pooling.scores.score_queries import Executions, Sample, WeightOptions
+from forkline.pooling.scores.score_queries import Sample, WeightOptions
 from forkline.pooling.scores.score_scale import ScoreScale, choose_scale
-from forkline.pooling.scores.selection import SelectedRun, choose_repeats, select_records
-from forkline.pooling.undeclared.copy_hypotheses import find_copy_hypotheses
+from forkline.pooling.scores.selection import (
+    SelectedRun,
+    choose_repeats,
+    select_records,
+    select_repeats,
+)
+from forkline.pooling.structure.tie_breaks import Ranking
+from forkline.pooling.undeclared.copy_hypotheses import CopyHypotheses, find_copy_hypotheses
 from forkline.pooling.undeclared.hidden_forks import find_hidden_forks
 from forkline.pooling.undeclared.retry_bounds import RetryBounds, bound_retries
 from forkline.schema import PoolingOptions
@@ -30,59 +37,80 @@ class Hypothesis:
     """The records that are no copies, and what their interval allows for."""
 
     records: RecordSet
+    scores: MetricScores  # the reported ones
     further_factors: list[Factor]  # that the fork tree does not give
     weighs_workers: bool  # partial copies distort the sizes of workers in all but the smallest
     retry_bounds: RetryBounds | None
-    has_known_copies: bool = False  # so its forks are not covered
-    omits_retries: bool = False  # in place of copies
+    max_copy_counts: Array | None  # see `CopyHypotheses`
+    omits_retries: bool  # in place of copies
+    has_known_copies: bool  # so its forks are not covered
+    is_ranked_by_names: bool  # they ordered records that only another run may distinguish
+    _planned: dict[RecordSet, "Hypothesis"] = field(default_factory=dict, init=False)
 
     @cached_property
     def factors(self) -> list[Factor]:
-        lineages = find_lineage_factors(self.records, self.weighs_workers)
+        lineages = self.records.find_lineage_factors(self.weighs_workers)
         return self.records.tree_factors + self.further_factors + lineages
 
-    def replace_records(self, records: RecordSet) -> "Hypothesis":
-        """Return this hypothesis for other `records`. New ones are in no further factor's sets."""
-        factors = []
-        for factor in self.further_factors:
-            labels = np.zeros(len(records.columns.estimates), np.int64)
-            labels[self.records.positions] = factor.labels[factor.record_groups]
-            labels = labels[records.positions]
-            factors.append(records.build_factor(factor.kind, labels, factor.relevance))
-        return replace(self, records=records, further_factors=factors)
+    @cached_property
+    def branch_copy_counts(self) -> Array | None:
+        """The largest of `max_copy_counts` in each branch."""
+        if self.max_copy_counts is None:
+            return None
+        branches, positions = self.records.branches, self.records.positions
+        counts = np.ones(len(branches.labels), np.int8)
+        np.maximum.at(counts, branches.record_groups, self.max_copy_counts[positions])
+        return counts
+
+    def add_planned_records(self, selected: SelectedRun) -> "Hypothesis":
+        """Add the records that only `planned_records` has. They are in no further factor's sets."""
+        if (planned := selected.planned_records) is selected.records:
+            return self
+        if planned not in self._planned:
+            is_kept = np.ones(len(planned.columns.estimates), np.bool_)
+            is_kept[selected.records.positions] = False
+            is_kept[self.records.positions] = True
+            records, factors = planned.select(is_kept[planned.positions]), []
+            for factor in self.further_factors:
+                labels = np.zeros(len(is_kept), np.int64)
+                labels[self.records.positions] = factor.labels[factor.record_groups]
+                labels = labels[records.positions]
+                factors.append(records.build_factor(factor.kind, labels, factor.relevance))
+            self._planned[planned] = replace(self, records=records, further_factors=factors)
+        return self._planned[planned]
 
 
 @dataclass(frozen=True)
 class MetricDesign:
     """Everything that the fits of one metric need."""
 
-    metric: str
     options: PoolingOptions
     scale: ScoreScale
     selected: SelectedRun
     hypotheses: list[Hypothesis]
+    imputed_score: float | None = None  # of every missing score
 
     @property
-    def column(self) -> MetricColumn:
-        return self.selected.records.columns.metrics.by_name[self.metric]
+    def scores(self) -> MetricScores:
+        return self.selected.scores
 
     @cached_property
     def sample(self) -> Sample:
         """The tests that match the options."""
-        sample = self.build_sample(self.hypotheses[0].records)
-        is_imputed = sample.grouping.selection.imputed_score is not None
-        return sample if is_imputed else sample.limit_repeats(self.selected.repeat_limit)
+        if self.imputed_score is not None:
+            return self.planned_sample.reselect(imputed_score=self.imputed_score)
+        sample = self._apply_options(self.scores.build_sample(self.selected.records))
+        return sample.limit_repeats(self.selected.repeat_limit)
 
-    def build_sample(self, records: RecordSet) -> Sample:
-        """Return the tests of `records` that match the options."""
-        options, grouping, weights = self.options, records.tree_factors[0].grouping, None
-        if options.stratify_by or options.weight_by:
-            weights = WeightOptions(options.stratify_by, options.stratum_weights, options.weight_by)
-        return Sample(self.metric, grouping, options.where, options.cluster_by, weights=weights)
+    @property
+    def planned_sample(self) -> Sample:
+        """Those tests with their missing scores, once an `imputed_score` is selected."""
+        scores = structs.replace(self.scores, selection=self.selected.planned_selection)
+        return self._apply_options(scores.build_sample(self.selected.planned_records))
 
     def limit_repeats(self, samples: list[Sample]) -> Rounds[list[Sample]]:
         """Let each of the slices `samples` count the repeats that its own tests have."""
-        if not self.selected.records.selection.max_attempt_count:
+        if not self.scores.selection.max_attempt_count or self.imputed_score is not None:
             return samples
         limits = yield from gather_rounds(map(choose_repeats, samples))
         return [item.limit_repeats(limit) for item, (limit, _) in zip(samples, limits, strict=True)]
@@ -92,83 +120,97 @@ class MetricDesign:
 
         An imputed score is neither a copy nor a retry, so the hypotheses and their bounds stay.
         """
-        planned, hypotheses = self.selected.planned_records, []
-        for hypothesis in self.hypotheses:
-            is_copy = np.zeros(len(planned.columns.estimates), np.bool_)
-            is_copy[self.selected.records.positions] = True
-            is_copy[hypothesis.records.positions] = False
-            records = replace(
-                hypothesis.records,
-                columns=planned.columns,
-                positions=planned.positions[~is_copy[planned.positions]],
-                selection=replace(planned.selection, imputed_score=score),
-            )
-            hypotheses.append(hypothesis.replace_records(records))
-        return replace(self, hypotheses=hypotheses)
+        hypotheses = [item.add_planned_records(self.selected) for item in self.hypotheses]
+        return replace(self, hypotheses=hypotheses, imputed_score=score)
 
     def pair_with(self, other: "MetricDesign") -> "MetricDesign":
         """Return this design for a comparison, in which repeats that both omit are not missing."""
-        records, other_selection = (
-            self.selected.planned_records,
-            other.selected.planned_records.selection,
-        )
-        if not (records.selection.max_attempt_count and other_selection.max_attempt_count):
+        own, others = self.selected.planned_selection, other.selected.planned_selection
+        if not (own.max_attempt_count and others.max_attempt_count):
             return self
-        records = replace(records, selection=replace(records.selection, other=other_selection))
-        return replace(self, selected=replace(self.selected, planned_records=records))
+        selection = structs.replace(own, other=others)
+        return replace(self, selected=structs.replace(self.selected, planned_selection=selection))
+
+    def _apply_options(self, sample: Sample) -> Sample:
+        options, weights = self.options, None
+        if options.stratify_by or options.weight_by:
+            weights = WeightOptions(options.stratify_by, options.stratum_weights, options.weight_by)
+        return structs.replace(
+            sample, where=options.where, cluster_by=options.cluster_by, weights=weights
+        )
 
 
 def find_design(
-    columns: RecordColumns, executions: Executions, options: PoolingOptions, metric: str
+    run: RecordSet, options: PoolingOptions, cache: RoundsCache, metric: str
 ) -> Rounds[MetricDesign | None]:
-    """Return the design of `metric`, or None if no score counts in it.
+    """Return the design of `metric`, or None if no score of `run` counts in it.
 
     Raises:
         InvalidRequestError: A score is outside `score_range`.
     """
-    if not (selected := (yield from select_records(columns, executions, options, metric))):
+    missing_score = options.get_missing_score(metric)
+    key = run.executions, metric, repr(missing_score)
+    rounds = select_records(run, metric, missing_score, cache)
+    if not (variants := (yield from cache.get_or_run(("selection", key), rounds))):
         return None
-    column = selected.records.columns.metrics.by_name[metric]
-    scale = choose_scale(metric, column, options)
-    if selected.records.selection.replaces_nulls and np.bincount(executions.trials).max() > 1:
-        # A replaced null is still missing. Otherwise retries could hide any share of errors.
-        unknown = msgspec.structs.replace(options, missing_score="unknown")
-        with_nulls = yield from select_records(columns, executions, unknown, metric, column)
-        assert with_nulls
-        selected = replace(selected, planned_records=with_nulls.planned_records)
-    hypotheses = yield from find_hypotheses(selected, options, metric)
-    return MetricDesign(metric, options, scale, selected, hypotheses)
+    repeats = select_repeats(variants, options)
+    if not options.where:
+        repeats = cache.get_or_run(("repeats", key, options.repeats), repeats)
+    selected = yield from repeats
+    scores, has_planned_repeats = selected.scores, options.repeats == "planned"
+    scale = choose_scale(metric, scores.is_pass_fail, scores.observed_range, options)
+    hypotheses = yield from cache.get_or_run(
+        ("hypotheses", key, scores.selection, has_planned_repeats),
+        find_hypotheses(selected, has_planned_repeats, []),
+    )
+    return MetricDesign(options, scale, selected, hypotheses)
 
 
 def find_hypotheses(
-    selected: SelectedRun, options: PoolingOptions, metric: str
+    selected: SelectedRun, has_planned_repeats: bool, rankings: list[Ranking]
 ) -> Rounds[list[Hypothesis]]:
     """Return the hypotheses of `selected`. Only what it leaves undeclared adds any, or a bound."""
-    run, is_declared = selected.records, selected.is_declared
-    branches, has_shared_tests, is_explained = run.tree_factors[0], False, False
-    subsets, hidden_forks = [run], [list[Factor]()]
+    run, scores = selected.records, structs.replace(selected.scores, rankings=rankings)
+    copies, is_declared, has_shared_tests = CopyHypotheses([run]), selected.is_declared, False
+    hidden_forks: dict[RecordSet, list[Factor]] = {}
     # A tie between branches may be a copy of one in the other, even within a declared trial.
-    if not is_declared or (selected.has_ties and len(branches.labels) > 1):
-        [totals] = yield [TotalsQuery(Sample(metric, branches.grouping, {}, None))]
-        if has_shared_tests := totals.shared_count > 0:
-            subsets, is_explained = yield from find_copy_hypotheses(run, metric, totals.test_count)
-            hidden_forks = find_hidden_forks(run, subsets, metric)
-    may_have_retries = selected.has_differing_ties or (has_shared_tests and not is_declared)
-    all_bounds: Sequence[RetryBounds | None] = [None] * len(subsets)
+    if not is_declared or (selected.has_ties and len(run.branches.labels) > 1):
+        [totals] = yield [TotalsQuery(scores.build_sample(run))]
+        has_shared_tests = totals.shared_count > 0
+    if has_shared_tests or selected.has_differing_ties:
+        column = yield from scores.load_column()
+    if has_shared_tests:
+        copies = yield from find_copy_hypotheses(run, scores, column, totals)
+        hidden_forks = find_hidden_forks(run, copies.subsets, column)
+    all_bounds: Sequence[RetryBounds] = []
     first_records: list[RecordSet] = []
-    if may_have_retries:
-        # A retry that counts without a trial has a new worker ID, so it is no planned repeat.
-        retries = (run.columns.retries * (run.columns.trial_indexes < 0))[run.positions]
-        has_retries = retries[~run.columns.is_placeholder[run.positions]].any()
-        has_planned_slots = is_declared or (options.repeats == "planned" and not has_retries)
+    if selected.has_differing_ties or (has_shared_tests and not is_declared):
+        has_planned_slots = is_declared or (has_planned_repeats and not _has_own_retries(run))
         all_bounds, first_records = yield from bound_retries(
-            subsets, metric, is_declared, has_planned_slots
+            copies.subsets, scores, column, is_declared, has_planned_slots
         )
-    min_count, hypotheses = min(len(records.positions) for records in subsets), []
-    for records, forks, bounds in zip(subsets, hidden_forks, all_bounds, strict=True):
-        factors = forks + (yield from find_context_factors(records, metric))
-        hypotheses.append(Hypothesis(records, factors, len(records.positions) == min_count, bounds))
-    for records in first_records:
-        factors = yield from find_context_factors(records, metric)
-        hypotheses.append(Hypothesis(records, factors, False, None, omits_retries=True))
-    return [replace(hypotheses[0], has_known_copies=is_explained), *hypotheses[1:]]
+    subsets, contexts = copies.subsets + first_records, []
+    for records in subsets:
+        contexts.append((yield from find_context_factors(records, scores)))
+    min_count = min(len(records.positions) for records in copies.subsets)
+    return [
+        Hypothesis(
+            records,
+            scores,
+            hidden_forks.get(records, []) + contexts[index],
+            weighs_workers=records in copies.subsets and len(records.positions) == min_count,
+            retry_bounds=all_bounds[index] if index < len(all_bounds) else None,
+            max_copy_counts=copies.max_copy_counts,
+            omits_retries=records in first_records,
+            has_known_copies=copies.is_explained and not index,
+            is_ranked_by_names=any(item.may_have_symmetry for item in rankings),
+        )
+        for index, records in enumerate(subsets)
+    ]
+
+
+def _has_own_retries(run: RecordSet) -> bool:
+    """A retry that counts without a trial has a new worker ID, so it is no planned repeat."""
+    columns = run.columns
+    is_retry = (columns.retries != 0) & (columns.trial_indexes < 0) & ~columns.is_placeholder
+    return bool(is_retry[run.positions].any())

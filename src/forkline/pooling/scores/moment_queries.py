@@ -5,10 +5,10 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, fields
-from fractions import Fraction
 from typing import Any
 
 import numpy as np
+from msgspec import Struct
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import Floats, Integers, KeyedSums, MergedQuery, register_query_type
@@ -63,6 +63,8 @@ class SampleQuery(MergedQuery):
 
 def _merge_fields(answers: Sequence[Any]) -> Any:
     """Merge dataclasses field by field: by the function in its metadata, or else by addition."""
+    if len(answers) == 1:
+        return answers[0]
     values = {}
     for item in fields(answers[0]):
         parts = [getattr(answer, item.name) for answer in answers]
@@ -101,7 +103,7 @@ class Totals:
         sums = self.own_mantissa_sums if is_own else self.mantissa_sums
         rows = zip(sums.keys.tolist(), sums.sums.tolist(), strict=True)
         total = sum(((high << MANTISSA_SPLIT_BITS) + low) << shift for shift, (high, low) in rows)
-        return float(Fraction(total, self.test_count << _EXPONENT_BIAS))
+        return float(total / (self.test_count << _EXPONENT_BIAS))
 
 
 @register_query_type
@@ -152,8 +154,7 @@ class WeightSurveyQuery(SampleQuery):
 
 
 @register_query_type
-@dataclass(frozen=True)
-class Centering:
+class Centering(Struct, frozen=True):
     """Defines each test's weight w, which is at most 1, and its residual r, from -1 to 1."""
 
     mean: float
@@ -162,9 +163,9 @@ class Centering:
     scale: float  # of the fixed point
     # With `Sample.weights`, by the sorted hashes of the strata: w over the value of `weight_by`,
     # and the mean that replaces `mean`. A sample without `stratify_by` has one stratum.
-    stratum_hashes: Integers = field(default_factory=lambda: np.empty(0, np.int64))
-    stratum_factors: Floats = field(default_factory=lambda: np.empty(0))
-    stratum_means: Floats = field(default_factory=lambda: np.empty(0))
+    stratum_hashes: Integers = np.empty(0, np.int64)
+    stratum_factors: Floats = np.empty(0)
+    stratum_means: Floats = np.empty(0)
 
 
 @register_query_type
@@ -227,9 +228,6 @@ class TagSumsQuery(SampleQuery):
 
     def bound_answer_bytes(self) -> int:
         return 8 * TAG_SUM_COUNT * len(self.tag.hashes)
-
-    def merge_answers(self, answers: Sequence[Integers]) -> Any:
-        return np.sum(answers, axis=0)
 
 
 @register_query_type
@@ -316,9 +314,6 @@ class JointWeightsQuery(SampleQuery):
 @dataclass(frozen=True)
 class RecordSharesQuery(SampleQuery):
     """For each record, the sum of TEST_SHARE_SCALE // workers over its tests in `sample`."""
-
-    def merge_answers(self, answers: Sequence[Integers]) -> Any:
-        return np.sum(answers, axis=0)
 
 
 @register_query_type

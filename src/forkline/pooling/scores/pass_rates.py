@@ -2,14 +2,15 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import replace
 
 import numpy as np
+from msgspec.structs import replace
 
 from forkline.pooling.queries import KeyedSums, Rounds
 from forkline.pooling.scores.covered_fits import CoveredFit
-from forkline.pooling.scores.fitting import fit_pass_rates
+from forkline.pooling.scores.fitting import Detail, fit_samples
 from forkline.pooling.scores.metric_design import MetricDesign
+from forkline.pooling.scores.sample_sums import FittedRun
 from forkline.pooling.scores.score_fit import ScoreFit, compute_hull
 from forkline.pooling.scores.score_queries import AttemptsQuery
 from forkline.pooling.scores.tag_clusters import ClusterTags
@@ -27,7 +28,7 @@ def list_pass_rates(
     """
     design, covered = runs[0]
     has_attempts = 2 * covered.fit.totals.shared_count >= covered.fit.test_count
-    has_attempts |= design.column.max_repeat_counts.max() > 1
+    has_attempts |= design.scores.max_repeat_count > 1
     if design.scale.model != "pass_fail" or not has_attempts:
         return ()
     histogram: KeyedSums
@@ -54,7 +55,9 @@ def _fit_rates(
         for k in attempt_counts
         for needs_all in (False, True)
     ]
-    fits = yield from fit_pass_rates(samples, design.hypotheses[0].factors[0], covered.widest_fit)
+    runs, source = [FittedRun(design.hypotheses[0].factors[:1], design.scale)], covered.widest_fit
+    confidence = design.options.confidence
+    fits = yield from fit_samples(samples, runs, confidence, Detail.INTERVAL, source.details)
     return [fit and _cover_undeclared_attempts(fit, design, covered) for fit in fits]
 
 
@@ -74,7 +77,7 @@ def _cover_undeclared_attempts(fit: ScoreFit, design: MetricDesign, mean: Covere
     has_undeclared_workers = mean.fit.totals.shared_count and not design.selected.is_declared
     values = [fit.estimate]
     if len(design.hypotheses) > 1 or (
-        has_undeclared_workers and k > design.column.min_repeat_count
+        has_undeclared_workers and k > design.scores.min_repeat_count
     ):
         values.append(limit)
     if mean.depends_on_retries:  # Retries then select the tests that have k attempts.

@@ -1,35 +1,32 @@
 """Asks the partitions for the sums of one sample: two rounds, or four if the tests have weights."""
 
-import math
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
-from itertools import combinations
-from typing import Any, TypeVar
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from itertools import combinations, starmap
+from typing import Any
 
 import numpy as np
+from msgspec import structs
 
-from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
+from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import (
     Integers,
     KeyedSums,
     Query,
     Rounds,
-    gather_rounds,
+    SideQuery,
     route_queries,
 )
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factors import Factor
 from forkline.pooling.scores.moment_queries import Centering, GroupMoments, TagValues, Totals
 from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
-from forkline.pooling.scores.score_scale import ScoreScale
+from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
 from forkline.pooling.scores.strata import Strata, weigh_strata
 
-_MIN_UNIT = 2.0**-1000  # its inverse must be finite
 _MIN_UNIT_SHARE = 2.0**-200  # of a declared range, whose square in that unit must be finite
-# More groups than this that have one score on a test have reproduced it, and not copied it.
-_MAX_COPY_COUNT = 3
 
-T = TypeVar("T")
 # A factor of records as (side, index in `FittedRun.factors`), or a tag's name.
 FactorKey = tuple[int, int] | str
 
@@ -40,6 +37,7 @@ class FittedRun:
 
     factors: Sequence[Factor]
     scale: ScoreScale
+    max_copy_counts: Array | None = None  # of each branch
 
 
 @dataclass(frozen=True)
@@ -62,18 +60,6 @@ class SampleSums:
     branch_pairs: KeyedSums | None
 
 
-def compute_unit(lowest: float, highest: float) -> float:
-    """Return a power of two above the distance of any two means of values in a range."""
-    spread = highest - lowest + EQUALITY_TOLERANCE * max(-lowest, highest)
-    return math.ldexp(1.0, math.frexp(max(_MIN_UNIT, spread))[1])
-
-
-def swap_runs(sample: Sample) -> Sample:
-    """Return the sample of run B minus run A."""
-    assert sample.other_grouping
-    return replace(sample, grouping=sample.other_grouping, other_grouping=sample.grouping)
-
-
 def sum_record_shares(sample: Sample, branches: Factor) -> Rounds[Integers]:
     """Return the answer to `RecordSharesQuery` for the records of `branches`."""
     [shares] = yield [queries.RecordSharesQuery(sample.regroup(branches.grouping))]
@@ -85,40 +71,49 @@ def compute_sample_mean(sample: Sample) -> Rounds[float]:
     totals: Totals
     [totals] = yield [queries.TotalsQuery(sample)]
     mean, unit = totals.compute_mean(), compute_unit(totals.lowest, totals.highest)
-    centering = Centering(mean, mean, unit, float(get_fixed_point_scale(totals.test_count)))
+    centering = Centering(mean, mean, unit, get_fixed_point_scale(totals.test_count))
     strata = (yield from weigh_strata(sample, centering)) if sample.weights else None
     return min(max(strata.centering.mean, totals.lowest), totals.highest) if strata else mean
 
 
-def sum_sample(sample: Sample, runs: Sequence[FittedRun]) -> Rounds[SampleSums | None]:
-    """Return the sums of `sample`, or None if it has no test or one without a valid weight."""
+def sum_sample(
+    sample: Sample, runs: Sequence[FittedRun], describes_branches: bool
+) -> Rounds[SampleSums | None]:
+    """Return the sums of `sample`, or None if it has no test or one without a valid weight.
+
+    Unless `describes_branches`, it omits the sums of factors that cannot change the interval.
+    """
     sample = sample.regroup(runs[0].factors[0].grouping)
-    samples = [replace(sample, branches=sample.grouping) if sample.sharing else sample]
+    samples = [structs.replace(sample, branches=sample.grouping) if sample.sharing else sample]
     if len(runs) > 1:
-        mirrored = swap_runs(sample).regroup(runs[1].factors[0].grouping)
-        samples = [swap_runs(mirrored), mirrored]
-
-    def route_to_side(side: int, rounds: Rounds[T]) -> Rounds[T]:
-        return route_queries(side, rounds) if len(runs) > 1 else rounds
-
-    sides, sample = range(len(runs)), samples[0]
-    firsts = yield from gather_rounds(map(route_to_side, sides, map(_sum_totals, samples, runs)))
-    totals = [item for item, _ in firsts]
+        mirrored = sample.swap_runs().regroup(runs[1].factors[0].grouping)
+        samples = [mirrored.swap_runs(), mirrored]
+    sample, requests = samples[0], _Requests(len(runs) > 1)
+    for side, (item, run) in enumerate(zip(samples, runs, strict=True)):
+        requests.add_query("totals", side, queries.TotalsQuery(item), side)
+        for factor in run.factors[1:]:
+            if (parts := item.regroup(run.factors[0].split_groups(factor).grouping)) is not item:
+                requests.add_query(
+                    "ranges", (side, id(factor)), queries.CellRangeQuery(parts), side
+                )
+    answers = yield from requests.ask_queries()
+    totals: list[Totals] = [*answers["totals"].values()]
     if not totals[0].test_count:
         return None
     mean = totals[0].compute_mean()
     centering = Centering(
         mean=mean,
         own_mean=totals[0].compute_mean(is_own=True) if len(runs) > 1 else mean,
-        unit=max(unit for _, unit in firsts),
-        scale=float(get_fixed_point_scale(2 * max(item.worker_test_count for item in totals))),
+        unit=_choose_unit(runs, totals, answers["ranges"].values()),
+        scale=get_fixed_point_scale(2 * max(item.worker_test_count for item in totals)),
     )
     strata = None
     if sample.weights:
-        if not (strata := (yield from route_to_side(0, weigh_strata(sample, centering)))):
+        rounds = weigh_strata(sample, centering)
+        if not (strata := (yield from route_queries(0, rounds) if len(runs) > 1 else rounds)):
             return None
         centering = strata.centering
-    centerings = [centering, _mirror_centering(centering)][: len(runs)]
+    centerings = [centering, _mirror_centering(centering)] if len(runs) > 1 else [centering]
     cluster_tags = [
         TagValues(name, sizes.keys)
         for name, sizes in zip(sample.cluster_tags, totals[0].cluster_sizes, strict=True)
@@ -126,26 +121,21 @@ def sum_sample(sample: Sample, runs: Sequence[FittedRun]) -> Rounds[SampleSums |
         if 1 < sizes.sums.max(initial=0) < totals[0].test_count
     ]
     tags = [*cluster_tags, *([strata.tag] if strata and strata.tag else [])]
-    requests = [
-        _list_factor_queries(side, samples[side], runs[side], totals[side], centerings[side], tags)
-        for side in sides
-    ]
+    for side, run in enumerate(() if sample.attempt_count else runs):  # Such a rate has no cells.
+        arguments = samples[side], run, totals[side], centerings[side], tags
+        _add_factor_queries(requests, side, *arguments, describes_branches)
     bounds = runs[0].scale.bounds
     has_histogram = len(runs) == 1 and not (sample.weights or sample.attempt_count)
     score_range = list(bounds) if bounds and has_histogram else None
-    requests[0]["tests", None] = queries.TestMomentsQuery(sample, centering, score_range)
+    requests.add_query("tests", None, queries.TestMomentsQuery(sample, centering, score_range))
     for tag in cluster_tags:
-        requests[0]["tags", tag.name] = queries.TagSumsQuery(sample, centering, tag)
+        requests.add_query("tags", tag.name, queries.TagSumsQuery(sample, centering, tag))
     for rows, columns in combinations(tags, 2):
         query = queries.JointWeightsQuery(sample, centering, rows, columns)
-        requests[0]["joint", (rows.name, columns.name)] = query
+        requests.add_query("joint", (rows.name, columns.name), query)
     if len(runs) > 1 and all(map(has_branch_term, totals)):
-        requests[0]["pairs", None] = queries.BranchPairsQuery(sample)
-    rounds = (route_to_side(side, _ask_queries(requests[side])) for side in sides)
-    answers: dict[str, Any] = {name: {} for name in ("tests", "tags", "groups", "joint", "pairs")}
-    for side_answers in (yield from gather_rounds(rounds)):
-        for (name, key), answer in side_answers.items():
-            answers[name][key] = answer
+        requests.add_query("pairs", None, queries.BranchPairsQuery(sample))
+    answers = yield from requests.ask_queries()
     return SampleSums(
         sample,
         runs,
@@ -165,73 +155,70 @@ def has_branch_term(totals: Totals) -> bool:
     return bool(np.count_nonzero(totals.cell_counts) > 1 and totals.cell_counts.max() > 1)
 
 
-def _ask_queries(requests: dict[T, Query]) -> Rounds[dict[T, Any]]:
-    return dict(zip(requests, (yield list(requests.values())), strict=True))
+class _Requests:
+    """The queries of one round, each under a name and a key."""
+
+    def __init__(self, is_paired: bool) -> None:
+        self._is_paired, self._queries = is_paired, dict[tuple[str, Any], Query]()
+
+    def add_query(self, name: str, key: object, query: Query, side: int = 0) -> None:
+        self._queries[name, key] = SideQuery(side, query) if self._is_paired else query
+
+    def ask_queries(self) -> Rounds[dict[str, dict[Any, Any]]]:
+        pending, self._queries, answers = self._queries, {}, defaultdict[str, dict[Any, Any]](dict)
+        for (name, key), answer in zip(pending, (yield [*pending.values()]), strict=True):
+            answers[name][key] = answer
+        return answers
 
 
-def _sum_totals(sample: Sample, run: FittedRun) -> Rounds[tuple[Totals, float]]:
-    """Return the totals, and a unit for the residuals of all factors."""
-    parts = (run.factors[0].split_groups(factor).grouping for factor in run.factors[1:])
-    totals, *cell_ranges = yield [
-        queries.TotalsQuery(sample),
-        *(queries.CellRangeQuery(sample.regroup(grouping)) for grouping in parts),
-    ]
-    if not totals.test_count:
-        return totals, 1.0
-    ranges = [(totals.lowest, totals.highest), (totals.lowest_cell, totals.highest_cell)]
-    ranges += [(float(lowest), -float(negated)) for lowest, negated in cell_ranges]
-    if bounds := run.scale.bounds:
-        ranges.append((0.0, _MIN_UNIT_SHARE * (bounds[1] - bounds[0])))
-    return totals, max(compute_unit(*limits) for limits in ranges)
+def _choose_unit(runs: Sequence[FittedRun], totals: list[Totals], parts: Iterable[Array]) -> float:
+    """Return a unit for the residuals of all factors. `parts` answer a `CellRangeQuery` each."""
+    ranges = {(float(lowest), -float(negated)) for lowest, negated in parts}
+    for run, item in zip(runs, totals, strict=True):
+        ranges |= {(item.lowest, item.highest), (item.lowest_cell, item.highest_cell)}
+        if bounds := run.scale.bounds:
+            ranges.add((0.0, _MIN_UNIT_SHARE * (bounds[1] - bounds[0])))
+    return max(starmap(compute_unit, ranges))
 
 
 def _mirror_centering(centering: Centering) -> Centering:
-    means = centering.stratum_means
-    return replace(
-        centering,
-        mean=-centering.mean,
-        own_mean=centering.own_mean - centering.mean,
-        stratum_means=None if means is None else -means,
-    )
+    mean, own_mean = -centering.mean, centering.own_mean - centering.mean
+    means = -centering.stratum_means
+    return structs.replace(centering, mean=mean, own_mean=own_mean, stratum_means=means)
 
 
-def _list_factor_queries(
+def _add_factor_queries(
+    requests: _Requests,
     side: int,
     sample: Sample,
     run: FittedRun,
     totals: Totals,
     centering: Centering,
     tags: list[TagValues],
-) -> dict[tuple[str, Any], Query]:
-    branches, requests = run.factors[0], dict[tuple[str, Any], Query]()
-    if sample.attempt_count:  # Such a rate has no cells; see `fit_pass_rates`.
-        return requests
+    describes_branches: bool,
+) -> None:
+    branches, branch_count = run.factors[0], np.count_nonzero(totals.cell_counts)
+    has_branches = has_branch_term(totals)
+    has_equal_branches = not (has_branches or sample.weights) and branch_count == totals.test_count
     for index, factor in enumerate(run.factors):
-        grouped, has_term = sample, has_branch_term(totals)
         query: Query
         if index:
             parts, has_term = branches.split_groups(factor), factor.kind != "lineages"
             grouped, groups = sample.regroup(parts.grouping), parts.groups if has_term else None
+            if has_equal_branches and grouped is sample and not has_term:
+                continue  # The siblings are the branches, and have one test each.
             query = queries.FactorMomentsQuery(
-                sample, centering, parts.grouping, parts.branches, groups
+                sample, centering, grouped.grouping, parts.branches, groups
             )
+        elif has_branches or describes_branches:
+            grouped, has_term, counts = sample, has_branches, run.max_copy_counts
+            # A score that most of the groups have moves all of them alike, so it shows no effect.
+            limit = min(2**7 - 1, (int(branch_count) + 1) // 2)
+            counts = None if counts is None else np.minimum(counts, limit)
+            query = queries.BranchMomentsQuery(sample, centering, counts)
         else:
-            query = queries.BranchMomentsQuery(sample, centering, _limit_copies(branches, totals))
-        requests["groups", (side, index)] = query
+            continue
+        requests.add_query("groups", (side, index), query, side)
         for tag in tags if has_term else ():
             query = queries.JointWeightsQuery(grouped, centering, None, tag)
-            requests["joint", ((side, index), tag.name)] = query
-    return requests
-
-
-def _limit_copies(branches: Factor, totals: Totals) -> Any:
-    """Return `BranchMomentsQuery.max_copy_counts`."""
-    records = branches.records
-    if records.max_copy_counts is None:
-        return None
-    # A score that most of the groups have moves all of them alike, so it shows no effect.
-    limit = min(_MAX_COPY_COUNT, (int(np.count_nonzero(totals.cell_counts)) + 1) // 2)
-    counts = np.minimum(records.max_copy_counts[records.positions], limit).astype(np.int8)
-    max_counts = np.ones(len(branches.labels), np.int8)
-    np.maximum.at(max_counts, branches.record_groups, counts)
-    return max_counts
+            requests.add_query("joint", ((side, index), tag.name), query, side)

@@ -3,13 +3,16 @@
 from dataclasses import replace
 from functools import partial
 
+from msgspec import structs
+
 from forkline.pooling.differences import combine_margins
 from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
 from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.covered_fits import cover_samples
 from forkline.pooling.scores.fit_statistics import estimate_correlation, is_widened_by_workers
+from forkline.pooling.scores.fitting import Detail
 from forkline.pooling.scores.metric_pair import build_difference, pair_metric
 from forkline.pooling.scores.moment_queries import TotalsQuery
-from forkline.pooling.scores.sample_sums import swap_runs
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_queries import ChangedTests
 from forkline.pooling.scores.scored_run import PooledMetric, PooledRun, ScoredRun, map_metrics
@@ -23,6 +26,7 @@ from forkline.results import (
     OmittedTests,
     ScoreDifference,
 )
+from forkline.schema import PoolingOptions
 
 
 def pair_runs(a: ScoredRun, b: ScoredRun) -> list[ScoredRun]:
@@ -37,14 +41,14 @@ def pair_runs(a: ScoredRun, b: ScoredRun) -> list[ScoredRun]:
     ]
 
 
-def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
+def compare_scores(a: PooledRun, b: PooledRun, options: PoolingOptions) -> Rounds[Comparison]:
     """Return `a` minus `b`, which are the pooled runs of `pair_runs`."""
-    metric, options = a.run.metric, a.run.options
+    metric, detail = a.run.metric, Detail.DISTRIBUTION_FREE_INTERVAL
     names = [name for name in a.metrics if name in b.metrics and name != metric]
     differences = yield from map_metrics(partial(_compare_metric, a, b), names, a.run.columns)
     pair = yield from pair_metric(a.headline, b.headline)
-    covered = yield from pair.fit_whole_sample()
-    fits, fit = (a.headline.covered.fit, b.headline.covered.fit), covered and covered.fit
+    [covered] = yield from cover_samples(pair.designs, [pair.sample], pair.tags, detail)
+    fits, fit = (a.covered.fit, b.covered.fit), covered and covered.fit
     common_count = fit.test_count if fit else 0
     only_a, only_b = (item.test_count - common_count for item in fits)
     correlation = estimate_correlation(*fits, fit) if fit else 0.0
@@ -56,18 +60,18 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
         has_worker_effects = is_widened_by_workers(fit)
     headline = differences.get(metric, all_tests)
     filled_estimates = []
-    [imputed] = yield from pair.impute_differences([pair.sample])
+    [imputed] = yield from pair.impute_differences([pair.sample], [covered], None)
     for end, item in enumerate(imputed):
-        own, other = (x.imputed_fits or [x.headline.covered] * 2 for x in (a, b))
+        own, other = (x.imputed_fits or [x.covered] * 2 for x in (a, b))
         filled_estimates.append(item or _subtract_fits(own[end].fit, other[1 - end].fit, 0.0))
     slice_count, slices = yield from compare_slices(pair)
     offset = options.changed_test_offset
     higher_in_a, higher_in_b = yield [
         SideQuery(side, queries.ChangedTestsQuery(sample, offset + options.changed_test_limit))
-        for side, sample in enumerate([pair.sample, swap_runs(pair.sample)])
+        for side, sample in enumerate([pair.sample, pair.sample.swap_runs()])
     ]
     omitted_by_a, omitted_by_b = yield from gather_rounds(
-        route_queries(side, _find_omitted_tests(own, other.headline, common_count))
+        route_queries(side, _find_omitted_tests(own, other, common_count))
         for side, (own, other) in enumerate([(a, b), (b, a)])
     )
     return Comparison(
@@ -109,7 +113,7 @@ def _compare_metric(a: PooledRun, b: PooledRun, metric: str) -> Rounds[ScoreDiff
 
 
 def _lacks_scores(pooled: PooledMetric, difference: ScoreDifference) -> bool:
-    return bool(pooled.missing_scores) or pooled.covered.fit.test_count > difference.test_count
+    return bool(pooled.summary.missing_share) or pooled.summary.test_count > difference.test_count
 
 
 def _subtract_fits(a: ScoreFit, b: ScoreFit, correlation: float) -> FilledEstimate:
@@ -126,21 +130,22 @@ def _subtract_fits(a: ScoreFit, b: ScoreFit, correlation: float) -> FilledEstima
 
 
 def _find_omitted_tests(
-    own: PooledRun, other: PooledMetric, named_count: int
+    own: PooledRun, other: PooledRun, named_count: int
 ) -> Rounds[OmittedTests | None]:
     """`named_count` is the number of tests for which both runs have a score."""
     sample, totals = own.headline.design.sample, other.covered.fit.totals
     if totals.test_count == named_count:
         return None
-    if own.headline.missing_scores:
+    if own.result.missing_scores:
         sample = own.headline.design.impute_scores(0.0).sample
-    [named] = yield [TotalsQuery(replace(sample, other_grouping=other.design.sample.grouping))]
+    grouping = other.headline.design.sample.grouping
+    [named] = yield [TotalsQuery(structs.replace(sample, other_grouping=grouping))]
     if not (count := totals.test_count - named.test_count):
         return None
     total = totals.compute_mean() * totals.test_count
     if named.test_count:
         total -= (named.compute_mean(is_own=True) - named.compute_mean()) * named.test_count
-    mean = other.design.scale.clip(total / count)
+    mean = other.headline.design.scale.clip(total / count)
     return OmittedTests(count=count, share=count / totals.test_count, other_mean=mean)
 
 

@@ -1,28 +1,28 @@
 """Adds the `design` and the `worker_layout` to the result of a run that is pooled by test."""
 
-import dataclasses
-
 from msgspec.structs import replace
 
 from forkline.pooling.design_summary import build_design, build_layout, sum_worker_sizes
-from forkline.pooling.queries import Rounds
+from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.scores.fit_statistics import (
     compute_max_weight_ratio,
     describe_private_tests,
     list_group_counts,
     sum_record_weights,
 )
+from forkline.pooling.scores.metric_design import MetricDesign
+from forkline.pooling.scores.metric_scores import compute_sum_scale
 from forkline.pooling.scores.moment_queries import TotalsQuery
+from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, SliceSumsQuery
-from forkline.pooling.scores.scored_run import PooledMetric, PooledRun
-from forkline.pooling.scores.tag_clusters import compute_sum_scale
 from forkline.results import Result
 
 
-def add_design(pooled: PooledRun) -> Rounds[Result]:
-    """Return the result of `pooled` with these two fields."""
-    result, columns, options = pooled.result, pooled.run.columns, pooled.run.options
-    fit = [*pooled.imputed_fits, pooled.headline.covered][0].fit  # A null score is an attempt too.
+def add_design(
+    result: Result, columns: RecordColumns, metric: MetricDesign, fits: list[ScoreFit]
+) -> Rounds[Result]:
+    """Return `result` with these two fields. `fits` are its own, and those with imputed scores."""
+    options, fit = metric.options, fits[:2][-1]  # A null score is an attempt too.
     totals = fit.totals
     design = build_design(
         options,
@@ -35,10 +35,10 @@ def add_design(pooled: PooledRun) -> Rounds[Result]:
         design,
         private_test_count=totals.test_count - totals.shared_count,
         max_weight_ratio=compute_max_weight_ratio(fit),
-        untagged_test_count=(yield from _count_untagged_tests(pooled.headline)),
+        untagged_test_count=(yield from _count_untagged_tests(metric, fits[0].test_count)),
     )
     if options.where:
-        [unsliced] = yield [TotalsQuery(dataclasses.replace(fit.sample, where={}))]
+        [unsliced] = yield [TotalsQuery(replace(fit.sample, where={}))]
         design = replace(design, unsliced_test_count=unsliced.test_count)
     if not columns.needs_worker_layout:
         return replace(result, design=design)
@@ -59,24 +59,22 @@ def add_design(pooled: PooledRun) -> Rounds[Result]:
     return replace(result, design=design, worker_layout=layout)
 
 
-def _count_untagged_tests(pooled: PooledMetric) -> Rounds[int]:
+def _count_untagged_tests(design: MetricDesign, scored_count: int) -> Rounds[int]:
     """Return `DesignSummary.untagged_test_count`.
 
     A harness may report a crashed test without its tags: as a null for which `missing_score` has
     a number, or as a failure. Failures count only if all untagged tests are at one end of the
     range, because the tests of a suite that lacks the tag by design have various scores.
     """
-    design, max_count = pooled.design, 0
+    max_count = 0
     if not (design.options.where and (bounds := design.scale.bounds)):
         return 0
-    grouping = design.sample.grouping
-    if (score := grouping.selection.null_score) is not None:
+    if (score := design.scores.selection.null_score) is not None:
         # A test whose scores are all imputed matches `where` unless a tag excludes it.
-        selection = dataclasses.replace(grouping.selection, null_score=None, imputed_score=score)
-        imputed = design.sample.regroup(dataclasses.replace(grouping, selection=selection))
+        imputed = design.sample.reselect(null_score=None, imputed_score=score)
         [totals] = yield [TotalsQuery(imputed)]
-        max_count = max(0, totals.test_count - pooled.covered.fit.test_count)
-    sample, scale = dataclasses.replace(design.sample, where={}), compute_sum_scale(design.column)
+        max_count = max(0, totals.test_count - scored_count)
+    sample, scale = replace(design.sample, where={}), compute_sum_scale(design.scores)
     totals, sums_by_tag = yield [TotalsQuery(sample), SliceSumsQuery(sample, scale)]
     for tag in design.options.where:
         rows = sums_by_tag.get(tag, {}).values()

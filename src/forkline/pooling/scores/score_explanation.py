@@ -1,17 +1,20 @@
 """Builds the `Explanation` of a run whose records all have scores."""
 
 import math
-from dataclasses import replace
 from itertools import chain
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from forkline.pooling.queries import DistinctQuery, RecordColumns, Rounds
-from forkline.pooling.scores.branch_effects import describe_branches, list_influential_records
+from forkline.pooling.scores.branch_effects import describe_branches, estimate_branch_effects
 from forkline.pooling.scores.covered_fits import cover_samples, split_samples
+from forkline.pooling.scores.metric_design import MetricDesign
+from forkline.pooling.scores.sample_sums import FittedRun, sum_sample
 from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
 from forkline.pooling.scores.scored_run import PooledRun
+from forkline.pooling.scores.tag_clusters import ClusterTags
 from forkline.results import (
     NO_CLUSTERS,
     Action,
@@ -22,14 +25,14 @@ from forkline.results import (
     Slice,
 )
 
-_MAX_SLICE_COUNT = 32
+_MAX_SLICE_COUNT, _MAX_RECORD_COUNT = 32, 10
 _MIN_VARIANCE_SHARE = 0.05
 
 
 def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
     """Explain `pooled`. The caller fills in `most_shared_evidence`."""
-    columns, design, fit = pooled.run.columns, pooled.headline.design, pooled.headline.covered.fit
-    sample, tags = design.sample, replace(pooled.headline.tags, fixed=[])
+    columns, design, fit = pooled.run.columns, pooled.headline.design, pooled.covered.fit
+    sample, tags = design.sample, ClusterTags(pooled.tags.drawn)
     [sums] = yield [SliceSumsQuery(sample)]
     slice_count, slice_samples = select_slices(sample, sums)
     parts = [replace(sample, sharing="shared"), replace(sample, sharing="private")]
@@ -42,14 +45,17 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
     shared, private, *summaries = all_summaries
     zeros = np.zeros(len(columns.estimates), np.int64)
     [(shared_evidence_count, _)] = yield [DistinctQuery(zeros, min_holder_count=2)]
-    records, branches = (yield from list_influential_records(fit)), describe_branches(fit)
+    records, branches = (
+        (yield from _list_influential_records(design, columns)),
+        describe_branches(fit),
+    )
     return Explanation(
         result=pooled.result,
         variance_shares=pooled.statistics.variance_shares,
         most_shared_evidence=[],
         branch_count=branches.branch_count,
         branches=list(map(_trim_path, branches.heaviest)),
-        influential_records=[_name_worker(record, columns) for record in records],
+        influential_records=records,
         recommendations=_list_recommendations(pooled, branches.branch_count),
         shared_evidence_count=int(shared_evidence_count),
         deviating_branches=list(map(_trim_path, branches.deviating)),
@@ -88,27 +94,45 @@ def select_slices(
 
 def _trim_path(branch: Branch) -> Branch:
     """The fitted tree has one unnamed leaf for all workers of a lineage that declare a trial."""
-    return msgspec.structs.replace(branch, path=list(filter(None, branch.path)))
+    return replace(branch, path=list(filter(None, branch.path)))
 
 
-def _name_worker(record: InfluentialRecord, columns: RecordColumns) -> InfluentialRecord:
-    """Return `record` with the worker ID that it has in `columns`, whose leaves all have names."""
-    columns = columns.with_placeholders or columns
-    row = columns.record_ids.tobytes().index(bytes.fromhex(record.record_id)) // len(
-        columns.record_ids.T
-    )
-    return msgspec.structs.replace(record, worker_id=columns.node_names[columns.node_indexes[row]])
+def _list_influential_records(
+    design: MetricDesign, columns: RecordColumns
+) -> Rounds[list[InfluentialRecord]]:
+    """Delete each record from an estimate in which every record is a branch."""
+    columns, records = columns.with_placeholders or columns, design.selected.records
+    run = FittedRun([records.build_factor("branches", records.positions)], design.scale)
+    sums = yield from sum_sample(replace(design.sample, cluster_by=None), [run], True)
+    assert sums
+    effects, column = estimate_branch_effects(sums), (yield from design.scores.load_column())
+    complements = np.maximum(1 - effects.weights, np.finfo(np.float64).eps)
+    influences = effects.weights * effects.deviations / complements * sums.centerings[0].unit
+    estimates = np.zeros(len(columns.estimates))
+    estimates[column.positions] = column.compute_estimates()
+    ranks = np.lexsort((-effects.weights, -np.abs(influences)))[:_MAX_RECORD_COUNT]
+    return [
+        InfluentialRecord(
+            record_id=columns.record_ids[position].tobytes().hex(),
+            worker_id=columns.node_names[columns.node_indexes[position]],
+            estimate=float(estimates[position]),
+            weight=float(effects.weights[row]),
+            influence=float(influences[row]),
+        )
+        for row, position in zip(ranks, records.positions[ranks], strict=True)
+        if effects.weights[row] > 0
+    ]
 
 
 def _list_recommendations(pooled: PooledRun, branch_count: int) -> list[Recommendation]:
     """Return a change for each cause of at least 5% of the squared width, largest first."""
-    statistics, covered = pooled.statistics, pooled.headline.covered
+    statistics, covered = pooled.statistics, pooled.covered
     shares, totals = statistics.variance_shares, covered.fit.totals
     floor_share = shares.sampling * totals.worker_test_count / totals.test_count
     other_share = max(0.0, 1 - floor_share - shares.fork_effects)
     context_share = other_share * statistics.context_share
     cluster_advice = f"Add tests with new values of the tag {pooled.run.options.cluster_by}."
-    if tags := pooled.headline.tags.drawn:
+    if tags := pooled.tags.drawn:
         context_share = min(context_share, max(0.0, other_share - covered.cluster_share))
         cluster_advice = (
             f"Add tests with new values of the tag {covered.cluster_tag or tags[0]}, which may mark"

@@ -4,6 +4,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from itertools import product
 
+from msgspec import Struct, structs
+
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
 from forkline.pooling.scores.margins import Bound
 from forkline.pooling.scores.moment_queries import Totals
@@ -43,8 +45,7 @@ class FitDetails:
         return Interval(lower=min(limits), upper=max(limits), confidence=interval.confidence)
 
 
-@dataclass(frozen=True)
-class ScoreFit:
+class ScoreFit(Struct, frozen=True):
     """Each interval contains the previous one. `details` serve only to describe the fit."""
 
     sample: Sample
@@ -68,9 +69,10 @@ class ScoreFit:
 
     def cover_fits(self, *others: "ScoreFit | None") -> "ScoreFit":
         """Return this fit with the hull of each interval but the floor. The estimate stays."""
-        fits = [self, *filter(None, others)]
+        if len(fits := [self, *filter(None, others)]) == 1:
+            return self
         free_intervals = (fit.distribution_free_interval or fit.interval for fit in fits)
-        return replace(
+        return structs.replace(
             self,
             evidence_interval=compute_hull(*(fit.evidence_interval for fit in fits)),
             interval=compute_hull(*(fit.interval for fit in fits)),
@@ -85,7 +87,7 @@ class ScoreFit:
             lower, upper = (self.scale.clip(x + distance) for x in (interval.lower, interval.upper))
             return Interval(lower=lower, upper=upper, confidence=interval.confidence)
 
-        return replace(
+        return structs.replace(
             self,
             estimate=self.scale.clip(self.estimate + distance),
             floor_interval=shift_interval(self.floor_interval),

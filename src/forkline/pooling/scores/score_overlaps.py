@@ -1,4 +1,4 @@
-"""The `Overlaps` of scored records, from which `tie_breaks.py` ranks them."""
+"""Ranks scored records in an order that no renaming changes; see `tie_breaks.py`."""
 
 import sys
 from dataclasses import dataclass, replace
@@ -8,24 +8,51 @@ import numpy as np
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
 from forkline.pooling.numerics.arithmetic import LEVEL_COUNT, hash_keys
-from forkline.pooling.queries import Integers, RecordColumns, Rounds, SideQuery
+from forkline.pooling.queries import Integers, Rounds, SideQuery
+from forkline.pooling.scores.factors import RecordSet
+from forkline.pooling.scores.metric_scores import MetricScores
 from forkline.pooling.scores.score_queries import (
     NeighborHashesQuery,
     Sample,
     ScoreEdgesQuery,
     SliceSumsQuery,
 )
+from forkline.pooling.structure.tie_breaks import (
+    Ranking,
+    compute_ranking,
+    link_paths,
+    rank_compared_records,
+)
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 _MAX_LISTED_ID_COUNT = 2**20  # over the records of a `ScoreEdgesQuery`
 
 
-@dataclass(frozen=True)
-class ScoreOverlaps:
-    """All records of `columns`, with their scores in the metric of `sample`."""
+def rank_records(run: RecordSet, scores: MetricScores) -> Rounds[Array]:
+    """Rank all records in `run.columns`."""
+    if not scores.rankings:
+        edges = [link_paths(run.columns.node_indexes, run.columns.node_parents)]
+        overlaps = ScoreOverlaps(run, scores)
+        scores.rankings.append((yield from compute_ranking([run.all_test_counts], overlaps, edges)))
+    return scores.rankings[0].ranks.astype(np.int32)
 
-    columns: RecordColumns
-    sample: Sample
+
+def rank_with_other_run(own: "ScoreOverlaps", other: "ScoreOverlaps", side: int) -> Rounds[Ranking]:
+    """Rank the records of `own`, which is `side` of a comparison, by the graph of both runs."""
+    overlaps = ComparedScoreOverlaps(own, other, (side, 1 - side))
+    keys = [np.r_[own.test_counts, other.test_counts]]
+    ranks = yield from rank_compared_records(own.columns, other.columns, keys, overlaps)
+    return Ranking(np.argsort(np.argsort(ranks[: len(own.test_counts)])), False)
+
+
+class ScoreOverlaps:
+    """All records of `run.columns`, with their `scores`."""
+
+    def __init__(self, run: RecordSet, scores: MetricScores) -> None:
+        self.columns, self.test_counts, self._scores = run.columns, run.all_test_counts, scores
+        run = replace(run, positions=np.arange(len(self.test_counts)))
+        grouping = scores.select_scores(run.build_grouping(np.zeros_like(run.positions)))
+        self.sample = Sample(scores.metric, grouping, {}, None)
 
     @property
     def contents(self) -> Array:
@@ -50,7 +77,7 @@ class ScoreOverlaps:
         return int(self.columns.view_sizes[ALL_KINDS_MASK][is_listed].sum())
 
     def build_query(self, colors: Integers) -> NeighborHashesQuery:
-        lowest, highest = self.columns.metrics.by_name[self.sample.metric].observed_range
+        lowest, highest = self._scores.observed_range
         min_unit = max(EQUALITY_TOLERANCE * abs(lowest), sys.float_info.min)
         unit = max((highest - lowest) / LEVEL_COUNT, min_unit)
         metric, selection = self.sample.metric, self.sample.grouping.selection

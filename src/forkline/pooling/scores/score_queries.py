@@ -5,11 +5,14 @@ across tests is an integer. Only `ChangedTestsQuery` returns test IDs, and only 
 """
 
 import hashlib
+import math
 from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import Integers, KeyedSums, MergedQuery, register_query_type
@@ -30,9 +33,9 @@ RECORD_SUM_SCALE = 2**40  # a record has fewer than 2**23 tests, so its sums fit
 MISSING_COUNT_SCALE = 2**20
 
 
-def get_fixed_point_scale(term_count: Any) -> Any:
+def get_fixed_point_scale(term_count: int) -> float:
     """Return a power of two by which `term_count` values of up to 2 still add in int64."""
-    return np.ldexp(1.0, 61 - np.frexp(term_count)[1])
+    return math.ldexp(1.0, 61 - math.frexp(term_count)[1])
 
 
 @register_query_type
@@ -52,8 +55,7 @@ class Executions:
 
 
 @register_query_type
-@dataclass(frozen=True)
-class ScoreSelection:
+class ScoreSelection(Struct, frozen=True):
     """Which attempts count, and what an attempt without a score is worth.
 
     A *slot* is a test, a trial and an index in the list of repeats. In each slot, the attempts of
@@ -75,8 +77,7 @@ class ScoreSelection:
 
 
 @register_query_type
-@dataclass(frozen=True)
-class Grouping:
+class Grouping(Struct, frozen=True):
     """Disjoint groups of records. The arrays are sorted by group, worker and record."""
 
     positions: Array  # int32: of the records, in record ID order; any other record is left out
@@ -88,14 +89,11 @@ class Grouping:
     repeat_limit: int = 0  # if positive, it overrides that of `selection`
 
     @classmethod
-    def from_groups(
+    def from_sorted(
         cls, positions: Array, groups: Array, workers: Array, selection: ScoreSelection
     ) -> "Grouping":
-        """Sort the records at `positions` by their `groups` and `workers`."""
-        count = int(groups.max()) + 1
-        # Workers are nearly sorted already, and NumPy sorts narrow integers by radix.
-        order = np.lexsort((workers, groups.astype(np.min_scalar_type(count))))
-        arrays = np.array([positions[order], groups[order], workers[order]], np.int32)
+        """Group the records at `positions`, which are sorted by their `groups` and `workers`."""
+        arrays, count = np.array([positions, groups, workers], np.int32), int(groups[-1]) + 1
         digest = hashlib.sha256(arrays.data).digest()
         return cls(arrays[0], arrays[1], arrays[2], count, selection, digest)
 
@@ -121,15 +119,14 @@ class WeightOptions:
 
 
 @register_query_type
-@dataclass(frozen=True)
-class Sample:
+class Sample(Struct, frozen=True):
     """A set of tests with one value each: by default every test's mean over its groups."""
 
     metric: str
     grouping: Grouping
     where: dict[str, str]
     cluster_by: str | None
-    slice_tags: dict[str, str] = field(default_factory=dict)  # in either run of a comparison
+    slice_tags: dict[str, str] = {}  # in either run of a comparison
     sharing: Literal["shared", "private"] | None = None  # among the workers of `branches`
     branches: Grouping | None = None
     # If positive, the value is the probability that any, or all, of so many attempts pass.
@@ -137,7 +134,7 @@ class Sample:
     needs_all_attempts: bool = False
     # If set, the value is the difference to the other run, whose branches these are.
     other_grouping: Grouping | None = None
-    other_cluster_tags: list[str] = field(default_factory=list)  # may mark clusters too
+    other_cluster_tags: list[str] = []  # may mark clusters too
     weights: WeightOptions | None = None
 
     @property
@@ -145,8 +142,21 @@ class Sample:
         return [*filter(None, [self.cluster_by]), *self.other_cluster_tags]
 
     def regroup(self, grouping: Grouping) -> "Sample":
-        """Return the same tests and repeats under `grouping`."""
-        return replace(self, grouping=grouping).limit_repeats(self.grouping.repeat_limit)
+        """Return the same tests and scores, in the groups of `grouping`."""
+        if grouping.digest == (own := self.grouping).digest:
+            return self
+        grouping = replace(grouping, selection=own.selection, repeat_limit=own.repeat_limit)
+        return replace(self, grouping=grouping)
+
+    def reselect(self, **changes: Any) -> "Sample":
+        """Return this sample with `changes` to the fields of its selection."""
+        selection = replace(self.grouping.selection, **changes)
+        return replace(self, grouping=replace(self.grouping, selection=selection))
+
+    def swap_runs(self) -> "Sample":
+        """Return the sample of run B minus run A."""
+        assert self.other_grouping
+        return replace(self, grouping=self.other_grouping, other_grouping=self.grouping)
 
     def limit_repeats(self, repeat_limit: int) -> "Sample":
         """Return this sample over each test's first `repeat_limit` repeats."""
@@ -167,9 +177,6 @@ class NeighborHashesQuery(MergedQuery):
     lowest: float
     unit: float  # scores are rounded to multiples of it, above `lowest`
     other: "NeighborHashesQuery | None" = None  # the holders in the other run of a comparison
-
-    def merge_answers(self, answers: Sequence[Integers]) -> Any:
-        return np.sum(answers, axis=0)
 
 
 @register_query_type
@@ -203,16 +210,9 @@ class KeyedSumsQuery(MergedQuery):
         return KeyedSums.merge(answers)
 
 
-class ArraySumQuery(MergedQuery):
-    """A query whose answer is an array of integers that add."""
-
-    def merge_answers(self, answers: Sequence[Integers]) -> Any:
-        return np.sum(answers, axis=0)
-
-
 @register_query_type
 @dataclass(frozen=True)
-class SlotCountsQuery(ArraySumQuery):
+class SlotCountsQuery(MergedQuery):
     """The numbers of reported slots that no placeholder plans, that tie, and whose ties differ."""
 
     metric: str
@@ -221,7 +221,7 @@ class SlotCountsQuery(ArraySumQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class RecordSumsQuery(ArraySumQuery):
+class RecordSumsQuery(MergedQuery):
     """For each record: its tests that count, those with a score, and their sums of x and x**2.
 
     x is (the record's score on a test - `lowest`) / `unit`. The sums are times RECORD_SUM_SCALE.
@@ -247,16 +247,8 @@ class RepeatsQuery(KeyedSumsQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class MissingCountsQuery(ArraySumQuery):
+class MissingCountsQuery(MergedQuery):
     """The missing scores of an imputed `sample` times MISSING_COUNT_SCALE; its unscored tests."""
-
-    sample: Sample
-
-
-@register_query_type
-@dataclass(frozen=True)
-class CellCountsQuery(ArraySumQuery):
-    """The number of tests of `sample` in each group."""
 
     sample: Sample
 
@@ -291,7 +283,7 @@ class TagConflictsQuery(MergedQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class SliceAgreementQuery(ArraySumQuery):
+class SliceAgreementQuery(MergedQuery):
     """Counts the tests of a comparison's `sample` by each run's own value of `tag`.
 
     The counts are of tests that have `value` in exactly one run, any value in this run, and any

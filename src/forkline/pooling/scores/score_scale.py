@@ -1,14 +1,15 @@
 """The score model of a metric: the values that a test can have."""
 
+import math
 from dataclasses import dataclass
 
 from forkline.errors import InvalidRequestError
 from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
 from forkline.pooling.scores.margins import Position
-from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.results import ScoreModel
 from forkline.schema import PoolingOptions
 
+_MIN_UNIT = 2.0**-1000  # its inverse must be finite
 _MIN_WIDTH = 2.0**-400  # in the unit of a fit; its square must not underflow
 
 
@@ -58,12 +59,14 @@ class ScoreScale:
         return Position(min(1.0, max(0.0, distance / (highest - lowest))), width)
 
 
-def choose_scale(metric: str, column: MetricColumn, options: PoolingOptions) -> ScoreScale:
+def choose_scale(
+    metric: str, is_pass_fail: bool, observed_range: tuple[float, float], options: PoolingOptions
+) -> ScoreScale:
     """Return the declared range. Without one, scores are pass/fail if all are 0 or 1."""
     declared = options.get_score_range(metric)
-    if column.is_pass_fail and declared in (None, (0, 1)):
+    if is_pass_fail and declared in (None, (0, 1)):
         return ScoreScale("pass_fail", (0.0, 1.0))
-    lowest, highest = column.observed_range
+    lowest, highest = observed_range
     if declared is None:
         return ScoreScale("unbounded", None, unseen_low=0.0 if lowest >= 0 else None)
     if lowest < declared[0] or highest > declared[1]:
@@ -77,3 +80,9 @@ def choose_scale(metric: str, column: MetricColumn, options: PoolingOptions) -> 
 def are_equal(lowest: float, highest: float) -> bool:
     """Return whether two means differ by rounding only."""
     return highest - lowest <= EQUALITY_TOLERANCE * max(-lowest, highest)
+
+
+def compute_unit(lowest: float, highest: float) -> float:
+    """Return a power of two above the distance of any two means of values in a range."""
+    spread = highest - lowest + EQUALITY_TOLERANCE * max(-lowest, highest)
+    return math.ldexp(1.0, math.frexp(max(_MIN_UNIT, spread))[1])

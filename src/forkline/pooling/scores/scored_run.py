@@ -1,6 +1,7 @@
 """Pools a run whose records all have scores, and builds its `Result`."""
 
-from collections.abc import Callable, Iterable
+import math
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import get_args
@@ -9,7 +10,7 @@ import msgspec
 
 from forkline.errors import InvalidRequestError
 from forkline.pooling.empty_result import build_empty_result
-from forkline.pooling.queries import RecordColumns, Rounds, T, gather_rounds
+from forkline.pooling.queries import RecordColumns, Rounds, RoundsCache, T, gather_rounds
 from forkline.pooling.scores.branch_effects import has_informative_branch_size
 from forkline.pooling.scores.covered_fits import CoveredFit, cover_samples
 from forkline.pooling.scores.executions import resolve_declarations
@@ -17,13 +18,21 @@ from forkline.pooling.scores.fit_statistics import (
     FitStatistics,
     compute_statistics,
 )
+from forkline.pooling.scores.fitting import Detail
 from forkline.pooling.scores.metric_design import MetricDesign, find_design
-from forkline.pooling.scores.missing_scores import measure_missing_scores
 from forkline.pooling.scores.pass_rates import list_pass_rates
-from forkline.pooling.scores.score_queries import TagConflictsQuery
+from forkline.pooling.scores.sample_sums import compute_sample_mean
+from forkline.pooling.scores.score_design import add_design
+from forkline.pooling.scores.score_fit import ScoreFit
+from forkline.pooling.scores.score_queries import (
+    MISSING_COUNT_SCALE,
+    MissingCountsQuery,
+    TagConflictsQuery,
+)
+from forkline.pooling.scores.strata import find_weight_error
 from forkline.pooling.scores.tag_clusters import ClusterTags, find_cluster_tags
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.records.record_limits import MAX_METRICS_PER_RECORD
+from forkline.records.record_limits import MAX_METRICS_PER_RECORD, MAX_REPEATS
 from forkline.results import (
     NO_CLUSTERS,
     SCORE_METHOD_VERSION,
@@ -36,6 +45,7 @@ from forkline.schema import PoolingOptions
 
 # Over the metrics that share their rounds. The root and the partitions hold the arrays of them all.
 _MAX_GATHERED_RECORD_COUNT, _MAX_GATHERED_SCORE_COUNT = 2**18, 2**20
+_DECLARATIONS_WEIGHT, _POOLED_RUN_WEIGHT = 256, 96  # in a `RoundsCache`; they have arrays by record
 
 
 @dataclass(frozen=True)
@@ -53,20 +63,12 @@ class PooledMetric:
     """One metric on the tests that match the options."""
 
     design: MetricDesign
-    tags: ClusterTags
-    covered: CoveredFit
-    missing_scores: MissingScores | None
-
-    def build_summary(self) -> MetricSummary:
-        return MetricSummary(
-            **msgspec.structs.asdict(self.covered.fit.build_summary()),
-            score_model=self.design.scale.model,
-            missing_share=self.missing_scores.share if self.missing_scores else None,
-        )
+    summary: MetricSummary
+    lacks_scores: bool
 
     def impute_range_ends(self) -> list[MetricDesign]:
         """Return the designs with the missing scores at each end of the range, if any."""
-        ends = self.design.scale.bounds if self.missing_scores else None
+        ends = self.design.scale.bounds if self.lacks_scores else None
         return list(map(self.design.impute_scores, ends or ()))
 
 
@@ -76,6 +78,8 @@ class PooledRun:
 
     run: ScoredRun
     metrics: dict[str, PooledMetric]
+    tags: ClusterTags
+    covered: CoveredFit  # of the headline
     imputed_fits: list[CoveredFit]  # of the designs of `headline.impute_range_ends`
     statistics: FitStatistics
     result: Result
@@ -91,72 +95,137 @@ def design_run(columns: RecordColumns, options: PoolingOptions, metric: str) -> 
     Raises:
         InvalidRequestError: A score is outside `score_range`.
     """
-    resolved = resolve_declarations(columns.with_placeholders or columns, options.branch_depth)
+    # A cached value that referred to its cache would form a reference cycle.
+    cache, columns = columns.cache, replace(columns, cache=RoundsCache())
+    if not (records := cache.get(key := ("declarations", options.branch_depth))):
+        records = resolve_declarations(columns.with_placeholders or columns, options.branch_depth)
+        cache.put(key, records, _DECLARATIONS_WEIGHT)
     others = [name for name in columns.metrics.by_name if name != metric]
     # A declared missing score must not turn a misspelled metric into a constant. A bare null names
     # the default metric, but stands for the metrics that have scores.
     is_named = metric in columns.metrics.attempted_test_counts and metric != DEFAULT_METRIC
     is_known = is_named or not others or metric in columns.metrics.by_name
     names = others[: MAX_METRICS_PER_RECORD - 1] + [metric] * is_known
-    designs = yield from map_metrics(partial(find_design, *resolved, options), names, columns)
+    designs = yield from map_metrics(partial(find_design, records, options, cache), names, columns)
     return ScoredRun(columns, options, metric, designs)
 
 
 def map_metrics(
     function: Callable[[str], Rounds[T | None]], names: Iterable[str], columns: RecordColumns
 ) -> Rounds[dict[str, T]]:
-    """Return the values of `function` that are not None. Metrics of a small run share rounds."""
-    names, values = list(names), []
+    """Return the values of `function` that are not None. Metrics of a small run share rounds.
+
+    The first metric precedes the others, which then find what it has cached.
+    """
+    names = list(names)
+    values = yield from gather_rounds(map(function, names[:1]))
     size = min(
         _MAX_GATHERED_RECORD_COUNT // len(columns.estimates),
         _MAX_GATHERED_SCORE_COUNT // int(columns.metrics.test_counts.sum()),
     )
-    for start in range(0, len(names), size := max(1, size)):
+    for start in range(1, len(names), size := max(1, size)):
         values += yield from gather_rounds(map(function, names[start : start + size]))
     return {name: value for name, value in zip(names, values, strict=True) if value is not None}
 
 
-def pool_metrics(run: ScoredRun) -> Rounds[dict[str, PooledMetric]]:
-    """Pool each metric of `run` in which a test that matches `where` has a score."""
-    return map_metrics(partial(_pool_metric, run), run.designs, run.columns)
+def pool_metrics(
+    run: ScoredRun, names: Iterable[str], cache: RoundsCache
+) -> Rounds[dict[str, PooledMetric]]:
+    """Pool each of the metrics `names` in which a test that matches `where` has a score."""
+
+    def pool_metric(name: str) -> Rounds[PooledMetric | None]:
+        design = run.designs[name]
+        summary = yield from cache.get_or_run(_build_key(design), _summarize_metric(design))
+        return PooledMetric(design, *summary) if summary else None
+
+    return map_metrics(pool_metric, names, run.columns)
 
 
-def _pool_metric(run: ScoredRun, metric: str) -> Rounds[PooledMetric | None]:
-    design, columns = run.designs[metric], run.columns
-    tags = yield from find_cluster_tags(design.sample, run.options, design.column)
-    fitted_tags = tags if metric == run.metric else replace(tags, fixed=[])
-    [covered] = yield from cover_samples([design], [design.sample], fitted_tags)
-    if not covered:
-        return None
-    missing = None
-    has_reruns = design.selected.planned_records.selection.omits_reruns
-    if has_reruns or columns.with_placeholders or columns.metrics.count_missing_scores(metric):
-        missing = yield from measure_missing_scores(design, covered.fit.estimate)
-    return PooledMetric(design, tags, covered, missing)
-
-
-def pool_scores(run: ScoredRun) -> Rounds[PooledRun]:
+def pool_scores(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
     """Pool each metric of `run`, which must have a design for its `metric`.
 
     Raises:
         InvalidRequestError: No test matches `where`.
     """
-    options, metrics = run.options, (yield from pool_metrics(run))
-    if not (headline := metrics.get(run.metric)):
+    if run.options.where:  # The many slices must not evict the whole run.
+        return _pool_run(run, RoundsCache())
+    key = run.columns.needs_worker_layout, *map(_build_key, run.designs.values())
+    return cache.get_or_run(key, _pool_run(run, cache), _POOLED_RUN_WEIGHT)
+
+
+def _build_key(design: MetricDesign) -> Hashable:
+    """Identify all options that affect the fits of `design`."""
+    options = msgspec.structs.replace(
+        design.options, metric=None, changed_test_offset=0, changed_test_limit=0
+    )
+    return design.scores.metric, repr(options), design.scale, design.selected.planned_selection
+
+
+def _summarize_metric(design: MetricDesign) -> Rounds[tuple[MetricSummary, bool] | None]:
+    tags = yield from find_cluster_tags(design.sample, design.options, design.scores)
+    [covered] = yield from cover_samples([design], [design.sample], ClusterTags(tags.drawn))
+    return (yield from _build_summary(design, covered.fit)) if covered else None
+
+
+def _build_summary(design: MetricDesign, fit: ScoreFit) -> Rounds[tuple[MetricSummary, bool]]:
+    """Return the last two fields of `PooledMetric`. Without valid weights, there is no share."""
+    share, lacks_scores = None, False
+    if design.selected.may_lack_scores:
+        sample = design.planned_sample.reselect(
+            repeat_limit=MAX_REPEATS, imputed_score=1.0, is_indicator=True
+        )
+        share = yield from compute_sample_mean(sample)
+        if not (lacks_scores := share > 0) or (yield from find_weight_error(sample)):
+            share = None
+    fields = msgspec.structs.asdict(fit.build_summary())
+    return MetricSummary(
+        **fields, score_model=design.scale.model, missing_share=share
+    ), lacks_scores
+
+
+def _measure_missing_scores(pooled: PooledMetric) -> Rounds[MissingScores | None]:
+    if not pooled.lacks_scores:
+        return None
+    estimate, (lowest, highest) = pooled.summary.estimate, pooled.design.scores.observed_range
+    sample = pooled.design.planned_sample.reselect(repeat_limit=MAX_REPEATS, imputed_score=estimate)
+    [counts] = yield [MissingCountsQuery(sample)]
+    count, test_count = max(1, math.ceil(int(counts[0]) / MISSING_COUNT_SCALE)), int(counts[1])
+    if not (share := pooled.summary.missing_share):
+        return MissingScores(count=count, test_count=test_count)
+    mean = yield from compute_sample_mean(sample)
+    present_mean = estimate + (mean - estimate) / (1 - share) if share < 1 else estimate
+    return MissingScores(
+        count=count,
+        test_count=test_count,
+        share=share,
+        present_mean=min(max(present_mean, lowest), highest),
+    )
+
+
+def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
+    options, design, detail = run.options, run.designs[run.metric], Detail.BRANCH_EFFECTS
+    metrics = yield from pool_metrics(run, [*run.designs][:-1], cache)
+    tags = yield from find_cluster_tags(design.sample, options, design.scores)
+    [covered] = yield from cover_samples([design], [design.sample], tags, detail)
+    if not covered:
         raise InvalidRequestError(
             f"where must match the tags of a test that has metric {run.metric!r}, "
             f"got {options.where}"
         )
+    summary = yield from cache.get_or_run(_build_key(design), _build_summary(design, covered.fit))
+    headline = metrics[run.metric] = PooledMetric(design, *summary)
+    missing_scores = yield from _measure_missing_scores(headline)
     conflict_count = 0
     if used_tags := sorted(
         filter(None, {*options.where, options.cluster_by, options.stratify_by, options.weight_by})
     ):
         [conflict_count] = yield [TagConflictsQuery(used_tags)]
-    designs, tags, covered = headline.impute_range_ends(), headline.tags, headline.covered
-    rows = yield from gather_rounds(cover_samples([item], [item.sample], tags) for item in designs)
+    designs = headline.impute_range_ends()
+    rows = yield from gather_rounds(
+        cover_samples([item], [item.sample], tags, detail, None, [covered]) for item in designs
+    )
     imputed_fits = [item for [item] in rows if item]
-    rated_runs = [(headline.design, covered)]
-    missing_share = headline.build_summary().missing_share or 0
+    rated_runs, missing_share = [(design, covered)], headline.summary.missing_share or 0
     if (
         options.get_missing_score(run.metric) != "random"
         or missing_share > options.get_max_missing_share()
@@ -165,7 +234,7 @@ def pool_scores(run: ScoredRun) -> Rounds[PooledRun]:
     pass_rates = yield from list_pass_rates(rated_runs, tags)
     fit, counts = covered.fit, build_empty_result(run.columns)
     statistics = compute_statistics(fit)
-    warnings = _list_warnings(headline, statistics, imputed_fits)
+    warnings = _list_warnings(design, covered, statistics, imputed_fits)
     result = msgspec.structs.replace(
         counts,
         method=SCORE_METHOD_VERSION,
@@ -185,24 +254,28 @@ def pool_scores(run: ScoredRun) -> Rounds[PooledRun]:
         score_model=fit.scale.model,
         score_range=fit.scale.bounds,
         warnings=warnings,
-        missing_scores=headline.missing_scores,
+        missing_scores=missing_scores,
         filled_estimates=tuple(item.build_filled_estimate() for item in imputed_fits),
         worker_effects_interval=fit.interval if "possible_worker_effects" in warnings else None,
         metric=run.metric,
         where=dict(sorted(options.where.items())),
-        metrics={name: metrics[name].build_summary() for name in sorted(metrics)},
+        metrics={name: metrics[name].summary for name in sorted(metrics)},
         repeated_pass_rates=pass_rates,
         cluster_count=None if options.cluster_by is None else statistics.cluster_count,
         tag_conflict_count=conflict_count,
         undeclared_cluster_tag=covered.cluster_tag,
     )
-    return PooledRun(run, metrics, imputed_fits, statistics, result)
+    fits = [item.fit for item in (covered, *imputed_fits)]
+    result = yield from add_design(result, run.columns, design, fits)
+    return PooledRun(run, metrics, tags, covered, imputed_fits, statistics, result)
 
 
 def _list_warnings(
-    pooled: PooledMetric, statistics: FitStatistics, imputed_fits: list[CoveredFit]
+    design: MetricDesign,
+    covered: CoveredFit,
+    statistics: FitStatistics,
+    imputed_fits: list[CoveredFit],
 ) -> tuple[ResultWarning, ...]:
-    design, covered = pooled.design, pooled.covered
     has_clusters = design.options.cluster_by not in (None, NO_CLUSTERS)
     repeat_limit = design.selected.repeat_limit
     conditions: dict[ResultWarning, object] = dict.fromkeys(statistics.warnings, True)
@@ -213,6 +286,6 @@ def _list_warnings(
         conditions["informative_branch_size"] = any(
             has_informative_branch_size(item.fit) for item in imputed_fits
         )
-    conditions["unequal_repeats"] = repeat_limit < design.column.max_repeat_counts.max()
+    conditions["unequal_repeats"] = repeat_limit < design.scores.max_repeat_count
     conditions["undeclared_trials"] = covered.depends_on_retries
     return tuple(warning for warning in get_args(ResultWarning) if conditions.get(warning))

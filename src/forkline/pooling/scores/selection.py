@@ -1,16 +1,16 @@
 """Decides which records and repeats of one metric count, from the declarations and the IDs."""
 
-from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
 
-from forkline.pooling.index import score_index
-from forkline.pooling.queries import Integers, KeyedSums, RecordColumns, Rounds
+from forkline.pooling.queries import Integers, KeyedSums, Rounds, RoundsCache
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import RecordSet
-from forkline.pooling.scores.metric_columns import MetricColumn
-from forkline.pooling.scores.sample_sums import compute_unit
-from forkline.pooling.scores.score_queries import Executions, Sample, ScoreSelection
+from forkline.pooling.scores.metric_scores import MetricScores, build_sums_query, describe_scores
+from forkline.pooling.scores.score_queries import Sample, ScoreSelection
 from forkline.records.record_limits import MAX_REPEATS
 from forkline.schema import PoolingOptions
 
@@ -18,71 +18,64 @@ from forkline.schema import PoolingOptions
 _MIN_EVEN_SLICE_TEST_COUNT = 20
 
 
-@dataclass(frozen=True)
-class SelectedRun:
-    """The records that count in one metric. Their columns describe only the scores that count."""
+class SelectedRun(Struct, frozen=True):
+    """The records and the scores that count in one metric."""
 
     records: RecordSet
+    scores: MetricScores
     # `records` and the placeholders that they do not replace, with every repeat that a run would
     # have if no score were missing.
     planned_records: RecordSet
-    repeat_limit: int  # of the tests that match `where`; `records` has that of all tests
-    is_declared: bool  # every record has a trial, or the roster lists all of its slots
+    planned_selection: ScoreSelection
+    is_planned: bool  # the roster lists all slots
+    is_declared: bool  # that, or every record has a trial
+    may_lack_scores: bool
     has_ties: bool  # several records may count in one slot
     has_differing_ties: bool
+    repeat_limit: int = MAX_REPEATS  # of the tests that match `where`; `scores` has that of all
 
 
 def select_records(
-    columns: RecordColumns,
-    executions: Executions,
-    options: PoolingOptions,
-    metric: str,
-    default_column: MetricColumn | None = None,
-) -> Rounds[SelectedRun | None]:
-    """Apply the declarations of `options` to `metric`.
+    run: RecordSet, metric: str, missing_score: str | float, cache: RoundsCache
+) -> Rounds[list[SelectedRun]]:
+    """Apply `missing_score` to all records `run`. Return nothing if no score of `metric` counts.
 
-    If no score counts, `default_column` describes the scores; without one, return None.
+    If a retry may replace a null, a second element keeps the nulls. A replaced null is still
+    missing, because otherwise retries could hide any share of errors.
     """
-    missing_score, is_placeholder = options.get_missing_score(metric), columns.is_placeholder
+    columns, executions = run.columns, run.executions
     null_score = None if isinstance(missing_score, str) else float(missing_score)
     selection = ScoreSelection(executions, null_score, replaces_nulls=missing_score == "random")
-    has_trial, is_planned = columns.trial_indexes[~is_placeholder] >= 0, False
-    tie_count = differing_count = int(np.bincount(executions.trials).max()) - 1  # an upper bound
-    if null_score is not None or executions.ranks.any() or (tie_count and has_trial.any()):
-        lowest, highest = _find_range(columns.metrics.by_name.get(metric), null_score)
-        query = queries.RecordSumsQuery(metric, selection, lowest, compute_unit(lowest, highest))
+    needs_sums = null_score is not None or run.has_declared_ties
+    sums, counts = None, [1, run.has_shared_trials, run.has_shared_trials]
+    if needs_sums:
+        query = build_sums_query(columns, metric, selection)
         sums, counts = yield [query, queries.SlotCountsQuery(metric, selection)]
-        unplanned_count, tie_count, differing_count = counts.tolist()
-        columns, is_planned = _describe_counted_scores(columns, query, sums), unplanned_count <= 0
-    if not (column := columns.metrics.by_name.get(metric, default_column)):
-        return None
-    if column is default_column:  # Any other stays evictable: a run keeps all of its designs.
-        columns = replace(columns, metrics=replace(columns.metrics, by_name={metric: column}))
-    is_counted = columns.metrics.test_counts > 0
-    planned = RecordSet(columns, np.flatnonzero(is_counted), options.branch_depth, selection)
-    repeat_limit = MAX_REPEATS
-    if columns.metrics.has_repeats and not (is_planned or options.repeats == "planned"):
-        sample = Sample(metric, planned.tree_factors[0].grouping, options.where, None)
-        repeat_limit, max_attempt_count = yield from choose_repeats(sample)
-        selection = replace(selection, max_attempt_count=max_attempt_count)
-        if max_attempt_count:  # With its omitted repeats, a list is the longest of its record.
-            selection = replace(selection, repeat_limit=column.count_common_repeats())
-        planned = replace(planned, selection=selection)
-        run_limit = repeat_limit
-        if options.where:
-            run_limit, _ = yield from choose_repeats(replace(sample, where={}))
-        selection = replace(selection, repeat_limit=run_limit)
-    positions = np.flatnonzero(is_counted & ~(is_placeholder & (null_score is None)))
-    has_reruns = bool((executions.is_rerun & is_counted).any())
-    return SelectedRun(
-        records=RecordSet(columns, positions, options.branch_depth, selection),
-        planned_records=replace(
-            planned, selection=replace(planned.selection, omits_reruns=has_reruns)
-        ),
-        repeat_limit=repeat_limit,
-        is_declared=is_planned or bool(has_trial.all()),
-        has_ties=tie_count > 0,
-        has_differing_ties=differing_count > 0,
+    if not (scores := describe_scores(columns, metric, selection, sums)):
+        return []
+    selected = _select_counted(run, scores, None if sums is None else sums[0], counts, cache)
+    if not (selection.replaces_nulls and run.has_shared_trials):
+        return [selected]
+    scores, test_counts = replace(scores, selection=ScoreSelection(executions)), None
+    if needs_sums:  # Without lists of repeats, every metric has the same slots.
+        key = "slots", executions, columns.metrics.has_repeats and metric
+        test_counts, counts = yield from cache.get_or_run(key, _count_slots(scores))
+    return [selected, _select_counted(run, scores, test_counts, counts, cache)]
+
+
+def select_repeats(variants: list[SelectedRun], options: PoolingOptions) -> Rounds[SelectedRun]:
+    """Apply `repeats` and `where` to the value of `select_records`."""
+    limited = []
+    for selected in variants:
+        if selected.records.columns.metrics.has_repeats and not (
+            selected.is_planned or options.repeats == "planned"
+        ):
+            selected = yield from _limit_repeats(selected, options.where)
+        limited.append(selected)
+    return replace(
+        limited[0],
+        planned_records=limited[-1].planned_records,
+        planned_selection=limited[-1].planned_selection,
     )
 
 
@@ -104,34 +97,56 @@ def choose_repeats(sample: Sample) -> Rounds[tuple[int, int]]:
     return (MAX_REPEATS, 0) if full_count == test_count else (repeat_limit, max_count)
 
 
-def _find_range(column: MetricColumn | None, null_score: float | None) -> tuple[float, float]:
-    limits = [*column.observed_range] if column else []
-    limits += [] if null_score is None else [null_score]
-    return min(limits, default=0.0), max(limits, default=0.0)
+def _count_slots(scores: MetricScores) -> Rounds[tuple[Integers, Any]]:
+    query = build_sums_query(scores.columns, scores.metric, scores.selection)
+    sums, counts = yield [query, queries.SlotCountsQuery(scores.metric, scores.selection)]
+    return sums[0].copy(), counts
 
 
-def _describe_counted_scores(
-    columns: RecordColumns, query: queries.RecordSumsQuery, sums: Integers
-) -> RecordColumns:
-    """Return `columns` with only the metric of `query`, summarized from its answer `sums`."""
-    original, null_score = columns.metrics.by_name.get(query.metric), query.selection.null_score
-    summaries = np.zeros((len(columns.estimates), score_index.SCORED_TEST_COUNT + 1))
-    summaries[:, [score_index.LOWEST, score_index.HIGHEST]] = np.inf, -np.inf
-    summaries[:, [score_index.IS_PASS_FAIL, score_index.MIN_REPEAT_COUNT]] = 1, MAX_REPEATS
-    if original:
-        summaries[original.positions] = original.summaries
-    positions = np.flatnonzero(sums[1])
-    fields, test_counts = summaries[positions].T, sums[1, positions]
-    totals, squares = sums[2:, positions] / queries.RECORD_SUM_SCALE
-    fields[score_index.MEAN_SUM] = query.lowest * test_counts + query.unit * totals
-    squares = np.maximum(0, squares - totals * totals / test_counts)
-    fields[score_index.SQUARED_DEVIATIONS] = query.unit * query.unit * squares
-    null_count = columns.metrics.count_missing_scores(query.metric)
-    null_count -= (columns.metrics.test_counts - sums[0])[columns.is_placeholder].sum()
-    if null_score is not None and null_count:
-        fields[score_index.LOWEST] = np.minimum(fields[score_index.LOWEST], null_score)
-        fields[score_index.HIGHEST] = np.maximum(fields[score_index.HIGHEST], null_score)
-        fields[score_index.IS_PASS_FAIL] *= null_score in (0, 1)
-    column = MetricColumn(positions, test_counts, fields.T)
-    by_name = {query.metric: column} if len(positions) else {}
-    return replace(columns, metrics=replace(columns.metrics, by_name=by_name, test_counts=sums[0]))
+def _select_counted(
+    run: RecordSet,
+    scores: MetricScores,
+    test_counts: Integers | None,
+    slot_counts: Any,
+    cache: RoundsCache,
+) -> SelectedRun:
+    """Metrics with equal `test_counts` share their record sets, and so their factors."""
+    records = planned = run
+    if test_counts is not None:
+        key = "records", run.executions, test_counts.astype(np.int32).tobytes()
+        planned, records = cache.get(key) or cache.put(key, run.select_counted(test_counts))
+    has_reruns = bool(run.executions.is_rerun[planned.positions].any())
+    metrics = run.columns.metrics
+    has_nulls = scores.scored_test_count < int(planned.test_counts.sum())
+    if not has_nulls and (scores.needs_sums or metrics.has_repeats):
+        has_nulls = metrics.count_missing_scores(scores.metric) > 0
+    has_trial = (run.columns.trial_indexes >= 0) | run.columns.is_placeholder
+    unplanned_count, tie_count, differing_count = map(int, slot_counts)
+    return SelectedRun(
+        records if scores.selection.null_score is None else planned,
+        scores,
+        planned,
+        replace(scores.selection, omits_reruns=has_reruns),
+        is_planned=unplanned_count <= 0,
+        is_declared=unplanned_count <= 0 or bool(has_trial.all()),
+        may_lack_scores=has_reruns or has_nulls,
+        has_ties=tie_count > 0,
+        has_differing_ties=differing_count > 0,
+    )
+
+
+def _limit_repeats(selected: SelectedRun, where: dict[str, str]) -> Rounds[SelectedRun]:
+    scores, sample = selected.scores, selected.scores.build_sample(selected.planned_records)
+    repeat_limit, max_attempt_count = yield from choose_repeats(replace(sample, where=where))
+    run_limit = (yield from choose_repeats(sample))[0] if where else repeat_limit
+    # With its omitted repeats, a list is the longest of its record.
+    planned_limit = scores.common_repeat_count if max_attempt_count else MAX_REPEATS
+    selection, planned = (
+        replace(item, max_attempt_count=max_attempt_count, repeat_limit=limit)
+        for item, limit in (
+            (scores.selection, run_limit),
+            (selected.planned_selection, planned_limit),
+        )
+    )
+    scores = replace(scores, selection=selection)
+    return replace(selected, scores=scores, planned_selection=planned, repeat_limit=repeat_limit)

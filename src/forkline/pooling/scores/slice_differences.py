@@ -2,17 +2,16 @@
 
 import math
 import re
-from dataclasses import replace
 
 import msgspec
+from msgspec.structs import replace
 
 from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.metric_pair import MetricPair
-from forkline.pooling.scores.sample_sums import swap_runs
+from forkline.pooling.scores.metric_scores import compute_sum_scale
 from forkline.pooling.scores.score_explanation import select_slices
 from forkline.pooling.scores.score_queries import Sample
-from forkline.pooling.scores.tag_clusters import compute_sum_scale
 from forkline.results import SliceDifference
 
 _WORD_PATTERN = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
@@ -25,7 +24,7 @@ _OUTCOME_WORD_PATTERN = re.compile(
 
 def compare_slices(pair: MetricPair) -> Rounds[tuple[int, list[SliceDifference]]]:
     """Return the number of slices, and the largest and most changed ones."""
-    scale = compute_sum_scale(*(design.column for design in pair.designs))
+    scale = compute_sum_scale(*(design.scores for design in pair.designs))
     [sums] = yield [SideQuery(0, queries.SliceSumsQuery(pair.sample, scale))]
     slice_count, samples = select_slices(pair.sample, sums)
     # The scores select the slices, so those that are left out count too.
@@ -34,7 +33,7 @@ def compare_slices(pair: MetricPair) -> Rounds[tuple[int, list[SliceDifference]]
     samples = [sample for sample, _ in resolved]
     for side, design in enumerate(pair.designs):
         limited = yield from route_queries(side, design.limit_repeats(samples))
-        samples = list(map(swap_runs, limited))
+        samples = list(map(Sample.swap_runs, limited))
     differences = yield from pair.compare_samples(samples, min(confidence, math.nextafter(1, 0)))
     return slice_count, [
         SliceDifference(

@@ -1,9 +1,10 @@
 """The weights of tests under `stratify_by`, `stratum_weights` and `weight_by`."""
 
 import reprlib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from forkline.pooling.numerics.arithmetic import normalize_weights, sum_ordered
 from forkline.pooling.queries import Floats, Rounds

@@ -5,19 +5,18 @@ any other tag define the suite, as its languages do.
 """
 
 import math
-import sys
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec import structs
 
 from forkline.pooling.numerics.arithmetic import compute_inflation
 from forkline.pooling.queries import Rounds
-from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.metric_scores import MetricScores, compute_sum_scale
 from forkline.pooling.scores.score_queries import (
     Sample,
     SliceSumsQuery,
     TagSizesQuery,
-    get_fixed_point_scale,
 )
 from forkline.schema import MethodOptions
 
@@ -38,23 +37,16 @@ class ClusterTags:
     def cluster_sample(self, sample: Sample, tag: str) -> Sample:
         """Return `sample` with the clusters of `tag` and of all drawn tags, whose variances add."""
         other_tags = [name for name in self.drawn if name != tag]
-        return replace(sample, cluster_by=tag, other_cluster_tags=other_tags)
-
-
-def compute_sum_scale(*columns: MetricColumn) -> float:
-    """Return a factor with which the tests' scores, or their differences, add in int64."""
-    magnitude = sum(max(map(abs, column.observed_range)) for column in columns) or 1.0
-    test_count = max(column.test_counts.sum() for column in columns)
-    return min(float(get_fixed_point_scale(test_count)) / magnitude, sys.float_info.max)
+        return structs.replace(sample, cluster_by=tag, other_cluster_tags=other_tags)
 
 
 def find_cluster_tags(
-    sample: Sample, options: MethodOptions, *columns: MetricColumn
+    sample: Sample, options: MethodOptions, *runs: MetricScores
 ) -> Rounds[ClusterTags]:
-    """Classify the tags of `sample`, whose one or two runs have the scores of `columns`."""
+    """Classify the tags of `sample`, which has the scores of one or two `runs`."""
     if sample.cluster_by is not None:
         return ClusterTags()
-    [sums] = yield [SliceSumsQuery(sample, compute_sum_scale(*columns), _MAX_LISTED_VALUE_COUNT)]
+    [sums] = yield [SliceSumsQuery(sample, compute_sum_scale(*runs), _MAX_LISTED_VALUE_COUNT)]
     tags, rankings = ClusterTags(), dict[tuple[bool, bool], list[tuple[float, float, str]]]()
     for tag, values in sums.items():
         sizes = np.array([count for count, _ in values.values()])

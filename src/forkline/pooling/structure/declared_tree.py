@@ -7,6 +7,7 @@ import numpy as np
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import Integers, RecordColumns
 from forkline.pooling.structure.branches import find_branch_nodes
+from forkline.pooling.structure.key_groups import number_labels
 
 
 def place_placeholders(columns: RecordColumns) -> tuple[RecordColumns, Array]:
@@ -26,11 +27,11 @@ def place_placeholders(columns: RecordColumns) -> tuple[RecordColumns, Array]:
     has_record = (first_nodes == last_nodes)[workers]
     columns = replace(columns, node_indexes=np.where(has_record, first_nodes[workers], nodes))
     lacks_lineage = ~is_reported & ~has_record & (parents[nodes] == 0)
-    ancestors = np.unique(parents[nodes[is_reported]])
+    ancestors = number_labels(parents[nodes[is_reported]])[0]
     is_unplaced = lacks_lineage & (len(ancestors) > 1)
     while len(ancestors) > 1:  # A parent precedes its children, so only the first can be common.
-        ancestors = np.unique(np.r_[ancestors[0], parents[ancestors[1:]]])
-    leaves, leaf_indexes = np.unique(nodes[lacks_lineage], return_inverse=True)
+        ancestors = number_labels(np.append(ancestors[0], parents[ancestors[1:]]))[0]
+    leaves, leaf_indexes = number_labels(nodes[lacks_lineage])
     leaf_parents = np.full_like(leaves, ancestors[0])
     return _move_records(columns, lacks_lineage, leaf_indexes, leaf_parents, leaves), is_unplaced
 
@@ -46,7 +47,7 @@ def merge_declared_workers(columns: RecordColumns, branch_depth: int | None) -> 
     is_moved = is_replicate & (np.bincount(parents[1:], minlength=len(parents))[nodes] == 0)
     if branch_depth:
         is_moved &= find_branch_nodes(nodes, parents, branch_depth) != nodes
-    lineages, leaf_indexes = np.unique(parents[nodes[is_moved]], return_inverse=True)
+    lineages, leaf_indexes = number_labels(parents[nodes[is_moved]])
     return _move_records(columns, is_moved, leaf_indexes, lineages, np.zeros_like(lineages))
 
 

@@ -9,7 +9,7 @@ import numpy as np
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import MergedQuery, register_query_type
 from forkline.pooling.scores.moment_queries import Centering
-from forkline.pooling.scores.score_queries import ArraySumQuery, Grouping, KeyedSumsQuery, Sample
+from forkline.pooling.scores.score_queries import Grouping, KeyedSumsQuery, Sample
 
 NO_HOLDER_COUNT = 2**31 - 1
 # The bits of the answer to `RecordPairsQuery`.
@@ -37,7 +37,7 @@ class MinHoldersQuery(MergedQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class NewScoresQuery(ArraySumQuery):
+class NewScoresQuery(MergedQuery):
     """For each record, the number of its scores that no record of an earlier group has."""
 
     metric: str
@@ -94,7 +94,7 @@ class RetrySumsQuery(KeyedSumsQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class OwnTestsQuery(ArraySumQuery):
+class OwnTestsQuery(MergedQuery):
     """For each record, the number of its tests that no record of another group has."""
 
     metric: str

@@ -9,10 +9,16 @@ import numpy as np
 
 from forkline.pooling.index import score_index
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.queries import Floats, Integers, Rounds
 from forkline.pooling.scores.factors import RecordSet
+from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.metric_scores import MetricScores
 from forkline.pooling.scores.score_queries import Grouping
+from forkline.pooling.structure.key_groups import (
+    find_first_rows,
+    number_labels,
+    sort_rows,
+)
 from forkline.pooling.undeclared import bound_queries as queries
 from forkline.pooling.undeclared.bound_queries import CarriedRecords
 
@@ -21,55 +27,44 @@ _MIN_REFERENCE_COUNT = 4
 
 
 def find_carried_records(
-    records: RecordSet, metric: str, is_declared: bool
+    records: RecordSet, scores: MetricScores, column: MetricColumn, is_declared: bool
 ) -> Rounds[CarriedRecords | None]:
-    """Return the groups of `records` in which some record may continue another, if there are any.
-
-    A declared record, or one with a single test, continues only records of its own trial.
-    """
-    columns, column = records.columns, records.select_column(metric)
-    order = np.argsort(column.positions)
-    positions, means = column.positions[order], column.compute_estimates()[order]
-    has_own_trial = is_declared | (columns.metrics.test_counts[positions] == 1)
-    has_own_trial |= (columns.is_placeholder | (columns.trial_indexes >= 0))[positions]
-    trials = (records.selection.executions.trials[positions] + 1) * has_own_trial
-    keys = trials.astype(np.int64) * len(columns.estimates) + columns.test_set_indexes[positions]
-    _, groups, sizes = np.unique(keys, return_inverse=True, return_counts=True)
-    if sizes.max(initial=0) < 2:
-        return None
+    """Return the groups of `records` in which some record may continue another, if any."""
+    all_groups = records.group_equal_tests(is_declared)[column.positions]
+    column_rows = np.flatnonzero(all_groups >= 0)
+    column_rows = sort_rows(column_rows, column.positions[column_rows])
+    positions, groups = column.positions[column_rows], number_labels(all_groups[column_rows])[1]
     # A clone continues its original, and needs no comparison.
-    hashed = [score_index.FINGERPRINT, score_index.LIST_FINGERPRINT]
-    fingerprints, lists = column.summaries.T[hashed].view(np.int64)[:, order]
-    contents = hash_keys(
-        groups, fingerprints, lists, means.view(np.int64), column.test_counts[order]
+    hashed = score_index.FINGERPRINT, score_index.LIST_FINGERPRINT
+    column = MetricColumn(
+        positions, column.test_counts[column_rows], column.summaries.take(column_rows, 0)
     )
-    _, originals, clones = np.unique(contents, return_index=True, return_inverse=True)
+    means, words = column.compute_estimates(), column.summaries.view(np.int64).T
+    clones = find_first_rows(groups, *words[[*hashed]], means.view(np.int64), column.test_counts)
+    originals = np.flatnonzero(clones == np.arange(len(clones)))
     is_varied = np.bincount(groups[originals])[groups] > 1
     if not is_varied.any():
         return None
 
     def group_rows(rows: Integers) -> tuple[Integers, Grouping]:
         """Return `rows` in the order of their groups and means, and their grouping."""
-        rows = rows[np.lexsort((positions[rows], means[rows], groups[rows]))]
-        numbers = np.unique(groups[rows], return_inverse=True)[1]
-        ranks = np.arange(len(rows))
-        return rows, Grouping.from_groups(positions[rows], numbers, ranks, records.selection)
+        rows = rows[np.lexsort((means[rows], groups[rows]))]
+        numbers, ranks = number_labels(groups[rows])[1], np.arange(len(rows))
+        return rows, Grouping.from_sorted(positions[rows], numbers, ranks, scores.selection)
 
     rows, grouping = group_rows(originals[is_varied[originals]])
-    best_scores = np.zeros((2, len(columns.estimates)))
-    best_scores[:, column.positions] = column.summaries[
-        :, [score_index.HIGHEST, score_index.LOWEST]
-    ].T
+    best_scores = np.zeros((2, len(records.columns.estimates)))
+    best_scores[:, positions] = column.summaries[:, [score_index.HIGHEST, score_index.LOWEST]].T
     count = max(_MIN_REFERENCE_COUNT, _MAX_PAIR_COUNT // len(rows))
     count = min(count, int(np.bincount(grouping.groups).max()) - 1)
-    [flags] = yield [queries.RecordPairsQuery(metric, grouping, best_scores, count)]
+    [flags] = yield [queries.RecordPairsQuery(scores.metric, grouping, best_scores, count)]
     is_first = np.zeros((2, len(positions)), np.bool_)
     for side, sign in enumerate((1, -1)):
         order = rows[::sign]
         is_first[side, order] = ~_may_continue(
             groups[order], sign * means[order], flags[side, ::sign]
         )
-    min_weights = is_first[:, originals[clones]] / np.bincount(clones)[clones]
+    min_weights = is_first[:, clones] / np.bincount(clones)[clones]
     is_affected = is_varied & (np.bincount(groups, min_weights.min(axis=0) < 1)[groups] > 0)
     if not is_affected.any():
         return None

@@ -7,8 +7,7 @@ the two, and the *retry bound* is their distance. In a sound run that distance i
 """
 
 import math
-from collections.abc import Hashable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -17,10 +16,15 @@ from scipy import special
 from forkline.pooling.numerics.arithmetic import round_quantile, sum_ordered
 from forkline.pooling.queries import Floats, KeyedSums, Rounds
 from forkline.pooling.scores.factors import RecordSet
+from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.metric_scores import MetricScores
 from forkline.pooling.scores.moment_queries import Centering
-from forkline.pooling.scores.sample_sums import compute_unit
 from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
+from forkline.pooling.scores.score_scale import compute_unit
 from forkline.pooling.scores.strata import weigh_strata
+from forkline.pooling.structure.key_groups import (
+    number_labels,
+)
 from forkline.pooling.undeclared import bound_queries as queries
 from forkline.pooling.undeclared.bound_queries import CarriedRecords, RetrySumsQuery
 from forkline.pooling.undeclared.carried_scores import find_carried_records
@@ -38,30 +42,25 @@ class Shifts(NamedTuple):
     standard_error: float = 0.0  # of that mean, if the tests are independent
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class RetryBounds:
-    """The two bounds for the reported scores of `records`."""
+    """The two bounds for the reported `scores` of `records`."""
 
     records: RecordSet
+    scores: MetricScores
     carried: CarriedRecords | None
     has_planned_slots: bool  # only the attempts within a slot may be retries
-    # Imputed scores are no retries, so a sample has the same shifts with and without them.
-    _shifts: dict[Hashable, Shifts] = field(default_factory=dict)
+    run_shifts: Shifts | None = None  # on all tests, with equal weights
 
     def compute_shifts(self, sample: Sample) -> Rounds[Shifts]:
-        """Return the shifts of this run on the tests of `sample`."""
-        tags = frozenset(sample.where.items()), frozenset(sample.slice_tags.items())
-        key = *tags, sample.sharing, sample.other_grouping is None, sample.weights is None
-        groupings = filter(None, (sample.grouping, sample.other_grouping))
-        if key not in self._shifts and all(x.selection.imputed_score is None for x in groupings):
-            self._shifts[key] = yield from self._query_shifts(sample)
-        return self._shifts.get(key, Shifts())
-
-    def _query_shifts(self, sample: Sample) -> Rounds[Shifts]:
-        column = self.records.columns.metrics.by_name[sample.metric]
-        (lowest, highest), grouping = column.observed_range, self.records.tree_factors[0].grouping
-        unit, scale = compute_unit(lowest, highest), get_fixed_point_scale(column.test_counts.sum())
-        sample, centering = sample.regroup(grouping), Centering(lowest, lowest, unit, float(scale))
+        """Return the shifts of this run on the tests of `sample`, which imputes no score."""
+        is_subset = sample.where or sample.slice_tags or sample.sharing or sample.other_grouping
+        if self.run_shifts and not (is_subset or sample.weights):
+            return self.run_shifts
+        scores, sample = self.scores, sample.regroup(self.records.branches.grouping)
+        lowest, highest = scores.observed_range
+        unit, scale = compute_unit(lowest, highest), get_fixed_point_scale(scores.scored_test_count)
+        centering = Centering(lowest, lowest, unit, scale)
         if sample.weights:
             if not (strata := (yield from weigh_strata(sample, centering))):
                 return Shifts()
@@ -79,8 +78,8 @@ class RetryBounds:
             means[queries.CARRIED_SUM :][:2].clip(0),
             self._count_attempts(answer),
         )
-        if np.ptp(attempt_counts):
-            if not column.is_pass_fail or column.has_repeats:
+        if attempt_counts.min() < attempt_counts.max():
+            if not scores.is_pass_fail or scores.has_repeats:
                 [answer] = yield [
                     replace(query, threshold=lowest + unit * means[queries.VALUE_SUM])
                 ]
@@ -100,7 +99,11 @@ class RetryBounds:
 
 
 def bound_retries(
-    subsets: list[RecordSet], metric: str, is_declared: bool, has_planned_slots: bool
+    subsets: list[RecordSet],
+    scores: MetricScores,
+    column: MetricColumn,
+    is_declared: bool,
+    has_planned_slots: bool,
 ) -> Rounds[tuple[list[RetryBounds], list[RecordSet]]]:
     """Return the bounds of a run and of its `subsets` without copies, and further subsets to cover.
 
@@ -110,14 +113,14 @@ def bound_retries(
     """
     all_bounds, further = list[RetryBounds](), {}
     for records in subsets:
-        carried = yield from find_carried_records(records, metric, is_declared)
-        bounds = RetryBounds(records, carried, has_planned_slots)
-        sample = Sample(metric, records.tree_factors[0].grouping, {}, None)
-        below, above, standard_error = yield from bounds.compute_shifts(sample)
-        if max(below, above) > standard_error:
-            firsts = yield from _find_first_records(records, metric)
+        carried = yield from find_carried_records(records, scores, column, is_declared)
+        bounds = RetryBounds(records, scores, carried, has_planned_slots)
+        shifts = yield from bounds.compute_shifts(scores.build_sample(records))
+        bounds = replace(bounds, run_shifts=shifts)
+        if max(shifts.below, shifts.above) > shifts.standard_error:
+            firsts = yield from _find_first_records(records, scores)
             if all_bounds and _are_mostly_seeds(records, firsts):
-                bounds = RetryBounds(records, carried, has_planned_slots=True)
+                bounds = RetryBounds(records, scores, carried, has_planned_slots=True)
             else:
                 further[firsts.positions.tobytes()] = firsts
         all_bounds.append(bounds)
@@ -125,7 +128,7 @@ def bound_retries(
     return all_bounds, [records for key, records in further.items() if key not in known]
 
 
-def _find_first_records(records: RecordSet, metric: str) -> Rounds[RecordSet]:
+def _find_first_records(records: RecordSet, scores: MetricScores) -> Rounds[RecordSet]:
     """Return the records whose set of tests has one of its own.
 
     The records with a test that none of those has are added, so that every test keeps a score.
@@ -133,12 +136,13 @@ def _find_first_records(records: RecordSet, metric: str) -> Rounds[RecordSet]:
     labels = records.columns.test_set_indexes[records.positions]
     is_first = np.zeros(len(labels), np.bool_)
     for _ in range(2):
-        [counts] = yield [
-            queries.OwnTestsQuery(metric, records.build_factor("branches", labels).grouping)
-        ]
+        grouping = scores.select_scores(records.build_grouping(number_labels(labels)[1]))
+        [counts] = yield [queries.OwnTestsQuery(scores.metric, grouping)]
         is_first |= counts[records.positions] > 0
+        if is_first.all():
+            break
         labels = is_first.astype(np.int64)
-    return replace(records, positions=records.positions[is_first])
+    return records.select(is_first)
 
 
 def _are_mostly_seeds(records: RecordSet, firsts: RecordSet) -> bool:

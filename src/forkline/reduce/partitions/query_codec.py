@@ -1,10 +1,9 @@
 """The wire form of the method's queries and answers, whatever their types.
 
-A value is built from MessagePack's types, NumPy arrays of numbers, and the dataclasses of
+A value is built from MessagePack's types, NumPy arrays of numbers, and the registered types of
 pooling/queries.py. A tuple is decoded as a list.
 """
 
-import dataclasses
 import typing
 from typing import Any
 
@@ -31,8 +30,8 @@ def encode_value(value: object) -> EncodedValue:
             if indexes.setdefault(id(item), len(arrays)) == len(arrays):
                 arrays.append(_encode_array(item))
             return extend(_ARRAY, indexes[id(item)])
-        if dataclasses.is_dataclass(item):
-            fields = {f.name: convert(getattr(item, f.name)) for f in dataclasses.fields(item)}
+        if names := getattr(type(item), "__match_args__", None):  # a dataclass or a struct
+            fields = {name: convert(getattr(item, name)) for name in names}
             return extend(_DATACLASS, (type(item).__name__, fields))
         if isinstance(item, list | tuple):
             return list(map(convert, item))
