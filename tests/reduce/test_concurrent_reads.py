@@ -10,6 +10,7 @@ import pytest
 from forkline.metadata.model import Run
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce import dispatch
+from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.root import Root
 from forkline.service import run_service
 from forkline.service.run_service import RunService
@@ -22,7 +23,7 @@ def block_reduces(monkeypatch, directory) -> SimpleNamespace:
     """Log each request and reduce as a line, and block the reduces until `release` exists."""
     paths = SimpleNamespace(**{key: directory / key for key in ("requests", "reduces", "release")})
     paths.requests.touch()
-    compute_document, run_method = Root.compute_document, Root._run_method
+    compute_document, run_method = Root.compute_document, Reductions.run_method
 
     async def compute_logged_document(root, request):
         with paths.requests.open("a") as file:
@@ -36,7 +37,7 @@ def block_reduces(monkeypatch, directory) -> SimpleNamespace:
         return await run_method(root, reduction, method)
 
     monkeypatch.setattr(Root, "compute_document", compute_logged_document)
-    monkeypatch.setattr(Root, "_run_method", run_blocked_method)
+    monkeypatch.setattr(Reductions, "run_method", run_blocked_method)
     monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 60)  # a hedge would reduce again
     return paths
 

@@ -63,7 +63,7 @@ def test_run_of_few_large_records_waits_for_memory_and_a_tiny_run_does_not(clust
     tiny = build_reduction(cluster, "c", 5, {ORIGINS[0]: [0, 1]})
 
     async def read_runs():
-        async with asyncio.timeout(60), cache.use_indexes(first, 0, count_workers):
+        async with asyncio.timeout(60), cache.use_record_sets(first):
             read = asyncio.create_task(cache.read_indexes(second, 0, count_workers))
             await wait_until(lambda: read.done() or cache._admission._waiting_count)
             await cache.read_indexes(tiny, 0, count_workers)

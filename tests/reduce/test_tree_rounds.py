@@ -113,7 +113,8 @@ def test_documents_do_not_depend_on_passes_spills_or_split_rounds(tmp_path, monk
             assert explanation == expected_explanation
             # Each partition is built once, and the root reads the texts of the most shared IDs.
             located_count = sum(item.located_batch_count for item in cluster.replicas.values())
-            assert located_count == (config["partition_count"] + 1) * len(cluster.batches)
+            holder_batch_count = located_count - config["partition_count"] * len(cluster.batches)
+            assert 0 < holder_batch_count <= len(cluster.batches)
             options = selection.config.get_pooling_options()
             comparison = await compare_selections(client, selection, baseline, options)
             assert comparison == expected_comparison

@@ -15,7 +15,7 @@ from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import check_metric, compute_explanation, compute_result
 from forkline.pooling.queries import Query, RecordColumns, Rounds, SideQuery, merge_answers
-from forkline.pooling.roster_status import RosterStatus, compute_roster_status, read_reported_work
+from forkline.pooling.roster_status import RosterStatus, RosterTracker
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records import ingest
 from forkline.records.encoding import Buffer
@@ -166,8 +166,9 @@ class LocalReduction:
         self.roster_status: RosterStatus | None = None
         if roster:
             workers = RosterWorkers(roster.worker_ids, roster.planned_worker_ids)
-            work = read_reported_work(*self.partitions[0])
-            self.roster_status = compute_roster_status(workers, work)
+            assert indexes[0].table
+            work = RosterTracker(workers).match_rows(indexes[0].table, self.partitions[0][1].rows)
+            self.roster_status = work.compute_status()
             needs_layout = bool(roster.worker_ids)
             self.columns = dataclasses.replace(self.columns, needs_worker_layout=needs_layout)
 

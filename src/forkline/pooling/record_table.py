@@ -47,8 +47,6 @@ class MissingCells(NamedTuple):
 
     by_worker_id: dict[str, int]
     by_trial: dict[str, int]
-    # If a cell is missing: the workers that have a record without any cell of the roster.
-    unplanned_worker_ids: frozenset[str] = frozenset()
 
     @property
     def cell_count(self) -> int:
@@ -99,31 +97,52 @@ class RecordTable:
         self._trial_indexes.extend(trial_indexes)
         self._retries.extend(records[:, RETRY])
 
-    def _list_worker_indexes(self, rows: Array) -> Array:
+    @property
+    def row_count(self) -> int:
+        return self._rows.length
+
+    @property
+    def has_cells(self) -> bool:
+        return self._cells is not None
+
+    @property
+    def worker_ids(self) -> TextTable:
+        return self._tree.workers
+
+    def list_worker_indexes(self, rows: Array) -> Array:
+        """Return the indexes in `worker_ids` of the workers that `count_workers` counts."""
         reported_rows = np.compress(self._retries.values[rows] != PLACEHOLDER_RETRY, rows)
         return np.flatnonzero(np.bincount(self._rows.values[reported_rows, _NODE + _WORKER]))
 
     def count_workers(self, rows: Array) -> int:
         """Return the number of distinct worker IDs in `rows`, without the placeholders."""
-        return len(self._list_worker_indexes(rows))
+        return len(self.list_worker_indexes(rows))
 
-    def collect_worker_ids(self, rows: Array) -> set[str]:
-        """Return the IDs that `count_workers` counts."""
-        return set(self._tree.list_worker_ids(self._list_worker_indexes(rows)))
+    def count_missing_cells(self, rows: Array) -> int:
+        """Return the `cell_count` of `find_missing_cells`."""
+        return int(sum(map(np.sum, self._count_cells_by_owner(rows)[:2])))
+
+    def list_unplanned_workers(self, rows: Array) -> Array:
+        """Return the indexes of the workers that have a record without any cell of the roster."""
+        *_, is_unplanned = self._count_cells_by_owner(rows)
+        return np.unique(self._rows.values[rows[is_unplanned], _NODE + _WORKER])
+
+    def mark_rows_of_owners(self, rows: Array) -> Array:
+        """Return whether each row of the table has the worker or the trial of one of `rows`."""
+        workers, trials = self._rows.values[:, _NODE + _WORKER], self._trial_indexes.values
+        has_trial = np.isin(trials, trials[rows], kind="table") & (trials >= 0)
+        return np.isin(workers, workers[rows], kind="table") | has_trial
 
     def find_missing_cells(self, rows: Array) -> MissingCells | None:
         """Compare the placeholders in `rows` with the records. None without `has_placeholders`."""
         if self._cells is None:
             return None
-        worker_counts, trial_counts, is_unplanned = self._count_cells_by_owner(rows)
+        worker_counts, trial_counts, _ = self._count_cells_by_owner(rows)
         workers, trials = np.flatnonzero(worker_counts), np.flatnonzero(trial_counts)
-        is_unplanned &= len(workers) + len(trials) > 0
-        unplanned_workers = np.unique(self._rows.values[rows[is_unplanned], _NODE + _WORKER])
         worker_ids = self._tree.list_worker_ids(workers)
         return MissingCells(
             dict(zip(worker_ids, worker_counts[workers].tolist(), strict=True)),
             dict(zip(list_texts(self._trials, trials), trial_counts[trials].tolist(), strict=True)),
-            frozenset(self._tree.list_worker_ids(unplanned_workers.astype(np.int64))),
         )
 
     def _count_cells_by_owner(self, rows: Array) -> tuple[Array, Array, Array]:

@@ -1,13 +1,19 @@
 """What a record set lacks of its roster, and the fields of a result that say so."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
-from forkline.pooling.index.run_index import RecordOrder, RunIndex
-from forkline.pooling.record_table import MissingCells
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.fork_tree import list_texts
+from forkline.pooling.index.roster_table import RosterTable
+from forkline.pooling.record_table import MissingCells, RecordTable
 from forkline.records.formats.roster_format import RosterWorkers
 from forkline.results import Result
+from forkline.schema import MissingWorkers
 
 _MIN_LISTED_FRACTION = 0.75  # The others may be re-executions.
 
@@ -69,32 +75,99 @@ def keep_own_workers(result: Result, own: Result) -> Result:
 
 
 class ReportedWork(NamedTuple):
-    """What `compute_roster_status` needs to know of a record set."""
+    """What a record set has of a roster. Valid until its `RosterTracker` or its table changes."""
 
-    worker_ids: set[str]
-    missing_cells: MissingCells | None = None  # None unless the roster lists tests
+    roster: RosterTable
+    is_planned: Array  # by worker of the roster: whether its entry lists tests
+    worker_numbers: Array  # distinct, as `roster` numbers them
+    missing_cell_count: int | None = None  # None unless the roster lists tests
+    find_missing_cells: Callable[[], MissingCells | None] = lambda: None
+    list_unplanned_numbers: Callable[[], Array] = lambda: np.zeros(0, np.int32)
+
+    def compute_status(self) -> RosterStatus:
+        missing, has_cells = self.list_missing_numbers(), self.missing_cell_count is not None
+        return RosterStatus(
+            expected_workers=self.roster.worker_count or None,
+            missing_worker_count=len(missing),
+            planned_missing_worker_count=int(self.is_planned[missing].sum()),
+            missing_cell_count=self.missing_cell_count,
+            has_planned_tests=has_cells and bool(self.is_planned.all()),
+            unplanned_worker_id=self._find_unplanned_worker() if self.missing_cell_count else None,
+        )
+
+    def _find_unplanned_worker(self) -> str | None:
+        # An entry without tests plans whatever its worker reports.
+        numbers = np.setdiff1d(self.list_unplanned_numbers(), np.flatnonzero(~self.is_planned))
+        return min(list_texts(self.roster.worker_ids, numbers), default=None)
+
+    def find_missing_workers(self, run_id: str, limit: int | None) -> MissingWorkers:
+        """Return the document with at most `limit` items in each of its lists."""
+        roster, missing = self.roster, self.list_missing_numbers()
+        cells = self.find_missing_cells() or MissingCells({}, {})
+        # A roster of trials names no worker, so any worker may report them.
+        is_unexpected = (self.worker_numbers >= roster.worker_count) & (roster.worker_count > 0)
+        unexpected_ids = list_texts(roster.worker_ids, self.worker_numbers[is_unexpected])
+        return MissingWorkers(
+            run_id=run_id,
+            expected_workers=roster.worker_count,
+            missing_worker_count=len(missing),
+            missing_worker_ids=list_texts(roster.worker_ids, missing[:limit]),
+            unexpected_worker_count=len(unexpected_ids),
+            unexpected_worker_ids=sorted(unexpected_ids)[:limit],
+            missing_cell_count=cells.cell_count,
+            missing_cells_by_worker_id=dict(sorted(cells.by_worker_id.items())[:limit]),
+            missing_cells_by_trial=dict(sorted(cells.by_trial.items())[:limit]),
+            planned_missing_worker_count=int(self.is_planned[missing].sum()),
+        )
+
+    def list_missing_numbers(self) -> Array:
+        is_missing = np.ones(len(self.roster.worker_ids), np.bool_)
+        is_missing[self.worker_numbers] = False
+        return np.flatnonzero(is_missing[: self.roster.worker_count])
 
 
-def read_reported_work(index: RunIndex, order: RecordOrder) -> ReportedWork:
-    """Describe the records of `order`, which includes the placeholders. Needs partition 0."""
-    assert index.table
-    return ReportedWork(
-        index.table.collect_worker_ids(order.rows), index.table.find_missing_cells(order.rows)
-    )
+class RosterTracker:
+    """Compares a roster with record sets of one `RecordTable`. Not thread-safe.
 
+    Only the owners of the rows that differ from the previous set have their cells counted again.
+    """
 
-def compute_roster_status(roster: RosterWorkers, work: ReportedWork) -> RosterStatus:
-    """Compare `work` with the workers of its roster."""
-    missing_ids = set(roster.worker_ids) - work.worker_ids
-    cells = work.missing_cells
-    unplanned_ids = cells.unplanned_worker_ids if cells else frozenset()
-    if unplanned_ids:  # An entry without tests plans whatever its worker reports.
-        unplanned_ids -= set(roster.worker_ids) - roster.planned_worker_ids
-    return RosterStatus(
-        expected_workers=len(roster.worker_ids) or None,
-        missing_worker_count=len(missing_ids),
-        planned_missing_worker_count=len(missing_ids & roster.planned_worker_ids),
-        missing_cell_count=cells.cell_count if cells else None,
-        has_planned_tests=bool(cells) and len(roster.planned_worker_ids) == len(roster.worker_ids),
-        unplanned_worker_id=min(unplanned_ids, default=None),
-    )
+    def __init__(self, workers: RosterWorkers) -> None:
+        self._roster = RosterTable(workers.worker_ids)
+        self._is_planned = np.zeros(len(workers.worker_ids), np.bool_)
+        self._is_planned[self._roster.intern_ids(workers.planned_worker_ids)] = True
+        self._is_counted = np.zeros(0, np.bool_)  # by row: the set of `_missing_cell_count`
+        self._missing_cell_count = 0
+
+    @property
+    def size_bytes(self) -> int:
+        return self._roster.size_bytes + self._is_planned.nbytes + self._is_counted.nbytes
+
+    def match_ids(self, worker_ids: set[str]) -> ReportedWork:
+        """Describe a record set by its `worker_ids`, if the roster lists no tests."""
+        return ReportedWork(self._roster, self._is_planned, self._roster.intern_ids(worker_ids))
+
+    def match_rows(self, table: RecordTable, rows: Array) -> ReportedWork:
+        """Describe the distinct `rows`, which include the placeholders."""
+        numbers = self._roster.map_workers(table.worker_ids)
+        return ReportedWork(
+            self._roster,
+            self._is_planned,
+            numbers[table.list_worker_indexes(rows)],
+            self._count_missing_cells(table, rows) if table.has_cells else None,
+            partial(table.find_missing_cells, rows),
+            lambda: numbers[table.list_unplanned_workers(rows)],
+        )
+
+    def _count_missing_cells(self, table: RecordTable, rows: Array) -> int:
+        was_counted, is_counted = np.zeros((2, table.row_count), np.bool_)
+        was_counted[: len(self._is_counted)], is_counted[rows] = self._is_counted, True
+        is_affected = table.mark_rows_of_owners(np.flatnonzero(was_counted != is_counted))
+        # Any other owner has the same rows in both subsets, so its cells cancel.
+        before, after = (
+            table.count_missing_cells(np.flatnonzero(is_affected & mask))
+            for mask in (was_counted, is_counted)
+        )
+        self._missing_cell_count += after - before
+        self._is_counted = is_counted
+        return self._missing_cell_count

@@ -11,6 +11,7 @@ from forkline.errors import (
     ForklineError,
     InvalidRecordError,
     InvalidRequestError,
+    OverloadedError,
     StorageFullError,
     UnavailableError,
 )
@@ -143,6 +144,8 @@ class Dispatcher:
                         return endpoint, call.result()
                     except (InvalidRequestError, InvalidRecordError, ConflictError):
                         raise  # every node would refuse the request
+                    except OverloadedError:
+                        raise  # another reducer would add a rebuild of the index to the overload
                     except ForklineError as error:
                         if error.details.get("has_tried_all_replicas"):
                             raise

@@ -222,7 +222,7 @@ class VerifyFiles(PeerRequest, frozen=True):
 
 class PartitionAnswer(msgspec.Struct, frozen=True, array_like=True):
     answers: EncodedValue  # a list with one element for each query
-    shared_evidence: list[SharedEvidence]
+    shared_evidence: list[tuple[SharedEvidence, bytes]]  # of `find_shared_evidence`
 
 
 class PartitionSums(msgspec.Struct, frozen=True):

@@ -14,7 +14,9 @@ from forkline.pooling.index.kernel_threads import KERNEL_THREADS, MAX_EXTRA_THRE
 from forkline.reduce import reducer_messages
 from forkline.reduce.archive_builder import ArchiveBuilder
 from forkline.reduce.coordinator.progress_counter import ProgressCounter
+from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.root import Root
+from forkline.reduce.coordinator.run_rosters import RunRosters
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.memory.index_cache import IndexCache
@@ -37,7 +39,7 @@ MAX_POOL_BYTES = 2**29
 EVICTION_INTERVAL_SECONDS = 0.2
 EVICTION_SECONDS_PER_INDEX = 0.0005  # a pass visits every index, so many lengthen the interval
 # More than the queues admit, so that a large run never keeps a small one from its turn.
-REDUCER_THREAD_COUNT = 40
+REDUCER_THREAD_COUNT = 80
 ARCHIVER_THREAD_COUNT = 4
 GIL_SWITCH_INTERVAL_SECONDS = 0.0005
 
@@ -62,8 +64,10 @@ async def run_reducer(
     endpoint = Endpoint(settings.name, f"{REDUCER_ROLE_PREFIX}{slot}")
     tree = TreeNode(endpoint, context.transport, cache, dispatcher)
     roots = RootLocator(dispatcher)
-    root = Root(reader, cache, tree, queues, roots, settings.reduce_fan_in)
-    progress = ProgressCounter(reader, cache, queues, settings.max_open_runs, root.count_cells)
+    reductions = Reductions(reader, cache, tree, queues, roots, settings.reduce_fan_in)
+    rosters = RunRosters(reader, cache, queues, reductions)
+    root = Root(reader, cache, queues, reductions, rosters)
+    progress = ProgressCounter(reader, cache, queues, settings.max_open_runs, rosters.count_cells)
 
     async def extend_index(request: reducer_messages.ExtendIndex) -> None:
         stream_id = request.reduction.selections[0].stream.stream_id
@@ -87,9 +91,9 @@ async def run_reducer(
         reducer_messages.ListRecordIds: root.list_record_ids,
         reducer_messages.FindMissing: root.find_missing,
         reducer_messages.CountProgress: progress.count_progress,
-        reducer_messages.ReadRoster: root.read_roster,
+        reducer_messages.ReadRoster: rosters.read_roster,
         reducer_messages.SurveySelection: root.gates.survey_selection,
-        reducer_messages.FindMissingWorkers: root.find_missing_workers,
+        reducer_messages.FindMissingWorkers: rosters.find_missing_workers,
         reducer_messages.CountStored: reader.count_stored,
         reducer_messages.ListStoredIds: reader.list_stored_ids,
         reducer_messages.ReadStreamPart: reader.read_part,

@@ -6,7 +6,7 @@ import functools
 import threading
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Hashable
+from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -15,9 +15,10 @@ from typing import Any, Literal, ParamSpec, TypeVar
 from msgspec.structs import replace
 
 from forkline.batch_sets import subtract_batches
+from forkline.errors import OverloadedError
 from forkline.pooling.queries import Rounds
 from forkline.replication.reducers import Selection
-from forkline.rpc.waiting_callers import SharedCallers, require_waiting_caller
+from forkline.rpc.waiting_callers import IS_CALLER_WAITING, SharedCallers, require_waiting_caller
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -30,15 +31,18 @@ CostClass = Literal["small", "indexed", "unindexed", "partitioned"]
 MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
     "poll": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 1},
     "seal": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 2},
-    "comparison": {"small": 1, "indexed": 1, "unindexed": 1, "partitioned": 1},
+    "comparison": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
     "survey": {"small": 2, "unindexed": 2},  # streams the records
-    "progress": {"small": 4, "indexed": 4, "unindexed": 1, "partitioned": 1},
+    "progress": {"small": 16, "indexed": 4, "unindexed": 1, "partitioned": 1},
     "tail": {"indexed": 2},
 }
 # A job's deadline is this long after its arrival, and again after each quantum that it has run.
 SLACK_SECONDS: dict[tuple[Purpose, CostClass], float] = {
     ("seal", "small"): -0.15,  # so that a seal ends before a waiting read gets a quantum
     ("seal", "indexed"): -0.15,
+    ("comparison", "small"): -0.15,
+    ("comparison", "indexed"): -0.15,
+    ("progress", "small"): -0.15,  # it takes about a millisecond
     ("poll", "small"): 0.02,
     ("poll", "indexed"): 0.05,
     ("seal", "unindexed"): 0.05,
@@ -46,6 +50,10 @@ SLACK_SECONDS: dict[tuple[Purpose, CostClass], float] = {
     ("tail", "indexed"): 0.3,
 }
 DEFAULT_SLACK_SECONDS = 0.1
+# The further slack of a large read, or of indexing ahead, while a seal or a gate is in progress.
+YIELD_SECONDS = 2.0
+# A queue refuses reads while this many wait in it, and the first of them has waited this long.
+MIN_OVERLOAD_READ_COUNT, MIN_OVERLOAD_SECONDS = 8, 2.0
 QUANTUM_SECONDS = 0.02
 # A later quantum is this fraction of the wait for it, so a rebuild also ends in a busy reducer.
 # All long operations share it. Otherwise each one's quantum would lengthen those of the others.
@@ -67,16 +75,55 @@ class _Operation:
     def is_long(self) -> bool:
         return self.cost_class in ("unindexed", "partitioned")
 
-    def get_slack_seconds(self) -> float:
-        """Return the least slack on its stream, since others may wait for its index lock."""
-        return min(
-            SLACK_SECONDS.get((item.purpose, item.cost_class), DEFAULT_SLACK_SECONDS)
-            for item in (self, *self.running)
-            if item.stream_id == self.stream_id
+    @property
+    def is_decision(self) -> bool:
+        """Whether a seal or a gate waits for it."""
+        return self.purpose in ("seal", "comparison", "survey")
+
+    def get_slack_seconds(self, *, may_hold_lock: bool) -> float:
+        """With `may_hold_lock`, return the least slack on its stream: others need the index too."""
+        if may_hold_lock:
+            items = (item for item in (self, *self.running) if item.stream_id == self.stream_id)
+            return min(item.get_slack_seconds(may_hold_lock=False) for item in items)
+        must_yield = not (self.is_decision or self.cost_class == "small") and any(
+            item.is_decision and item.cost_class != "partitioned" for item in self.running
         )
+        slack_seconds = SLACK_SECONDS.get((self.purpose, self.cost_class), DEFAULT_SLACK_SECONDS)
+        return slack_seconds + must_yield * YIELD_SECONDS
 
 
 _OPERATION: ContextVar[_Operation] = ContextVar("operation")
+
+
+class _Queue:
+    """A semaphore that can refuse a caller instead of lengthening its backlog."""
+
+    def __init__(self, max_concurrency: int) -> None:
+        self._semaphore = asyncio.Semaphore(max_concurrency)
+        self._waiters: list[tuple[float, Callable[[], bool]]] = []  # with their arrival times
+
+    @contextlib.asynccontextmanager
+    async def acquire_slot(self, *, may_refuse: bool) -> AsyncIterator[None]:
+        if may_refuse:
+            self._require_capacity()
+        self._waiters.append(waiter := (time.monotonic(), IS_CALLER_WAITING.get()))
+        try:
+            await self._semaphore.acquire()
+        finally:
+            self._waiters.remove(waiter)
+        try:
+            yield
+        finally:
+            self._semaphore.release()
+
+    def _require_capacity(self) -> None:
+        now = time.monotonic()
+        delays = [now - arrived_at for arrived_at, is_waiting in self._waiters if is_waiting()]
+        if len(delays) >= MIN_OVERLOAD_READ_COUNT and delays[0] > MIN_OVERLOAD_SECONDS:
+            raise OverloadedError(
+                f"{len(delays)} reads have waited for the run's reducer for up to "
+                f"{delays[0]:.1f} s; retry later"
+            )
 
 
 class ReduceQueues:
@@ -84,7 +131,7 @@ class ReduceQueues:
 
     def __init__(self) -> None:
         self._queues = {
-            (purpose, cost_class): asyncio.Semaphore(limit)
+            (purpose, cost_class): _Queue(limit)
             for purpose, limits in MAX_CONCURRENCY.items()
             for cost_class, limit in limits.items()
         }
@@ -94,7 +141,7 @@ class ReduceQueues:
     async def admit(
         self, purpose: Purpose, cost_class: CostClass, stream_id: str
     ) -> AsyncIterator[None]:
-        async with self._queues[purpose, cost_class]:
+        async with self._queues[purpose, cost_class].acquire_slot(may_refuse=purpose == "poll"):
             if purpose != "progress":  # a count continues for the next call
                 require_waiting_caller()
             operation = _Operation(purpose, cost_class, stream_id, self._running, time.monotonic())
@@ -117,6 +164,7 @@ class _Job:
     queued_at: float = field(default_factory=lambda: time.monotonic())  # for its current quantum
     quantum_count: int = 0  # that it has used up
     used_seconds: float = 0.0  # of the current quantum
+    may_hold_lock: bool = True  # of an index
 
     def suspend(self, long_operation_count: int) -> None:
         now = time.monotonic()
@@ -134,7 +182,7 @@ class _Job:
         # The few jobs of a short operation keep its position in the queue.
         is_renewed = self.quantum_count or operation.is_long
         queued_at = self.queued_at if is_renewed else operation.admitted_at
-        return queued_at + operation.get_slack_seconds()
+        return queued_at + operation.get_slack_seconds(may_hold_lock=self.may_hold_lock)
 
 
 class DeadlineExecutor(ThreadPoolExecutor):
@@ -174,6 +222,8 @@ class DeadlineExecutor(ThreadPoolExecutor):
         with self._lock:
             now, new_jobs = time.monotonic(), []
             jobs = [job for job in self._jobs if (job.resumed_at or now) > now - MAX_STEP_SECONDS]
+            if len(jobs) < len(self._jobs):  # what yields must not take the interpreter lock either
+                jobs = [job for job in jobs if job.compute_deadline() < now + YIELD_SECONDS / 2]
             jobs.sort(key=_Job.compute_deadline)
             jobs = [job for job in jobs if job.operation is jobs[0].operation]
             # Long jobs of one operation, such as the two indexes of a comparison, run in pairs.
@@ -209,8 +259,9 @@ class DeadlineExecutor(ThreadPoolExecutor):
             job = jobs.pop()
             self._start_threads(jobs)
 
-    def _pause_job(self, job: _Job) -> None:
+    def _pause_job(self, job: _Job, may_hold_lock: bool) -> None:
         assert job.turn
+        job.may_hold_lock = may_hold_lock
         with self._lock:
             operations = {item.operation for item in self._jobs if item.quantum_count}
             job.suspend(max(1, len(operations)))
@@ -221,66 +272,91 @@ class DeadlineExecutor(ThreadPoolExecutor):
 _THREAD_STATE = threading.local()
 
 
-def pause_for_urgent_work() -> None:
+def pause_for_urgent_work(*, may_hold_lock: bool = True) -> None:
     """Block a thread of a `DeadlineExecutor` while another has an earlier deadline."""
     if pause := getattr(_THREAD_STATE, "pause", None):
-        pause()
+        pause(may_hold_lock)
+
+
+def iterate_with_pauses(items: Iterable[T]) -> Iterator[T]:
+    """Yield `items` with a `pause_for_urgent_work` before each."""
+    for item in items:
+        pause_for_urgent_work()
+        yield item
 
 
 def add_pauses(rounds: Rounds[T]) -> Rounds[T]:
     """Return `rounds` with a `pause_for_urgent_work` before and after each step of the method."""
     answers = None
     while True:
-        pause_for_urgent_work()
+        pause_for_urgent_work(may_hold_lock=False)
         try:
             queries = next(rounds) if answers is None else rounds.send(answers)
         except StopIteration as stop:
             value: T = stop.value
             return value
-        pause_for_urgent_work()
+        pause_for_urgent_work(may_hold_lock=False)
         answers = yield queries
 
 
 @dataclass
-class _PollQueue:
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+class _Polls:
+    """The polls of one run, or those among them that ask for the same document."""
+
+    queue: _Queue = field(default_factory=lambda: _Queue(1))
     selections: list[Selection] = field(default_factory=list)  # of the polls that hold or await it
     last_selection: Selection | None = None
     callers: SharedCallers = field(default_factory=SharedCallers)
 
 
 class PollMerger:
-    """Computes one poll of a run at a time, which also answers all that have waited for it.
-
-    However often a run is polled, it therefore takes one position in a queue.
+    """Computes one poll of a run at a time, on as few different record sets as possible.
 
     A poll may get the records of a concurrent poll, if those include its own. That selection is
-    durable on a majority too, so every later read and the seal contain it.
+    durable on a majority too, so every later read and the seal contain it. Polls for the same
+    document then share one reduce, and the others share what it has cached in its `IndexedSet`.
+    However often a run is polled, it takes one position in a queue.
     """
 
     def __init__(self) -> None:
-        self._queues: defaultdict[Hashable, _PollQueue] = defaultdict(_PollQueue)
+        self._polls: defaultdict[Hashable, _Polls] = defaultdict(_Polls)
 
     @contextlib.asynccontextmanager
     async def acquire_slot(self, key: Hashable, selection: Selection) -> AsyncIterator[Selection]:
-        """Yield a superset of `selection`: the last one yielded for `key`, or else the newest."""
-        queue = self._queues[key]
-        queue.selections.append(selection)
-        try:
-            with queue.callers.add_current_caller():
-                async with queue.lock:
-                    require_waiting_caller()
-                    queue.last_selection = next(
+        """Yield a superset of `selection`, for the document that `key` names.
+
+        It is the last one of that document, or else the last one of the run, or else the newest.
+        """
+        stream_id = selection.stream.stream_id
+        with (
+            self._join_polls(stream_id, selection) as run,
+            self._join_polls((stream_id, key), selection) as document,
+            document.callers.add_current_caller(),
+        ):
+            async with contextlib.AsyncExitStack() as stack:
+                await stack.enter_async_context(document.queue.acquire_slot(may_refuse=False))
+                require_waiting_caller()
+                stack.enter_context(document.callers.replace_current_caller())
+                superset = document.last_selection
+                if not (superset and _includes_selection(superset, selection)):
+                    await stack.enter_async_context(run.queue.acquire_slot(may_refuse=True))
+                    superset = document.last_selection = run.last_selection = next(
                         candidate
-                        for candidate in (queue.last_selection, *reversed(queue.selections))
+                        for candidate in (run.last_selection, *reversed(run.selections))
                         if candidate and _includes_selection(candidate, selection)
                     )
-                    with queue.callers.replace_current_caller():
-                        yield queue.last_selection
+                yield superset
+
+    @contextlib.contextmanager
+    def _join_polls(self, key: Hashable, selection: Selection) -> Iterator[_Polls]:
+        polls = self._polls[key]
+        polls.selections.append(selection)
+        try:
+            yield polls
         finally:
-            queue.selections.remove(selection)
-            if not queue.selections:
-                del self._queues[key]
+            polls.selections.remove(selection)
+            if not polls.selections:
+                del self._polls[key]
 
 
 def _includes_selection(outer: Selection, inner: Selection) -> bool:

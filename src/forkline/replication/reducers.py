@@ -43,6 +43,10 @@ class Selection(msgspec.Struct, frozen=True):
         return any(part.batches or part.stream.record_count for part in self.parts)
 
     @property
+    def is_archived(self) -> bool:
+        return all(part.stream.state == "archived" for part in self.parts)
+
+    @property
     def has_placeholders(self) -> bool:
         """Whether the records are reduced together with the placeholders in `roster`."""
         is_planned = bool(self.roster and self.config.planned_entry_count)

@@ -102,6 +102,12 @@ class EvidenceSnapshot:
         """Return the number of records that hold each class."""
         return self._replay.scatter_weights(self._positions, np.ones(self._record_count, np.int64))
 
+    def find_first_holders(self) -> Array:
+        """Return the lowest position among the holders of each class, if it has any."""
+        last_position = self._record_count - 1
+        values = last_position - np.arange(self._record_count)
+        return last_position - self._replay.scatter_maxima(self._positions, values)
+
     def find_classes_of_kind(self, kind_mask: int) -> Array:
         """Return whether any record holds each class under a kind in `kind_mask`."""
         positions = np.where(self._segments[:, KINDS] & kind_mask, self._positions, -1)

@@ -44,28 +44,28 @@ class ForkTree:
 
     def __init__(self) -> None:
         self._nodes = TextTable()
-        self._workers = TextTable()
+        self.workers = TextTable()
 
     @property
     def size_bytes(self) -> int:
-        return self._nodes.size_bytes + self._workers.size_bytes
+        return self._nodes.size_bytes + self.workers.size_bytes
 
     def add_paths(self, chunk: RecordChunk) -> Array:
         """Return two rows: the node of each record's path, and the index of its worker ID."""
         records = chunk.records
         size = int((records[:, PATH_END] - records[:, PATH_OFFSET]).sum())
         nodes = self._nodes.reserve(int(records[:, PATH_DEPTH].sum()) + 1, size)
-        workers = self._workers.reserve(len(records), size)
+        workers = self.workers.reserve(len(records), size)
         indexes = np.empty((2, len(records)), np.int32)
         if not _intern_paths(chunk.data, records, nodes, workers, indexes):
             raise CorruptDataError("a stored record's path is not a MessagePack array of strings")
         self._nodes.commit()
-        self._workers.commit()
+        self.workers.commit()
         return indexes
 
     def list_worker_ids(self, worker_indexes: Array) -> list[str]:
         """Return the worker ID of each of the indexes from `add_paths`."""
-        return list_texts(self._workers, worker_indexes)
+        return list_texts(self.workers, worker_indexes)
 
     def extract_subtree(self, node_indexes: Array) -> tuple[Array, NodeNames]:
         """Renumber `node_indexes` in place, and their ancestors, by first appearance.

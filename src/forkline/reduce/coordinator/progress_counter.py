@@ -1,7 +1,7 @@
 """Distinct records and workers of open runs, without building an evidence index.
 
 A run list asks for up to 1,000 runs at once, and their indexes may not fit in memory. A run that
-has no index, or has a roster, gets a counter. That keeps 16 bytes for each record, and reads only
+has no index in memory gets a counter. That keeps 16 bytes for each record, and reads only
 the batches that it has not seen. Only the cells of a roster that lists tests need the index.
 """
 
@@ -27,8 +27,9 @@ from forkline.pooling.index.record_chunk import (
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
+from forkline.reduce.partitions.partition_placement import SMALL_RECORD_COUNT
 from forkline.reduce.reducer_messages import CountProgress
-from forkline.reduce.scheduling import ReduceQueues, pause_for_urgent_work
+from forkline.reduce.scheduling import CostClass, ReduceQueues, pause_for_urgent_work
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
 
@@ -100,12 +101,12 @@ class ProgressCounter:
     async def _count_selections(self, key: str) -> Progress:
         """Answer all waiting calls at once. The last selection probably includes the others."""
         selections = self._selections.pop(key)[::-1]
-        if selections[0].has_placeholders:
-            return await self._count_cells(selections[0])
-        if selections[0].roster is None and not selections[0].lost_disks:
-            async with self._admit(selections[0]):
+        if not selections[0].lost_disks:
+            async with self._queues.admit("progress", "small", selections[0].stream.stream_id):
                 if progress := await self._cache.count_indexed(selections):
                     return progress
+        if selections[0].has_placeholders:
+            return await self._count_cells(selections[0])
         create = functools.partial(self._create_counter, selections[0])
         counter = await self._counters.get(key, create)
         for part in (part for selection in selections for part in selection.parts):
@@ -127,7 +128,9 @@ class ProgressCounter:
             return _Counter(await self._reader.read_roster(selection))
 
     def _admit(self, selection: Selection) -> AbstractAsyncContextManager[None]:
-        return self._queues.admit("progress", "indexed", selection.stream.stream_id)
+        is_small = 0 < (selection.config.expected_workers or 0) < SMALL_RECORD_COUNT
+        cost_class: CostClass = "small" if is_small else "indexed"
+        return self._queues.admit("progress", cost_class, selection.stream.stream_id)
 
 
 def _list_worker_ids(chunk: RecordChunk) -> list[str]:

@@ -6,96 +6,64 @@ import dataclasses
 import functools
 import itertools
 import logging
-import math
-import time
-from collections.abc import Awaitable, Callable, Hashable, Iterator, Sequence
-from typing import Any, TypeVar
+from collections.abc import Awaitable, Hashable, Sequence
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.errors import CorruptDataError, LimitExceededError, StorageFullError
+from forkline.errors import CorruptDataError, StorageFullError
 from forkline.gates.refusals import check_metric_of_means
 from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.pooling import methods
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
-from forkline.pooling.pool import run_rounds
-from forkline.pooling.queries import Query, RecordColumns, Rounds
-from forkline.pooling.record_table import MissingCells
+from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.roster_status import (
-    ReportedWork,
-    RosterStatus,
-    compute_roster_status,
     keep_own_workers,
-    read_reported_work,
 )
-from forkline.pooling.shared_evidence import merge_shared_evidence
 from forkline.records.canonical import split_sections
 from forkline.records.encoding import split_records
-from forkline.records.formats.roster_format import RosterWorkers, decode_roster, iterate_paths
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.coordinator.finite_documents import require_finite
+from forkline.reduce.coordinator.reductions import Reductions, store_temporarily
 from forkline.reduce.coordinator.run_gates import RunGates
-from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
+from forkline.reduce.coordinator.run_rosters import RunRosters
+from forkline.reduce.local_storage import StreamFiles, split_batches
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
-from forkline.reduce.memory.reservations import combine_snapshots
 from forkline.reduce.partitions.partition_placement import (
     MIN_PARTITIONED_RECORD_COUNT,
-    SMALL_RECORD_COUNT,
 )
-from forkline.reduce.partitions.query_codec import encode_value
-from forkline.reduce.partitions.root_placement import RootLocator
-from forkline.reduce.partitions.tree import TreeNode
 from forkline.reduce.reducer_messages import (
-    AnswerRound,
     ChoosePartitionCount,
     ComputeDocument,
     CountParts,
     CountSelection,
     FindMissing,
-    FindMissingWorkers,
     ListRecordIds,
     ListStoredIds,
     PrepareSeal,
-    ReadRoster,
     Reduction,
 )
 from forkline.reduce.scheduling import (
-    CostClass,
     PollMerger,
     Purpose,
     ReduceQueues,
-    add_pauses,
-    pause_for_urgent_work,
 )
 from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
-from forkline.results import Comparison, Explanation, Result, SharedEvidence
-from forkline.rpc.transport import Endpoint
+from forkline.results import Comparison, Explanation, Result
 from forkline.schema import (
-    MAX_PARTITION_COUNT,
-    MethodOptions,
-    MissingWorkers,
     PoolingOptions,
-    Roster,
 )
 
 C = TypeVar("C", RecordCounts, Result)
-K = TypeVar("K")
-T = TypeVar("T")
 
 # A seal follows its `PrepareSeal` within milliseconds, unless it is refused.
 PREPARATION_EXPIRY_SECONDS = 10
-PARTITION_COUNT_EXPIRY_SECONDS = 3600
-PARTITION_HEADROOM_FACTOR = 1.25
-# A reduce's priority is its start time plus these delays, so smaller runs and seals overtake
-# others, and none starves. Clock skew between roots changes only the order.
-PRIORITY_DELAY_SECONDS_PER_RECORD, MAX_PRIORITY_DELAY_SECONDS = 0.001, 60
-READ_PRIORITY_DELAY_SECONDS = 30
 
 logger = logging.getLogger(__name__)
 
@@ -107,16 +75,14 @@ class Root:
         self,
         reader: StreamReader,
         cache: IndexCache,
-        tree: TreeNode,
         queues: ReduceQueues,
-        roots: RootLocator,
-        fan_in: int,
+        reductions: Reductions,
+        rosters: RunRosters,
     ) -> None:
-        self._roots = roots
         self._reader = reader
         self._cache = cache
-        self._tree = tree
-        self._fan_in = fan_in
+        self._reductions = reductions
+        self._rosters = rosters
         self._counts: Memo[RecordCounts] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._part_counts: Memo[list[RecordCounts]] = Memo(expiry_seconds=3600, max_value_count=256)
         self._results: Memo[Result] = Memo(expiry_seconds=3600, max_value_count=4096)
@@ -124,15 +90,11 @@ class Root:
         self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._stored_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
-        self._roster_statuses: Memo[RosterStatus] = Memo(expiry_seconds=3600, max_value_count=4096)
-        self._progress: Memo[Progress] = Memo(expiry_seconds=600, max_value_count=4096)
-        self._stored_counts: Memo[int] = Memo(expiry_seconds=1, max_value_count=256)
-        self._queues = queues
-        self.gates = RunGates(self._pool_selections, self._read_buffers, self._count_stored, queues)
+        self.gates = RunGates(
+            self._pool_selections, reductions.read_buffers, reductions.count_stored, queues
+        )
         self._polls = PollMerger()
         self._prepared_selections: dict[str, Selection] = {}  # by stream ID
-        # By stream IDs, for the runs of which a partition has exceeded the memory budget.
-        self._min_partition_counts: dict[tuple[str, ...], int] = {}
 
     async def choose_partition_count(self, request: ChoosePartitionCount) -> int:
         return self._cache.choose_partition_count(
@@ -146,7 +108,9 @@ class Root:
         """Every replica of every stream joins a long seal, and each of them sends this request."""
         selection = request.selection
         read = functools.partial(self._cache.read_parts, read=_count_records)
-        count = functools.partial(self._run_reduction, "seal", selection.config, [selection], read)
+        count = functools.partial(
+            self._reductions.run_reduction, "seal", selection.config, [selection], read
+        )
         part_counts, part_ids = await asyncio.gather(
             self._part_counts.get(selection.compute_key(), count),
             asyncio.gather(*map(self._read_stored_ids, selection.parts)),
@@ -162,12 +126,12 @@ class Root:
         counts = await self.count_selection(CountSelection(selection))
         is_refused = counts.worker_count < request.min_worker_count
         if selection.has_placeholders and request.min_worker_count:
-            is_refused = (await self._get_roster_status(selection)).is_incomplete
+            is_refused = (await self._rosters.get_status(selection)).is_incomplete
         if is_refused or stream_id in self._prepared_selections:
             return
         # The fence is a small part of a long seal, and a further record would double its work.
         if counts.record_count < MIN_PARTITIONED_RECORD_COUNT:
-            _store_temporarily(
+            store_temporarily(
                 self._prepared_selections, stream_id, selection, PREPARATION_EXPIRY_SECONDS
             )
             await self._get_result(selection, selection.config.get_pooling_options(), "seal")
@@ -177,7 +141,7 @@ class Root:
         if request.state != "provisional" or not request.allows_superset:
             return await self._encode_document(request, selection), selection
         options = request.options or selection.config.get_pooling_options()
-        key = selection.stream.stream_id, request.document, _compute_key(options)
+        key = request.document, _compute_key(options)
         async with self._polls.acquire_slot(key, selection) as superset:
             return await self._encode_document(request, superset), superset
 
@@ -211,7 +175,7 @@ class Root:
             return self._set_run_fields(result, selection, _get_state(selection))
 
         if len(selections) == 1:
-            result = await self._get_result(selections[0], options, "poll")
+            result = await self._get_result(selections[0], options, "comparison")
             if options != selections[0].config.get_pooling_options():
                 methods.check_metric(result)
             return await complete_result(result, selections[0])
@@ -236,17 +200,13 @@ class Root:
             planned_cell_count=b.config.planned_cell_count,
         )
         borrowing = replace(a, config=config, roster=b.roster, sealed_missing_count=None)
-        status = await self._get_roster_status(borrowing)
+        status = await self._rosters.get_status(borrowing)
         attempt_count = (await self.gates.get_summary(a)).total_test_count
         if not status.describes_run(config.planned_cell_count, attempt_count):
             return a
         # Without expected workers, the reduce would omit the layout of those that `a` lacks.
         expected_count = config.expected_workers or a.config.expected_workers
         return replace(borrowing, config=replace(config, expected_workers=expected_count))
-
-    async def _count_stored(self, selection: Selection) -> int:
-        count = functools.partial(self._reader.count_records, selection)
-        return await self._stored_counts.get(selection.compute_key(), count)
 
     async def list_record_ids(self, request: ListRecordIds | FindMissing) -> bytes:
         read = functools.partial(self._read_record_ids, request.selection)
@@ -259,69 +219,10 @@ class Root:
         is_missing = present.searchsorted(queried, "left") == present.searchsorted(queried, "right")
         return list(itertools.compress(request.record_ids, is_missing))
 
-    async def read_roster(self, request: ReadRoster) -> bytes:
-        selection = request.selection
-        workers = await self._reader.read_roster_workers(selection)
-        if not selection.config.planned_entry_count:
-            return msgspec.json.encode(Roster(workers.worker_ids))
-        async with self._queues.admit("poll", "unindexed", selection.stream.stream_id):
-            return await self._read_buffers(
-                selection.select_roster(),
-                lambda buffers: msgspec.json.encode(decode_roster(_add_pauses(buffers), workers)),
-            )
-
-    async def find_missing_workers(self, request: FindMissingWorkers) -> bytes:
-        roster, work = await self._read_roster_and_work(request.selection)
-        run_id = request.selection.run_id
-        return msgspec.json.encode(
-            await asyncio.to_thread(_compare_workers, run_id, roster, work, request.limit)
-        )
-
-    async def count_cells(self, selection: Selection) -> Progress:
-        """Return the progress of a selection that `has_placeholders`."""
-        roster = await self._reader.read_roster_workers(selection)
-
-        def count_progress(index: RunIndex, order: RecordOrder) -> Progress:
-            work = read_reported_work(index, order)
-            status = compute_roster_status(roster, work)
-            counts = len(index.omit_placeholders(order).rows), len(work.worker_ids)
-            return Progress(*counts, status.missing_worker_count, status.missing_cell_count)
-
-        read = functools.partial(self._read_index, selection, count_progress, "progress")
-        return await self._progress.get(selection.compute_key(), read)
-
-    async def _get_roster_status(self, selection: Selection) -> RosterStatus:
-        async def compute_status() -> RosterStatus:
-            roster, work = await self._read_roster_and_work(selection)
-            return await asyncio.to_thread(compute_roster_status, roster, work)
-
-        return await self._roster_statuses.get(selection.compute_key(), compute_status)
-
-    async def _read_roster_and_work(
-        self, selection: Selection
-    ) -> tuple[RosterWorkers, ReportedWork]:
-        return await asyncio.gather(
-            self._reader.read_roster_workers(selection), self._read_reported_work(selection)
-        )
-
-    async def _read_reported_work(self, selection: Selection) -> ReportedWork:
-        if selection.has_placeholders:
-            return await self._read_index(selection, read_reported_work)
-        if not _is_archived(selection):
-            with contextlib.suppress(StorageFullError):
-                work = await self._read_index(selection, read_reported_work)
-                return ReportedWork(work.worker_ids)
-        return ReportedWork(await self._read_stored_worker_ids(selection))
-
-    async def _read_stored_worker_ids(self, selection: Selection) -> set[str]:
-        return await self._read_buffers(
-            selection, lambda buffers: {path[-1] for _, path in iterate_paths(buffers)}
-        )
-
     async def _read_record_ids(self, selection: Selection) -> bytes:
-        if not _is_archived(selection):
+        if not selection.is_archived:
             with contextlib.suppress(StorageFullError):
-                return await self._read_index(selection, _list_record_ids)
+                return await self._reductions.read_index(selection, _list_record_ids)
         return await self._read_stored_ids(selection)
 
     async def _read_stored_ids(self, selection: Selection) -> bytes:
@@ -346,7 +247,7 @@ class Root:
         stored = len(record_ids) // RECORD_ID_SIZE, hash_sorted_ids(record_ids)
         if (indexed := (counts.record_count, counts.record_set_digest)) != stored:
             self._cache.discard_indexes(selection.stream.stream_id)
-            for memo in vars(self).values():
+            for memo in (*vars(self).values(), *vars(self._rosters).values()):
                 if isinstance(memo, Memo):
                     memo.discard_values()
             message = (
@@ -355,19 +256,6 @@ class Root:
             )
             logger.error(message)
             raise CorruptDataError(message)
-
-    async def _read_buffers(
-        self, selection: Selection, consume: Callable[[Iterator[memoryview]], T]
-    ) -> T:
-        """Run `consume` in a thread on the records of all parts, copies included."""
-        [first, *others] = selection.parts
-        with contextlib.ExitStack() as stack:
-            copies = await self._reader.open_parts(others, stack)
-            return await self._reader.read_stream(
-                first,
-                first.batches,
-                lambda files: consume(iterate_all_buffers([files, *copies])),
-            )
 
     async def _set_run_fields(
         self, result: Result, selection: Selection, state: ResultState
@@ -378,7 +266,7 @@ class Root:
         config = selection.config
         is_incomplete = bool(progress.count_missing_workers(config) or config.planned_entry_count)
         if selection.has_placeholders or (selection.roster and missing_count is None):
-            result = (await self._get_roster_status(selection)).update_result(result)
+            result = (await self._rosters.get_status(selection)).update_result(result)
             missing_count, is_incomplete = result.missing_worker_count, result.is_incomplete
         result = replace(
             result,
@@ -411,9 +299,9 @@ class Root:
         """A stream whose index fits neither memory nor disk must close, to be exported or moved."""
         if selection.stream.kind != "roster":  # An index omits a roster's ID records.
             with contextlib.suppress(StorageFullError):
-                return await self._read_index(selection, _count_records)
+                return await self._reductions.read_index(selection, _count_records)
         record_ids, worker_ids = await asyncio.gather(
-            self._read_stored_ids(selection), self._read_stored_worker_ids(selection)
+            self._read_stored_ids(selection), self._reductions.read_stored_worker_ids(selection)
         )
         record_count = len(record_ids) // RECORD_ID_SIZE
         return RecordCounts(record_count, len(worker_ids), hash_sorted_ids(record_ids))
@@ -429,11 +317,14 @@ class Root:
 
         key = _compute_key(options, selection)
         # A seal takes a poll's result, but does not wait for it in the queue of the polls.
-        if purpose == "seal" and not self._results.has_value(key):
+        if purpose != "poll" and not self._results.has_value(key):
             key = key, purpose
-        run_method = functools.partial(self._run_method, method=pool)
+        run_method = functools.partial(self._reductions.run_method, method=pool)
         return await self._results.get(
-            key, functools.partial(self._run_reduction, purpose, options, [selection], run_method)
+            key,
+            functools.partial(
+                self._reductions.run_reduction, purpose, options, [selection], run_method
+            ),
         )
 
     async def _compute_explanation(
@@ -446,14 +337,11 @@ class Root:
             return replace(explanation, result=_add_sample_ratio(explanation.result, columns[0]))
 
         async def run_explanation(reduction: Reduction) -> Explanation:
-            explanation = await self._run_method(reduction, explain)
-            _, candidates = await self._run_round(reduction, -1, [], {}, lists_shared_evidence=True)
-            most_shared = await self._read_buffers(
-                selection, functools.partial(merge_shared_evidence, candidates)
-            )
+            explanation = await self._reductions.run_method(reduction, explain)
+            most_shared = await self._reductions.list_shared_evidence(reduction)
             return replace(explanation, most_shared_evidence=most_shared)
 
-        return await self._run_reduction("poll", options, [selection], run_explanation)
+        return await self._reductions.run_reduction("poll", options, [selection], run_explanation)
 
     async def _compute_comparison(
         self, a: Selection, b: Selection, options: PoolingOptions
@@ -477,146 +365,14 @@ class Root:
             part = max(a.parts, key=lambda part: bool(part.batches))
             first_batch = next(split_batches(part.batches, 1))
             if await self._reader.read_stream(part, first_batch, _starts_with_scores):
-                comparison = await self._run_method(reduction, compare)
-            comparison = comparison or await self._run_method(
+                comparison = await self._reductions.run_method(reduction, compare)
+            comparison = comparison or await self._reductions.run_method(
                 replace(reduction, is_joint=True), compare
             )
             assert comparison is not None
             return comparison
 
-        return await self._run_reduction("comparison", options, [a, b], run_comparison)
-
-    async def _run_reduction(
-        self,
-        purpose: Purpose,
-        options: MethodOptions,
-        selections: list[Selection],
-        operation: Callable[[Reduction], Awaitable[T]],
-    ) -> T:
-        """Run `operation` in its queue, and again with more partitions if one was too large."""
-        stream_ids = tuple(selection.stream.stream_id for selection in selections)
-        partition_count, record_count = self._min_partition_counts.get(stream_ids, 1), 0
-        cache = self._cache
-        choose = cache.plan_partition_count if selections[1:] else cache.choose_partition_count
-        for selection in selections:
-            count = await self._count_stored(selection)
-            chosen_count = choose(selection.config, selections[0].stream, count)
-            partition_count = max(partition_count, chosen_count)
-            planned_count = selection.config.planned_entry_count * selection.has_placeholders
-            record_count = max(record_count, count + planned_count)
-        priority = _compute_priority(purpose, record_count * len(selections))
-        while True:
-            reduction = Reduction(
-                tuple(selections),
-                options.fixed_kinds,
-                partition_count,
-                record_count=record_count,
-                priority=priority,
-            )
-            if partition_count > 1:
-                stream, config = selections[0].stream, selections[0].config
-                offset = await self._roots.get_offset(stream, config.expected_workers)
-                reduction = replace(reduction, root_offset=offset)
-            try:
-                async with self._queues.admit(
-                    purpose, self._classify_cost(reduction), stream_ids[0]
-                ):
-                    return await operation(reduction)
-            except LimitExceededError as error:
-                indexed_count = error.details.get("indexed_record_count")
-                if "frame_bytes" in error.details:  # a smaller partition has a smaller reply
-                    indexed_count = record_count
-                if not indexed_count or partition_count >= MAX_PARTITION_COUNT:
-                    raise
-            factor = max(2, math.ceil(PARTITION_HEADROOM_FACTOR * record_count / indexed_count))
-            partition_count = min(partition_count * factor, MAX_PARTITION_COUNT)
-            _store_temporarily(
-                self._min_partition_counts,
-                stream_ids,
-                partition_count,
-                PARTITION_COUNT_EXPIRY_SECONDS,
-            )
-
-    def _classify_cost(self, reduction: Reduction) -> CostClass:
-        has_overflowed = self._cache.needs_several_passes(reduction)
-        if has_overflowed or reduction.record_count >= MIN_PARTITIONED_RECORD_COUNT:
-            return "partitioned"  # a whole index of that size is as slow to reduce
-        if reduction.record_count < SMALL_RECORD_COUNT:
-            return "small"
-        return "unindexed" if self._cache.needs_build(reduction) else "indexed"
-
-    async def _run_method(
-        self, reduction: Reduction, method: Callable[[list[RecordColumns]], Rounds[T]]
-    ) -> T:
-        if reduction.partition_count == 1:  # one thread for all rounds: a handoff waits for a core
-            async with self._cache.use_indexes(
-                reduction,
-                0,
-                lambda index, order: (index.build_columns(order), index.take_snapshot(order)),
-            ) as parts:
-                snapshot = combine_snapshots([part[1] for part in parts])
-                rounds = add_pauses(method([part[0] for part in parts]))
-                return await asyncio.to_thread(run_rounds, rounds, [snapshot])
-        mapped_files: dict[bytes, Endpoint] = {}
-        try:
-            # Round 0 has no query. It makes all partitions index their missing batches at once.
-            columns, _ = await asyncio.gather(
-                self._cache.read_indexes(reduction, 0, RunIndex.build_columns),
-                self._run_round(reduction, 0, [], mapped_files),
-            )
-            return await self._run_tree_rounds(reduction, add_pauses(method(columns)), mapped_files)
-        finally:
-            await self._tree.release_snapshots(reduction)
-
-    async def _run_tree_rounds(
-        self, reduction: Reduction, rounds: Rounds[T], mapped_files: dict[bytes, Endpoint]
-    ) -> T:
-        step = await asyncio.to_thread(_advance_rounds, rounds, None)
-        round_indexes = itertools.count(1)
-        while isinstance(step, list):
-            answers, _ = await self._run_round(reduction, next(round_indexes), step, mapped_files)
-            step = await asyncio.to_thread(_advance_rounds, rounds, answers)
-        await self._tree.verify_mapped_files(mapped_files)
-        return step
-
-    def _run_round(
-        self,
-        reduction: Reduction,
-        round_index: int,
-        queries: list[Query],
-        mapped_files: dict[bytes, Endpoint],
-        *,
-        lists_shared_evidence: bool = False,
-    ) -> Awaitable[tuple[list[Any], list[SharedEvidence]]]:
-        request = AnswerRound(
-            reduction,
-            list(range(reduction.partition_count)),
-            self._fan_in,
-            round_index,
-            encode_value(queries),
-            lists_shared_evidence,
-        )
-        return self._tree.run_round(request, queries, mapped_files)
-
-    async def _read_index(
-        self,
-        selection: Selection,
-        read: Callable[[RunIndex, RecordOrder], T],
-        purpose: Purpose = "seal",
-    ) -> T:
-        read_root = functools.partial(self._cache.read_indexes, partition=0, read=read)
-        [value] = await self._run_reduction(purpose, selection.config, [selection], read_root)
-        return value
-
-
-def _compute_priority(purpose: Purpose, record_count: int) -> float:
-    size_seconds = min(PRIORITY_DELAY_SECONDS_PER_RECORD * record_count, MAX_PRIORITY_DELAY_SECONDS)
-    return time.time() + size_seconds + (0 if purpose == "seal" else READ_PRIORITY_DELAY_SECONDS)
-
-
-def _store_temporarily(values: dict[K, T], key: K, value: T, expiry_seconds: float) -> None:
-    values[key] = value
-    asyncio.get_running_loop().call_later(expiry_seconds, values.pop, key, None)
+        return await self._reductions.run_reduction("comparison", options, [a, b], run_comparison)
 
 
 def _compute_key(options: PoolingOptions, *selections: Selection) -> Hashable:
@@ -634,10 +390,6 @@ def _add_sample_ratio(result: Result, columns: RecordColumns) -> Result:
     return replace(result, max_sample_ratio=max(counts) * len(counts) / sum(counts))
 
 
-def _is_archived(selection: Selection) -> bool:
-    return all(part.stream.state == "archived" for part in selection.parts)
-
-
 def _get_state(selection: Selection) -> ResultState:
     return "sealed" if selection.stream.is_final else "provisional"
 
@@ -647,15 +399,6 @@ def _starts_with_scores(files: StreamFiles) -> bool:
     return any(split_sections(stored).scores for stored in itertools.islice(records, 1))
 
 
-def _advance_rounds(rounds: Rounds[T], answers: list[Any] | None) -> list[Query] | T:
-    """Return the method's next queries, or its return value."""
-    try:
-        return next(rounds) if answers is None else rounds.send(answers)
-    except StopIteration as stop:
-        value: T = stop.value
-        return value
-
-
 def _count_records(index: RunIndex, order: RecordOrder) -> RecordCounts:
     order = index.omit_placeholders(order)
     return RecordCounts(len(order.rows), index.count_workers(order), order.digest)
@@ -663,32 +406,3 @@ def _count_records(index: RunIndex, order: RecordOrder) -> RecordCounts:
 
 def _list_record_ids(index: RunIndex, order: RecordOrder) -> bytes:
     return index.omit_placeholders(order).record_ids.tobytes()
-
-
-def _add_pauses(buffers: Iterator[memoryview]) -> Iterator[memoryview]:
-    for buffer in buffers:
-        pause_for_urgent_work()
-        yield buffer
-
-
-def _compare_workers(
-    run_id: str, workers: RosterWorkers, work: ReportedWork, limit: int | None
-) -> MissingWorkers:
-    roster, worker_ids = workers.worker_ids, work.worker_ids
-    cells = work.missing_cells or MissingCells({}, {})
-    missing = [name for name in roster if name not in worker_ids]
-    # A roster of trials names no worker, so any worker may report them.
-    unexpected_count = len(worker_ids) - (len(roster) - len(missing)) if roster else 0
-    is_listed = unexpected_count and limit != 0
-    return MissingWorkers(
-        run_id=run_id,
-        expected_workers=len(roster),
-        missing_worker_count=len(missing),
-        missing_worker_ids=missing[:limit],
-        unexpected_worker_count=unexpected_count,
-        unexpected_worker_ids=sorted(worker_ids.difference(roster))[:limit] if is_listed else [],
-        missing_cell_count=cells.cell_count,
-        missing_cells_by_worker_id=dict(sorted(cells.by_worker_id.items())[:limit]),
-        missing_cells_by_trial=dict(sorted(cells.by_trial.items())[:limit]),
-        planned_missing_worker_count=len(workers.planned_worker_ids.intersection(missing)),
-    )

@@ -16,6 +16,7 @@ import numpy as np
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Stream
 from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
+from forkline.pooling.roster_status import ReportedWork
 from forkline.reduce.memory.array_files import ArrayFile, ScratchSpace, verify_files
 from forkline.reduce.memory.memory_admission import AdmissionRequiredError, MemoryAdmission
 from forkline.reduce.memory.node_usage import NodeUsage, UsageKind
@@ -30,7 +31,7 @@ from forkline.reduce.partitions.partition_placement import (
     SMALL_RECORD_COUNT,
     limit_partition_count,
 )
-from forkline.reduce.partitions.stream_index import StreamIndex
+from forkline.reduce.partitions.stream_index import IndexedSet, StreamIndex
 from forkline.reduce.reducer_messages import Reduction, VerifyFiles
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
@@ -42,11 +43,14 @@ T = TypeVar("T")
 # Until the archive exists, the index answers the lookups of late records that follow a seal.
 CLOSED_STREAM_EXPIRY_SECONDS = 2
 CLOSED_STREAM_EXPIRY_SECONDS_PER_RECORD = 5e-5
-# One read of an archived run, such as an explanation, is often followed by slices or comparisons.
+# The seal of a large run with scores, or a read of an archived one, is often followed by slices or
+# comparisons.
 ARCHIVED_STREAM_EXPIRY_SECONDS = 60
 # Frees the indexes of abandoned runs, and of partitions that were computed for a failed node.
 OPEN_STREAM_EXPIRY_SECONDS = 1800
 IDLE_SECONDS = 60
+# The indexes that keep their last `IndexedSet`, whose memory is outside the budget.
+MAX_RECORD_SET_COUNT = 4
 # Above this, only a reduce creates an index. The rest is room for existing indexes to grow.
 MAX_EAGER_BUDGET_FRACTION = 0.75
 # An operation on a small or an indexed run needs admission only once it has added this much.
@@ -112,6 +116,7 @@ class IndexCache:
         self._small_admission = MemoryAdmission(
             int(SMALL_RUN_BUDGET_FRACTION * self._limit_bytes), usage, UsageKind.SMALL_ADMISSIONS
         )
+        self._record_set_keys: list[IndexKey] = []  # least recently used first
         self._use_counts: Counter[IndexKey] = Counter()
         self._settings = settings
         self._space = ScratchSpace(settings)
@@ -181,19 +186,49 @@ class IndexCache:
 
         `read` runs in a thread, under the lock of an index that has all of the selection.
         """
-        async with self.use_indexes(reduction, partition, read) as values:
-            return values
-
-    def use_indexes(
-        self, reduction: Reduction, partition: int, read: Callable[[RunIndex, RecordOrder], T]
-    ) -> contextlib.AbstractAsyncContextManager[list[T]]:
-        """Yield `read_indexes`. The indexes count in the budget until the block ends."""
 
         def read_index(entry: StreamIndex, selections: Sequence[Selection]) -> list[T]:
             return [read(entry.index, order) for order in entry.sort_records(selections)]
 
         sources = _list_keys(reduction, partition)
-        return self._use_sources(sources, reduction.record_count, read_index)
+        async with self._use_sources(sources, reduction.record_count, read_index) as values:
+            return values
+
+    async def read_entry(
+        self, reduction: Reduction, read: Callable[[StreamIndex], T], *, needs_roster: bool = False
+    ) -> T:
+        """Like `read_indexes` of partition 0, for one selection."""
+        async with self._use_sources(
+            _list_keys(reduction, 0),
+            reduction.record_count,
+            lambda entry, _: [read(entry)],
+            needs_roster=needs_roster,
+        ) as [value]:
+            return value
+
+    @contextlib.asynccontextmanager
+    async def use_record_sets(self, reduction: Reduction) -> AsyncIterator[list[IndexedSet]]:
+        """Yield the sets of `read_indexes` of a reduction that has one partition.
+
+        Their indexes count in the budget until the block ends.
+        """
+        is_kept = SMALL_RECORD_COUNT <= reduction.record_count < MIN_PARTITIONED_RECORD_COUNT
+
+        def read_index(entry: StreamIndex, selections: Sequence[Selection]) -> list[IndexedSet]:
+            items = list(map(entry.get_record_set, entry.sort_records(selections)))
+            # A value that was derived from a damaged mapped file must not outlive its reduce.
+            if entry.array_files or not is_kept:
+                entry.record_set = None
+            return items
+
+        sources = _list_keys(reduction, 0)
+        async with self._use_sources(sources, reduction.record_count, read_index) as record_sets:
+            keys = [key for key, _ in sources if is_kept]
+            self._record_set_keys = [key for key in self._record_set_keys if key not in keys] + keys
+            while len(self._record_set_keys) > MAX_RECORD_SET_COUNT:
+                if entry := self.indexes.get(self._record_set_keys.pop(0)):
+                    entry.record_set = None
+            yield record_sets
 
     @contextlib.asynccontextmanager
     async def use_snapshot(
@@ -281,17 +316,26 @@ class IndexCache:
 
     async def count_indexed(self, selections: list[Selection]) -> Progress | None:
         """Count at least `selections` of one run, if it has an index in memory."""
+        stream_ids, has_roster = (selections[0].stream.stream_id,), bool(selections[0].roster)
 
         def count_rows(entry: StreamIndex, _: Sequence[Selection]) -> list[Progress]:
-            assert entry.index.table
-            rows = np.arange(entry.index.row_count)
-            return [Progress(len(rows), entry.index.table.count_workers(rows))]
+            table, rows = entry.index.table, np.arange(entry.index.row_count)
+            assert table
+            if not (has_roster and entry.roster):
+                return [Progress(len(rows), table.count_workers(rows))]
+            return [count_work(selections[0], len(rows), entry.roster.match_rows(table, rows))]
 
+        digest = _get_planned_digest(selections[0].config) if has_roster else None
         for key, entry in self.indexes.items():
-            is_root = key.stream_ids == (selections[0].stream.stream_id,) and key.partition == 0
-            is_in_memory = entry.index.row_count and not entry.array_files
-            if is_root and is_in_memory and key.roster_digest is None:
-                async with self._use_sources([(key, selections)], 0, count_rows) as [progress]:
+            is_root = key.stream_ids == stream_ids and not key.partition
+            if (
+                is_root
+                and key.roster_digest == digest
+                and entry.index.row_count
+                and not entry.array_files
+            ):
+                use = self._use_sources([(key, selections)], 0, count_rows, needs_roster=has_roster)
+                async with use as [progress]:
                     return progress
         return None
 
@@ -414,6 +458,8 @@ class IndexCache:
         record_count: int,
         read: Callable[[StreamIndex, Sequence[Selection]], list[T]],
         reservation: Reservation | None = None,
+        *,
+        needs_roster: bool = False,
     ) -> AsyncIterator[list[T]]:
         """Yield the values of `read`, which runs in a thread once an index has its selections.
 
@@ -440,6 +486,8 @@ class IndexCache:
                         await self._free_memory(expected_bytes)
                     for selection in selections:
                         await entry.add_missing_batches(self._reader, selection)
+                if needs_roster:
+                    await entry.load_roster(self._reader, selections[0])
                 files.update(entry.array_files.values())
                 return await asyncio.to_thread(read, entry, selections)
 
@@ -543,6 +591,12 @@ class _Growth:
             entry.check_growth = None
 
 
+def count_work(selection: Selection, row_count: int, work: ReportedWork) -> Progress:
+    """Return the progress of `selection`, whose `row_count` rows include its placeholders."""
+    counts = row_count - selection.config.planned_entry_count, len(work.worker_numbers)
+    return Progress(*counts, len(work.list_missing_numbers()), work.missing_cell_count)
+
+
 async def _gather_values(reads: Iterator[Awaitable[list[T]]]) -> list[T]:
     """Concatenate the values of `reads`. Raise only once all have released their locks."""
     values: list[T] = []
@@ -604,4 +658,6 @@ def _get_expiry_seconds(entry: StreamIndex) -> float:
         return ARCHIVED_STREAM_EXPIRY_SECONDS
     if entry.is_stream_open:
         return OPEN_STREAM_EXPIRY_SECONDS
+    if entry.index.has_scores and entry.index.row_count >= SMALL_RECORD_COUNT:
+        return ARCHIVED_STREAM_EXPIRY_SECONDS
     return CLOSED_STREAM_EXPIRY_SECONDS + archiving_seconds

@@ -9,11 +9,12 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import numpy as np
+from msgspec.structs import replace
 
-from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
+from forkline.batch_sets import BatchSet, add_batch, iterate_ranges, subtract_batches, unite_batches
 from forkline.errors import CorruptDataError, LimitExceededError, StorageFullError
 from forkline.pooling.index.arrays import EXPECTED_GROWTH_FACTOR, Array, GrowingArray
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
@@ -23,11 +24,13 @@ from forkline.pooling.index.record_chunk import (
     iterate_chunks,
     iterate_large_chunks,
 )
-from forkline.pooling.index.run_index import RecordOrder, RunIndex
+from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.kinds import build_fixed_mask
+from forkline.pooling.queries import RecordColumns
+from forkline.pooling.roster_status import RosterTracker
 from forkline.records.encoding import Buffer
 from forkline.records.formats.archive import iterate_archive_batches, read_archive_info
-from forkline.records.record_layout import PLACEHOLDER_RETRY
+from forkline.records.record_layout import PLACEHOLDER_RETRY, RECORD_ID_SIZE
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memory.array_files import (
     FILE_GROWTH_FACTOR,
@@ -57,6 +60,14 @@ _MIN_MAPPED_LIMIT_FRACTION = 1 / 128
 logger = logging.getLogger(__name__)
 
 
+class IndexedSet(NamedTuple):
+    """The input of the method. The columns and the snapshot cache what reduces derive from them."""
+
+    rows: Array
+    columns: RecordColumns
+    snapshot: RunSnapshot
+
+
 class StreamIndex:
     """Holds the streams of one run, or of both runs of a comparison that needs their union.
 
@@ -84,6 +95,8 @@ class StreamIndex:
         self._partition_count = partition_count
         self._last_order: tuple[object, RecordOrder] | None = None
         self.index = self._create_index()
+        self.record_set: IndexedSet | None = None  # the last one; any thread may reset it
+        self.roster: RosterTracker | None = None  # after `load_roster`
         self.copy_count = 0  # of the records that were added, as a replica counts them
         self._overflow_copy_count = 0  # if positive, this many filled the index, which is now empty
         # Positive if the disk lacked this much space for the index's files. It is then empty.
@@ -133,6 +146,13 @@ class StreamIndex:
         for error in filter(None, await asyncio.gather(*additions, return_exceptions=True)):
             raise error
 
+    async def load_roster(self, reader: StreamReader, selection: Selection) -> None:
+        """Set `roster`, after `add_missing_batches` of a selection that has one."""
+        if self.roster is None:
+            workers = await reader.read_roster_workers(selection)
+            self.roster = await asyncio.to_thread(RosterTracker, workers)
+            self.size_bytes = self._measure_size()
+
     def spill_index(self) -> None:
         """Move the index to its spill file. If that fails, it is lost. Blocks."""
         try:
@@ -177,6 +197,7 @@ class StreamIndex:
 
     def _clear_index(self) -> None:
         self.index, self._last_order, self.size_bytes = self._create_index(), None, 0
+        self.record_set = self.roster = None
         self._streams.clear()
 
     def _discard_index(self) -> None:
@@ -187,11 +208,14 @@ class StreamIndex:
     def _measure_size(self) -> int:
         copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
         order_bytes = self.index.row_count * _ORDER_BYTES
-        return self.index.size_bytes + copies_bytes + order_bytes - self.mapped_bytes
+        roster_bytes = self.roster.size_bytes if self.roster else 0
+        return self.index.size_bytes + copies_bytes + order_bytes + roster_bytes - self.mapped_bytes
 
     async def _add_part(self, reader: StreamReader, selection: Selection) -> None:
         stream = selection.stream
         stream_rows = self._streams[stream.stream_id]
+        if stream.state == "archived" and stream_rows.batches and stream_rows.all_rows is None:
+            await asyncio.to_thread(self._adopt_logged_rows, stream_rows, stream.record_set_digest)
         if stream.is_final and stream_rows.all_rows is not None:
             return
         missing = subtract_batches(selection.batches, stream_rows.batches)
@@ -223,6 +247,33 @@ class StreamIndex:
 
         if missing or stream.state == "archived":
             await reader.read_stream(selection, missing, add_files)
+
+    def _adopt_logged_rows(self, stream_rows: "_StreamRows", digest: str | None) -> None:
+        """Spare a stream that was indexed from the log a read of its archive."""
+        with self._thread_lock:
+            order = self.index.sort_records(stream_rows.copy_rows.values)
+        if order.digest == digest:
+            stream_rows.all_rows = order.rows.astype(np.uint32)
+
+    def get_record_set(self, order: RecordOrder) -> IndexedSet:
+        """Return the previous call's value if that has the same records. Blocks."""
+        item = self.record_set
+        if item is None or not np.array_equal(item.rows, order.rows):
+            item = self.record_set = None  # frees its memory first
+            columns, snapshot = self.index.build_columns(order), self.index.take_snapshot(order)
+            item = self.record_set = IndexedSet(order.rows, columns, snapshot)
+        return item
+
+    def narrow_selection(self, selection: Selection, record_ids: set[bytes]) -> Selection:
+        """Return `selection` with only the batches that hold `record_ids`, if known. Blocks."""
+        order, id_type = self._get_order(selection), f"S{RECORD_ID_SIZE}"
+        queried_ids = np.frombuffer(b"".join(record_ids), id_type)
+        rows = order.rows[order.record_ids.view(id_type).ravel().searchsorted(queried_ids)]
+        first, *others = (
+            replace(part, batches=self._streams[part.stream.stream_id].find_batches(part, rows))
+            for part in selection.parts
+        )
+        return replace(first, others=tuple(others))
 
     def sort_records(self, selections: Sequence[Selection]) -> list[RecordOrder]:
         """Return exactly the records of each selection, and of several also their union. Blocks."""
@@ -348,11 +399,11 @@ class _StreamRows:
         self.all_rows: Array | None = None  # of a final stream that was indexed at once
         self._origin_indexes: dict[bytes, int] = {}
         self._copy_batch_numbers = GrowingArray(np.int64)
-        self._copy_rows = GrowingArray(np.uint32)
+        self.copy_rows = GrowingArray(np.uint32)
 
     @property
     def size_bytes(self) -> int:
-        return self._copy_batch_numbers.size_bytes + self._copy_rows.size_bytes
+        return self._copy_batch_numbers.size_bytes + self.copy_rows.size_bytes
 
     def add_rows(self, batches: BatchSet, files: StreamFiles, rows: Array) -> None:
         """Note that `files`, which hold `batches`, were indexed as `rows`."""
@@ -361,7 +412,7 @@ class _StreamRows:
             raise CorruptDataError(f"expected {record_counts.sum()} records, read {len(rows)}")
         batch_numbers = np.concatenate([np.arange(*pair) for pair in self._number_ranges(batches)])
         self._copy_batch_numbers.extend(np.repeat(batch_numbers, record_counts))
-        self._copy_rows.extend(rows)
+        self.copy_rows.extend(rows)
         self.batches = unite_batches([self.batches, batches])
 
     def select_rows(self, selection: Selection) -> Array:
@@ -369,7 +420,16 @@ class _StreamRows:
             return self.all_rows
         bounds = np.sort(self._number_ranges(selection.batches), axis=None)
         is_selected = np.searchsorted(bounds, self._copy_batch_numbers.values, "right") % 2 == 1
-        return np.compress(is_selected, self._copy_rows.values)
+        return np.compress(is_selected, self.copy_rows.values)
+
+    def find_batches(self, selection: Selection, rows: Array) -> BatchSet:
+        """Return the batches of `selection`, without the indexed ones that have none of `rows`."""
+        holding: BatchSet = {}
+        origins = list(self._origin_indexes)
+        numbers = self._copy_batch_numbers.values[np.isin(self.copy_rows.values, rows)]
+        for number in np.unique(numbers).tolist():
+            add_batch(holding, origins[number >> _SEQUENCE_BITS], number % 2**_SEQUENCE_BITS)
+        return subtract_batches(selection.batches, subtract_batches(self.batches, holding))
 
     def _number_ranges(self, batches: BatchSet) -> list[tuple[int, int]]:
         ranges = []

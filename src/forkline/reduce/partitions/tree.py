@@ -12,7 +12,7 @@ import msgspec
 from forkline.errors import CorruptDataError, StorageFullError, UnavailableError
 from forkline.pooling.pool import answer_queries
 from forkline.pooling.queries import Query, merge_answers
-from forkline.pooling.shared_evidence import find_shared_evidence
+from forkline.pooling.shared_evidence import SharedKey, find_shared_evidence
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.partitions.query_codec import decode_value, encode_value
@@ -26,7 +26,7 @@ from forkline.reduce.reducer_messages import (
     RoundTag,
     VerifyFiles,
 )
-from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, SharedEvidence
+from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION
 from forkline.rpc.transport import Endpoint, Transport
 
 RELEASE_TIMEOUT_SECONDS = 60
@@ -47,7 +47,7 @@ class TreeNode:
 
     async def run_round(
         self, request: AnswerRound, queries: Sequence[Query], mapped_files: dict[bytes, Endpoint]
-    ) -> tuple[list[Any], list[SharedEvidence]]:
+    ) -> tuple[list[Any], list[SharedKey]]:
         """Return the answers to the `queries` of `request`, and its candidates for shared evidence.
 
         Each pass of the tree asks every reducer for one partition, and is merged before the next.
@@ -56,7 +56,7 @@ class TreeNode:
         """
         pass_size = self._cache.count_reducers(request.reduction.selections[0].stream)
         merged: list[list[Any]] = []
-        shared_evidence: list[SharedEvidence] = []
+        shared_evidence: list[SharedKey] = []
         previous: list[PartitionSums] = []
         starts = range(0, len(request.partitions), pass_size)
         for start in starts[::-1] if request.round_index % 2 else starts:
