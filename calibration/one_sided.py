@@ -8,6 +8,7 @@ import argparse
 import itertools
 import math
 import sys
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
@@ -17,6 +18,7 @@ import numpy as np
 from scipy import special, stats
 
 import forkline
+from calibration.tail_designs import CostDesign, SizedClusterDesign
 from forkline.pooling.queries import Floats, Integers
 
 MAX_MISS_RATE = 0.035
@@ -96,6 +98,9 @@ class ProbitDesign:
         return records
 
 
+Design = ProbitDesign | SizedClusterDesign | CostDesign
+
+
 def draw_design(seed: int, is_paired: bool) -> ProbitDesign:
     """Return a design that mixes all features."""
     rng = np.random.default_rng([seed, is_paired])
@@ -123,13 +128,13 @@ def draw_design(seed: int, is_paired: bool) -> ProbitDesign:
     )
 
 
-def list_suites(seed: int) -> dict[str, list[ProbitDesign]]:
+def list_suites(seed: int) -> dict[str, Sequence[Design]]:
     """Return the designs of each suite. `seed` draws the random ones."""
 
     def list_forks(stddev: float, rates: list[tuple[float, float]]) -> list[ProbitDesign]:
         return [
             ProbitDesign(rate, (1,) * count, stddev, private_count=size, failure_rate=failure_rate)
-            for count, size in itertools.product((3, 8, 16, 32), (20, 200))
+            for count, size in itertools.product((2, 3, 8, 16, 32), (20, 200))
             for rate, failure_rate in rates
         ]
 
@@ -153,12 +158,21 @@ def list_suites(seed: int) -> dict[str, list[ProbitDesign]]:
             for count, stddev, exponent in itertools.product((6, 12, 25, 60), (0.3, 0.8), (0, 1))
             for rate, baseline in ((0.5, None), (0.9, None), (0.7, 0))
         ],
+        "informative_sizes": [
+            SizedClusterDesign(*values)
+            for values in itertools.product((12, 25, 60), (0.6, 1), (None, 0.3, 0.7))
+        ],
+        "costs": [
+            CostDesign(count, shape, light_count)
+            for count, light_count in ((10, 0), (30, 0), (100, 0), (20, 180))
+            for shape in (0.5, 1, 1.5, 2)
+        ],
         "random": [draw_design(item, is_paired=False) for item in seeds],
         "random_paired": [draw_design(item, is_paired=True) for item in seeds],
     }
 
 
-def measure_design(design: ProbitDesign, trial_count: int, seed: int) -> tuple[int, float]:
+def measure_design(design: Design, trial_count: int, seed: int) -> tuple[int, float]:
     """Return the number of misses of the worse bound, and the median width."""
     rng = np.random.default_rng([seed, *repr(design).encode()])
     lower, upper = np.transpose([design.measure_trial(rng) for _ in range(trial_count)])

@@ -1,6 +1,5 @@
 """Designs that violate the assumptions of the method for means."""
 
-from calibration.mean_bounds import measure_design
 from calibration.scenarios import SCENARIOS
 from calibration.trials import measure_scenario
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
@@ -38,12 +37,3 @@ def test_clones_in_several_other_forks_are_covered(has_trigger):
     coverage = measure_mean_coverage(lambda rng: draw_mixed_forks(rng, 6, holder_count), 0.5)
 
     assert_correct(coverage >= MIN_COVERAGE, coverage)
-
-
-@xfail_with_trigger("the long-tail extension is at most three times Student's margin")
-def test_upper_bound_of_ten_costs_rarely_misses(has_trigger):
-    name = f"Log-normal, sigma {2 if has_trigger else 1}, 1 x 10"
-
-    _, miss_rate, _ = measure_design(name, 500, seed=0)
-
-    assert_correct(miss_rate <= 0.05, miss_rate)  # 3.5% plus two standard errors

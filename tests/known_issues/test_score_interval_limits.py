@@ -3,35 +3,18 @@
 import numpy as np
 from scipy import stats
 
-from forkline import compare, pool
+from calibration.one_sided import measure_design
+from calibration.tail_designs import SizedClusterDesign
+from forkline import compare
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.pooling.scores.score_builders import build_record, get_width, name_scores
+from tests.pooling.scores.score_builders import get_width
 from tests.pooling.test_skewed_effects import build_forks, draw_passes
 
 
-@xfail_with_trigger("a sample often lacks the largest clusters, which score lowest")
-def test_clusters_whose_size_predicts_their_score_are_covered(has_trigger):
-    rng, miss_count = np.random.default_rng(0), 0
-    for _ in range(300):
-        log_sizes, noise = rng.normal(size=(2, 60))
-        repos = np.repeat(np.arange(60), rng.poisson(8 * np.exp(log_sizes)))
-        scores = name_scores(rng.normal(-(log_sizes if has_trigger else noise)[repos]).tolist())
-        tags = name_scores([{"repo": str(repo)} for repo in repos])
-        result = pool([build_record(0, scores, tags=tags)], cluster_by="repo")
-        miss_count += result.interval.lower > (-1 if has_trigger else 0)
+@xfail_with_trigger("a sample of few clusters often lacks the largest, and so shows no size trend")
+def test_few_clusters_whose_size_predicts_their_score_are_covered(has_trigger):
+    miss_count, _ = measure_design(SizedClusterDesign(12, float(has_trigger), 0.7), 300, seed=0)
     assert_correct(miss_count <= stats.binom.ppf(0.999, 300, 0.025), miss_count)
-
-
-@xfail_with_trigger("twenty heavy tests often miss the long tail of their costs")
-def test_upper_bound_of_few_heavy_costs_misses_in_a_fortieth_of_the_runs(has_trigger):
-    tags = name_scores([{"weight": "9" if n < 20 and has_trigger else "1"} for n in range(200)])
-    runs = np.random.default_rng(0).lognormal(0, 1.1, (2000, 200)).tolist()
-    miss_count = sum(
-        pool([build_record(0, name_scores(costs), tags=tags)], weight_by="weight").interval.upper
-        < np.exp(1.1**2 / 2)
-        for costs in runs
-    )
-    assert_correct(miss_count <= stats.binom.ppf(0.999, 2000, 0.025), miss_count)
 
 
 @xfail_with_trigger("near an end of the range, each run may have larger effects than it shows")

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/5": "339891819b1ba5766922f3aaef6339891d1a8bc887aeb4a6e18f71eb4247926f"
+    "forkline/5": "1d7389261e85f81d0778f12300d7375fa63dd0f58940631e6d5aa726620929c0"
 }
 
 

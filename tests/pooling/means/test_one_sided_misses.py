@@ -16,6 +16,7 @@ from tests.pooling.means.coverage import summarize_rows
         ("0 or 100 with mean 10, 8 x 200, effects 0.8", 300),
         ("Grades with mean 0.9, 8 x 100, effects 0.8", 600),
         ("Log-normal, sigma 1, 1 x 10", 1000),
+        ("Log-normal, sigma 2, 1 x 10", 300),
         ("Log-normal, sigma 1.5, 1 x 100", 2000),
     ],
 )

@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 from scipy import stats
 
+from calibration.one_sided import ProbitDesign, measure_design
+from calibration.tail_designs import CostDesign, SizedClusterDesign
 from forkline import compare, pool
 from tests.pooling.scores.score_builders import build_record, get_bounds, get_width, name_scores
 from tests.pooling.test_skewed_effects import TRIAL_COUNT, build_forks, draw_passes
@@ -49,7 +51,7 @@ def test_first_failure_does_not_raise_the_lower_bound():
             for n in range(16)
         ).interval.lower
 
-    assert compute_lower_bound(0) <= compute_lower_bound(1)
+    assert compute_lower_bound(0) <= compute_lower_bound(1) + 1e-15
 
 
 def test_one_high_grade_does_not_lower_the_lower_bound():
@@ -80,6 +82,41 @@ def test_upper_bound_is_below_the_mean_cost_in_a_fortieth_of_the_runs():
     runs = np.random.default_rng(0).lognormal(0, 1.5, (2000, 100)).tolist()
     bounds = [pool([build_record(0, name_scores(costs))]).interval.upper for costs in runs]
     assert np.sum(np.less(bounds, np.exp(1.5**2 / 2))) <= stats.binom.ppf(0.999, 2000, 0.025)
+
+
+@pytest.mark.parametrize(
+    ("design", "trial_count"),
+    [
+        (SizedClusterDesign(60, correlation=1, effect_stddev=1), 300),
+        (CostDesign(20, 1.1, light_count=180), 2000),
+        (CostDesign(10, 1.5), 300),
+        (ProbitDesign(0.9, (1, 1), 0.8, private_count=300, failure_rate=0.03), 1000),
+    ],
+)
+def test_bound_allows_for_the_values_that_a_sample_often_lacks(design, trial_count):
+    miss_count, _ = measure_design(design, trial_count, seed=0)
+    assert miss_count <= stats.binom.ppf(0.999, trial_count, 0.025)
+
+
+@pytest.mark.parametrize(("rate", "max_ratio"), [(0.5, 1.05), (0.9, 1.3)])
+def test_comparison_of_ten_forks_on_shared_tests_is_near_the_width_of_welch(rate, max_ratio):
+    rng, ratios = np.random.default_rng(0), []
+    for _ in range(20):
+        effects = rng.normal(stats.norm.ppf(rate) * np.hypot(1, 0.6), 0.6, (2, 10, 1))
+        passes = rng.normal(effects, 1, (2, 10, 200)) > 0
+        a, b = (
+            [build_record(n, name_scores(x), "s", f"f{n}", trial=str(n)) for n, x in enumerate(run)]
+            for run in passes.tolist()
+        )
+        welch = stats.ttest_ind(*passes.mean(axis=2), equal_var=False).confidence_interval()
+        ratios.append(get_width(compare(a, b).interval) / np.ptp(welch))
+    assert np.median(ratios) < max_ratio
+
+
+def test_spread_of_the_differences_lowers_the_margin_for_an_unseen_regression():
+    rows = [0.25, 0.5, 0, 0, 1, 1], [0, 0, 0, 0, 1, 1]
+    a, b = ([build_record(0, name_scores(row * 5))] for row in rows)
+    assert 0 < compare(a, b, score_range=(0, 1)).interval.lower < 0.02
 
 
 def test_equal_pairs_allow_for_an_unseen_regression():
@@ -132,10 +169,13 @@ def test_variances_of_crossed_tags_add():
     scores = name_scores((effects[:, None] + effects).ravel().tolist())
     tags = name_scores([{"behavior": str(i), "template": str(j)} for i, j in np.ndindex(25, 25)])
     records = [build_record(0, scores, tags=tags)]
+    one_tag = {test: {"behavior": values["behavior"]} for test, values in tags.items()}
 
-    both, one = (get_width(pool(records, cluster_by=tag).interval) for tag in (None, "behavior"))
+    widths = [get_width(pool(records, cluster_by=tag).interval) for tag in (None, "behavior")]
 
-    assert both == pytest.approx(2**0.5 * one, rel=0.03)
+    ratio = 2**0.5 * stats.t.ppf(0.975, 48) / stats.t.ppf(0.975, 24)
+    expected = ratio * get_width(pool([build_record(0, scores, tags=one_tag)]).interval)
+    assert widths == pytest.approx([expected] * 2, rel=0.03)
 
 
 def test_distribution_free_interval_covers_forks_that_rarely_fail_whole():

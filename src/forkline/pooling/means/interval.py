@@ -13,13 +13,13 @@ from forkline.pooling.means.weighting import standardize_values
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_inflation,
-    compute_long_tail_extension,
     compute_mean,
     sum_ordered,
 )
 from forkline.pooling.numerics.bounded_interval import (
     compute_bounded_interval,
 )
+from forkline.pooling.numerics.long_tails import AMPLE_COST_COUNT, compute_long_tail_extension
 from forkline.pooling.structure.fork_sizes import SiblingFit
 from forkline.results import FilledEstimate, Interval
 
@@ -29,11 +29,7 @@ _FLOOR_MARGIN = 1 + 1e-12
 _SHIFT_FACTOR = 1.5
 _MAX_RELATIVE_ERROR = 1.01  # of a mean of non-negative scores, with an allowance for rounding
 _MIN_SKEWNESS_UNIT_COUNT = 30
-# The long-tail extension starts at a coefficient of variation of 0.5. Small samples understate
-# theirs, so it starts at this one between these sample counts. Fewer signed scores often
-# have the moments of costs.
-_MIN_TAIL_VARIATION = 0.2
-_MIN_SMALL_COUNT, _MAX_SMALL_COUNT, _SMALL_COUNT_RAMP = 10, 50, 20
+_MIN_COST_COUNT = 10  # fewer signed scores often have the moments of costs
 # Of the units' variances with those that a range implies.
 _MIN_RANGE_CORRELATION, _FULL_RANGE_CORRELATION = 0.75, 0.9
 # The limit on the long-tail extension, in margins, falls with this slope to its minimum as the
@@ -343,12 +339,11 @@ def _compute_tail_margin(
     so only if they did not miss their tail.
     """
     variation = math.sqrt(fit.score_variance) / mean
-    weight = min(count + 1 - _MIN_SMALL_COUNT, (_MAX_SMALL_COUNT - count) / _SMALL_COUNT_RAMP)
-    weight = min(weight, variation / _MIN_TAIL_VARIATION - 1)
-    weight = min(1.0, max(0.0, weight, 2 * variation - 1))
     distance = _OUTLIER_VARIATION - variation / math.sqrt(math.sqrt(count))
-    limit = margin * max(_MIN_EXTENSION_LIMIT, _EXTENSION_LIMIT_SLOPE * distance)
-    return min(limit, compute_long_tail_extension(margin, mean, variation, confidence, weight))
+    count = count if round(count) >= _MIN_COST_COUNT else AMPLE_COST_COUNT
+    slope = _EXTENSION_LIMIT_SLOPE * max(1, AMPLE_COST_COUNT / count)
+    limit = margin * max(_MIN_EXTENSION_LIMIT, slope * distance)
+    return min(limit, compute_long_tail_extension(margin, mean, variation, count, confidence, 1.0))
 
 
 def _has_negative_scores(fit: Fit, mean: float, variance: float) -> bool:

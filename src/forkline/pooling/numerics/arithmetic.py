@@ -21,7 +21,6 @@ _FLOAT32_TOLERANCE = 2**-23
 _QUANTILE_BITS = 32
 # Beyond this, Student's t is within 2e-6 of the normal distribution.
 _MAX_DEGREES_OF_FREEDOM = 1e6
-_COST_TAIL_FACTOR, _MAX_COST_EXTENSION = 1.1, 3
 # It is irrational, so that no simple fraction lies halfway between two levels.
 LEVEL_COUNT = math.pi * 1e7
 
@@ -160,21 +159,6 @@ def compute_inflation(degrees_of_freedom: float) -> float:
     """Return (t / z)^2 at one fixed level, for choices that must not depend on the confidence."""
     ratio = compute_critical_value(0.95, degrees_of_freedom) / compute_critical_value(0.95)
     return ratio * ratio
-
-
-def compute_long_tail_extension(
-    margin: float, mean: float, variation: float, confidence: float, weight: float
-) -> float:
-    """Return what the upper `margin` of non-negative scores lacks if they missed a long tail.
-
-    It is `weight` times Johnson's correction, at the skewness of a log-normal distribution with the
-    coefficient of `variation`.
-    """
-    if not (value := compute_critical_value(confidence)):
-        return 0.0
-    error = margin / value * (1 + margin / mean)  # if the mean is at the bound
-    shift = (2 * value * value + 1) / 6 * (3 + variation * variation) * error * error / mean
-    return min(_MAX_COST_EXTENSION * margin, _COST_TAIL_FACTOR * weight * shift)
 
 
 def compute_chi_squared_ratio(probability: float, degrees_of_freedom: float) -> float:

@@ -97,8 +97,9 @@ def cover_samples(
             pairs = zip([None, *tag_names], fits[offset :: len(indexes)], strict=True)
             if by_tag := {tag: fit for tag, fit in pairs if fit}:
                 sides = [all_shifts[index].get(key, Shifts()) for key in keys]
-                # A lower score of run B raises the difference.
-                below, above = (sum(x[n ^ end] for n, x in enumerate(sides)) for end in (0, 1))
+                # A lower score of run B raises the difference. Both runs retry the same end of a
+                # metric, so only one of their shifts applies to each bound.
+                below, above = (max(x[n ^ end] for n, x in enumerate(sides)) for end in (0, 1))
                 rows[index].append(_HypothesisFits(by_tag, (-below, above), omits_retries))
         return fitted
 

@@ -19,6 +19,7 @@ from forkline.pooling.scores.group_spread import (
     compute_relevance,
     design_for_effects,
     design_for_noise,
+    design_size_trend,
 )
 from forkline.pooling.scores.margins import FactorTerm, TermKind, TestTerm
 from forkline.pooling.scores.sample_sums import FactorKey, SampleSums, has_branch_term
@@ -140,8 +141,15 @@ class TermBuilder:
         moments = queries.GroupMoments(answer, weight_squares, squares, tests.max_weight)
         if not (term := self._build_term("clusters", name, sums[:, :-1], moments, counts)):
             return None
-        largest_share = float((sums[queries.WEIGHT, :-1] / counts).max())
-        return replace(term, relevance=compute_relevance(largest_share, term.group_count))
+        spread, counts = term.spread, counts[sums[queries.WEIGHT, :-1] > 0]
+        trend = design_size_trend(spread.weights / counts, counts)
+        return replace(
+            term,
+            relevance=compute_relevance(float((spread.weights / counts).max()), term.group_count),
+            size_trend=sum_ordered(trend * spread.deviations),
+            size_trend_slope=float((-trend / spread.weights).max()),
+            size_trend_noise_ratio=sum_ordered(np.square(trend) / spread.weights),
+        )
 
     def _build_record_term(
         self, key: tuple[int, int], sums: Floats | None = None

@@ -7,7 +7,12 @@ from functools import cached_property
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_ordered
+from forkline.pooling.numerics.arithmetic import (
+    compute_critical_value,
+    compute_mean,
+    normalize_weights,
+    sum_ordered,
+)
 from forkline.pooling.numerics.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats
 
@@ -17,6 +22,7 @@ _AMPLE_DEGREES_OF_FREEDOM = 30
 _STRAY_SHARE, _REPLICATE_SHARE = 1 / 30, 1 / 10
 # From this many groups on, a minority can measure their spread, and so is more than strays.
 MIN_REPLICATE_COUNT = 3
+_MAX_TREND_SIZE = 3  # relative to the average; a larger group has no more weight in the size trend
 _TIE_RATIO = 1 + 1e-9  # weights within this ratio may differ by rounding only
 
 
@@ -108,6 +114,19 @@ def design_for_noise(weights: Floats, counts: Floats) -> tuple[Floats, float]:
     cross_terms = total * total - sum_ordered(counts * np.square(coefficients))
     squared_norm = sum_ordered(counts * np.square(weights)) + max(0.0, cross_terms)
     return counts * coefficients, max(1.0, 1 / squared_norm)
+
+
+def design_size_trend(weights: Floats, counts: Floats) -> Floats:
+    """Return the coefficients of the groups' means in their covariance with about their log size.
+
+    Sizes below the average count as equal, so that lowering small groups cannot erase the trend at
+    little cost to the mean. The arguments are those of `design_for_effects`.
+    """
+    sizes = weights * sum_ordered(counts)
+    shares = normalize_weights(counts * np.minimum(_MAX_TREND_SIZE, sizes))
+    levels = 4 * np.sqrt(np.sqrt(sizes.clip(1)))  # unlike a logarithm, it is rounded exactly
+    coefficients: Floats = shares * (levels - compute_mean(shares, levels))
+    return coefficients
 
 
 def compute_relevance(largest_share: float, group_count: int) -> float:

@@ -12,10 +12,13 @@ from typing import Literal
 
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
-    compute_long_tail_extension,
     compute_unseen_share,
 )
 from forkline.pooling.numerics.bounded_interval import compute_effect_offset, compute_lower_bound
+from forkline.pooling.numerics.long_tails import (
+    compute_long_tail_extension,
+    estimate_skewness_deficit,
+)
 from forkline.pooling.scores.factors import FactorKind
 from forkline.pooling.scores.group_spread import GroupSpread
 from forkline.pooling.scores.reduction_search import minimize_total_margin
@@ -25,20 +28,23 @@ TermKind = FactorKind | Literal["clusters"]
 # A sample that misses a long tail's mean also understates its skewness.
 _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
 # These are fitted, so that each bound misses in at most 3.5% of runs with the largest effects.
-_ASSUMED_SKEWNESS_FACTOR, _HALF_VISIBLE_FAILURE_COUNT = 2, 0.25
-_MAX_OFFSET_RATIO, _MONOTONE_OFFSET_SHARE = 2, 0.75
-_MAX_CANCELLED_SHARE, _SLOW_DECAY_GROUP_COUNT = 0.5, 16
+_LONG_SIDE_SKEWNESS, _SHORT_SIDE_SKEWNESS, _NOISE_SHARE = 0.9, 2, 0.8
+_MAX_CANCELLED_SHARE, _SLOW_DECAY_GROUP_COUNT = 0.6, 12
+_MAX_OFFSET_GROUP_RATIO, _MIN_OFFSET_NOISE_SHARE = 26, 1 / 16
+_MIN_AGREEING_GROUP_COUNT, _AGREEING_OFFSET_SLOPE = 12, 0.2
 # If few tests differ, and by the whole range, t is too narrow. The variance then has two more such
 # tests. They fade beyond this many that differ.
-_PSEUDO_DIFFERENCE_COUNT, _MAX_SPARSE_DIFFERENCE_COUNT = 2, 8
+_PSEUDO_DIFFERENCE_COUNT, _MAX_SPARSE_DIFFERENCE_COUNT = 2, 16
 # With fewer groups, a monotone bound would have to be wide even if the groups agree exactly.
 _MIN_MONOTONE_GROUP_COUNT, _MIN_MONOTONE_CLUSTER_COUNT = 8, 20
-_MIN_MONOTONE_DEGREES_OF_FREEDOM = 3.9
+# With fewer degrees of freedom, a variance is too uncertain to be minimized or pooled.
+_MIN_DEGREES_OF_FREEDOM = 3.9
 # The monotone bound is the highest of many, so Student's t grows by this over the squared degrees
 # of freedom.
-_MONOTONE_INFLATION = 7
-# Bounded means have short tails, for which t of two or three groups misses in 4% of runs.
-_FEW_GROUP_INFLATION = 0.125
+_MONOTONE_INFLATION = 3
+# Unseen large clusters add this variance, times the squared size trend, over the cluster count plus
+# a constant that keeps the chance trend of a few clusters cheap.
+_SIZE_TREND_FACTOR, _SIZE_TREND_COUNT = 140, 25
 # Of the margin for an unseen cluster that fails whole, the share that a monotone bound keeps.
 _UNSEEN_CLUSTER_SHARE = 0.6
 
@@ -83,12 +89,21 @@ class FactorTerm:
     uncovered_share: float = 1.0  # 0 if a coarser factor contains its variance, 1 if they cross
     relevance: float = 1.0  # multiplies the factor's margins
     weight_ratio: float = 1.0  # the most that a score weighs in `spread`, over that in the estimate
+    # The covariance of the clusters' means with a function of their sizes; see `design_size_trend`.
+    size_trend: float = 0.0
+    size_trend_slope: float = 0.0  # the most by which it changes if the mean changes by 1
+    size_trend_noise_ratio: float = 0.0  # its variance without effects, over `noise_variance`
+
+    @property
+    def multiple_test_share(self) -> float:
+        """It is 0 for groups of one test, whose effects the margin of the tests covers."""
+        return max(0.0, 1 - self.cell_square_sum / self.square_sum)
 
     @property
     def has_few_groups(self) -> bool:
         is_cluster = self.kind == "clusters"
         min_count = _MIN_MONOTONE_CLUSTER_COUNT if is_cluster else _MIN_MONOTONE_GROUP_COUNT
-        is_uneven = self.degrees_of_freedom < _MIN_MONOTONE_DEGREES_OF_FREEDOM
+        is_uneven = self.degrees_of_freedom < _MIN_DEGREES_OF_FREEDOM
         return self.group_count < min_count or is_uneven
 
 
@@ -158,13 +173,25 @@ class Bound:
 
     @cached_property
     def _term_critical_values(self) -> list[float]:
-        values = []
-        for freedom in (term.degrees_of_freedom for term in self.terms):
-            values.append(compute_critical_value(self.confidence, freedom))
+        """Student's t of each term. Its excess over z shrinks to the term's share of the variance.
+
+        To first order, that is Welch's approximation. A monotone bound cannot read those shares.
+        """
+        normal_value, values = self._normal_critical_value, []
+        total_variance = self.tests.variance + math.fsum(
+            x.relevance * x.relevance * x.uncovered_share * (x.spread.variance - x.noise_variance)
+            for x in self.terms
+            if x.spread.variance > x.noise_variance
+        )
+        for term in self.terms:
+            freedom, variance = term.degrees_of_freedom, term.spread.variance
+            value = compute_critical_value(self.confidence, freedom)
             if self.is_monotone:
-                values[-1] *= 1 + _MONOTONE_INFLATION / (freedom * freedom)
-            elif self.is_bounded:
-                values[-1] *= 1 + _FEW_GROUP_INFLATION * max(0.0, 3 - freedom)
+                value *= 1 + _MONOTONE_INFLATION / (freedom * freedom)
+            elif freedom >= _MIN_DEGREES_OF_FREEDOM and (own := value * value * variance):
+                other = normal_value * normal_value * max(0.0, total_variance - variance)
+                value -= (value - normal_value) * other / (own + other)
+            values.append(value)
         return values
 
     @cached_property
@@ -176,17 +203,19 @@ class Bound:
         test_margin, min_margin, margins = self._compute_test_margin(reduction), 0.0, []
         for term, critical_value in zip(self.terms, self._term_critical_values, strict=True):
             variance = term.spread.compute_min_variance(self.sign, reduction * term.weight_ratio)
-            allowance = 0.0
+            squares = []
             for side, run_variance in term.run_variances.items():
+                own_variance = min(variance, run_variance)
+                margin = critical_value * math.sqrt(own_variance)
                 if position := self.run_positions[side]:
                     position = _lower_position(position, reduction)
-                    arguments = position, min(variance, run_variance), critical_value
+                    arguments = position, own_variance, critical_value
                     share = 1 - self._compute_cancelled_share(side, position, run_variance)
-                    allowance = max(
-                        allowance, share * self._compute_skew_allowance(term, *arguments)
-                    )
+                    margin += share * self._compute_skew_allowance(term, *arguments)
                     min_margin = max(min_margin, self._compute_unseen_group_margin(term, position))
-            margins.append(critical_value * math.sqrt(variance) + allowance)
+                other = critical_value * critical_value * (variance - own_variance)
+                squares.append(margin * margin + other)
+            margins.append(math.sqrt(max(squares) + self._allow_for_size_trend(term, reduction)))
         margin = math.sqrt(
             test_margin * test_margin + self._add_terms(margins, test_margin, reduction)
         )
@@ -200,7 +229,7 @@ class Bound:
             if position and self.is_bounded:
                 squared_step = tests.fourth_power_sum / variance  # of a test that differs
                 full_step = position.width / (2 * tests.count)
-                share = min(1.0, squared_step / (full_step * full_step))
+                share = min(1.0, 2 * squared_step / (full_step * full_step))
                 share *= min(1.0, _MAX_SPARSE_DIFFERENCE_COUNT * squared_step / variance)
                 variance += _PSEUDO_DIFFERENCE_COUNT * share * squared_step
             margin = self._test_critical_value * math.sqrt(variance)
@@ -213,7 +242,12 @@ class Bound:
                 margin -= _SHORT_TAIL_FACTOR * min(margin, -shift)
         if position:
             position = _lower_position(position, reduction)
-            margin = max(margin, self._unseen_test_share * position.rate * position.width)
+            unseen = self._unseen_test_share * position.rate * position.width
+            if is_difference:
+                # A miss needs both an unseen test and a mean of the others that is not too low.
+                error = math.sqrt(tests.variance)
+                unseen = min(unseen, max(unseen - 1.5 * error, 0.7 * unseen + 0.5 * error))
+            margin = max(margin, unseen)
         if position and not is_difference:
             variance = tests.variance * tests.degrees_of_freedom / (tests.degrees_of_freedom + 1)
             if tests.histogram:
@@ -237,42 +271,56 @@ class Bound:
         """
         total = largest = 0.0
         for term, margin in zip(self.terms, margins, strict=True):
-            noise, weight = term.noise_variance, term.relevance * term.relevance
-            if reduction and self.position:
-                noise += term.noise_slope * self.test_weight_ratio * reduction * self.position.width
+            noise, weight = self._bound_noise(term, reduction), term.relevance * term.relevance
             noise *= self._test_critical_value * self._test_critical_value
             total += weight * term.uncovered_share * max(0.0, margin * margin - noise)
             noise = min(noise, test_margin * test_margin)
             largest = max(largest, weight * (margin * margin - noise))
         return max(total, largest)
 
+    def _bound_noise(self, term: FactorTerm, reduction: float) -> float:
+        """Return the most that `term.noise_variance` can be after `reduction`."""
+        if not (reduction and self.position):
+            return term.noise_variance
+        mass = self.test_weight_ratio * reduction * self.position.width
+        return term.noise_variance + term.noise_slope * mass
+
+    def _allow_for_size_trend(self, term: FactorTerm, reduction: float) -> float:
+        """Return the squared margin for unseen large clusters, if larger clusters score lower."""
+        trend = -self.sign * term.size_trend - term.size_trend_slope * term.weight_ratio * reduction
+        if trend <= 0:
+            return 0.0
+        trend -= math.sqrt(term.size_trend_noise_ratio * self._bound_noise(term, reduction))
+        margin = self._normal_critical_value * max(0.0, trend)
+        return _SIZE_TREND_FACTOR * margin * margin / (term.group_count + _SIZE_TREND_COUNT)
+
     def _compute_skew_allowance(
         self, term: FactorTerm, position: Position, variance: float, critical_value: float
     ) -> float:
-        """Return the allowance for effects that are skewed, because the mean is above the middle.
+        """Return what skewed effects add to a factor's margin. It is negative below the middle.
 
-        Most groups are then near the top, and a sample often lacks the few low ones. Its skewness
-        does not show that, so Johnson's correction uses that of the largest assumed effects.
+        Above it, most groups are near the top, and a sample often lacks the few low ones. Its
+        skewness does not show that, so Johnson's correction uses that of the assumed effects. The
+        offset is for groups that agree by chance.
         """
         rate, error = position.rate, math.sqrt(variance) / position.width
-        if rate <= 0.5 or not self._normal_critical_value:
+        if not self._normal_critical_value:
             return 0.0
-        score_variance = rate * (1 - rate)
-        # Effects hardly skew the means of groups that expect less than one failure.
-        failure_count = score_variance * term.square_sum / term.cell_square_sum
-        visibility = failure_count / (failure_count + _HALF_VISIBLE_FAILURE_COUNT)
-        allowance = self._limit_offset(term, rate, error, critical_value)
-        if score_variance:
-            noise = math.sqrt(score_variance * term.cell_square_sum)
-            error = max(0.0, visibility * (error - noise / 2), error - noise)
-            error *= critical_value / self._normal_critical_value
-            skewness = _ASSUMED_SKEWNESS_FACTOR * (2 * rate - 1) * (2 * rate - 1)
-            # Such effects have heavy tails, so the error of t falls slowly with further groups.
-            count = term.degrees_of_freedom + 1
-            count = min(count, math.sqrt(_SLOW_DECAY_GROUP_COUNT * count))
-            skewness /= math.sqrt(score_variance * count)
-            allowance += self._johnson_factor * skewness * error
-        return allowance * position.width
+        stddev, effect = math.sqrt(rate * (1 - rate)), 0.0
+        if stddev:  # The standard error from effects, over the largest deviation of a score.
+            effect = max(0.0, error / stddev - _NOISE_SHARE * math.sqrt(term.cell_square_sum))
+        if rate <= 0.5:
+            ratio = _SHORT_SIDE_SKEWNESS * (1 - 2 * rate) * effect * self.is_bounded
+            return -critical_value * error * ratio / (1 + ratio) * position.width
+        count = term.degrees_of_freedom + 1
+        correlation = min(1.0, effect * effect * count)  # of two scores in one group
+        skewness = _LONG_SIDE_SKEWNESS * (2 * rate - 1) * (1 + correlation / 4)
+        # Such effects have heavy tails, so the error of t falls slowly with further groups.
+        count = min(count, math.sqrt(_SLOW_DECAY_GROUP_COUNT * count))
+        correction = self._johnson_factor * skewness * effect
+        correction *= critical_value / self._normal_critical_value / math.sqrt(count)
+        offset = self._compute_offset(term, position, error, critical_value)
+        return (correction + offset) * position.width
 
     def _compute_cancelled_share(self, side: int, position: Position, variance: float) -> float:
         """Return the share of a run's allowance that like effects of the other run cancel."""
@@ -287,32 +335,26 @@ class Bound:
         ratio = min(1.0, (1 - 2 * other.rate) / (2 * position.rate - 1))
         return _MAX_CANCELLED_SHARE * min(1.0, ratio * ratio * other_variance / variance)
 
-    def _limit_offset(
-        self, term: FactorTerm, rate: float, error: float, critical_value: float
+    def _compute_offset(
+        self, term: FactorTerm, position: Position, error: float, critical_value: float
     ) -> float:
-        """Return the offset of noisy groups, which is up to that of half as many exact ones.
+        """Return about how far one unseen low group would move the mean.
 
         Large effects cannot agree closely, so a multiple of the groups' margin limits it. A
-        monotone bound may lower any groups until they agree, so its limit reads only the design.
+        monotone bound may lower a few groups until they agree, so it keeps a part regardless.
         """
-        rate, group_count = rate * (1 - self._unseen_test_share), term.group_count
-        offset = self._compute_offset(term, rate, group_count / 2)
+        rate, count = position.rate * (1 - self._unseen_test_share), term.group_count
+        imbalance, stddev = 2 * position.rate - 1, math.sqrt(rate * (1 - rate))
+        offset = self._johnson_factor * imbalance * imbalance * imbalance * stddev / count
+        offset *= term.multiple_test_share
+        variance, max_noise = error * error, stddev * stddev * term.cell_square_sum
+        if not self.is_monotone:
+            variance -= min(max_noise, term.noise_variance / position.width / position.width) / 2
+        error = math.sqrt(max(variance, _MIN_OFFSET_NOISE_SHARE * max_noise))
+        limit = _MAX_OFFSET_GROUP_RATIO / count * critical_value * error
         if self.is_monotone:
-            error = math.sqrt(rate * (1 - rate) * term.cell_square_sum)
-        scarcity = max(1.0, _MIN_MONOTONE_GROUP_COUNT / group_count)
-        limit = _MAX_OFFSET_RATIO * scarcity * scarcity * critical_value * error
-        if offset > limit and self.is_monotone:
-            limit += self._compute_offset(term, rate, _MONOTONE_OFFSET_SHARE * group_count)
+            limit += offset * _AGREEING_OFFSET_SLOPE * max(0, _MIN_AGREEING_GROUP_COUNT - count)
         return min(offset, limit)
-
-    def _compute_offset(self, term: FactorTerm, rate: float, count: float) -> float:
-        """Return how far the mean can be below `rate` if `count` groups all reach that rate."""
-        if rate <= 0.5:
-            return 0.0
-        count = max(_MIN_MONOTONE_GROUP_COUNT - 1, count)
-        offset = compute_effect_offset(rate, count, self.confidence)
-        # Groups of one test need none, because the margin of the tests covers them.
-        return offset * max(0.0, 1 - term.cell_square_sum / term.square_sum)
 
     def _compute_unseen_group_margin(self, term: FactorTerm, position: Position) -> float:
         """Return the margin for an unseen group with many failures, in a run with hardly any."""
@@ -333,7 +375,9 @@ class Bound:
     def _max_rate(self) -> float:
         rate, distances = 1 - self._unseen_test_share, [0.0]
         for term in self.terms:
-            offset = term.relevance * self._compute_offset(term, rate, term.group_count / 2)
+            count = max(_MIN_MONOTONE_GROUP_COUNT - 1, term.group_count / 2)
+            offset = compute_effect_offset(rate, count, self.confidence) * (rate > 0.5)
+            offset *= term.relevance * term.multiple_test_share
             distances.append(self._unseen_test_share + offset)
             if term.kind == "clusters":
                 distances.append(_UNSEEN_CLUSTER_SHARE * self._compute_unseen_group_share(term))
@@ -358,15 +402,18 @@ class Bound:
             / error
             * math.sqrt(tests.effective_count)
         )
-        weight = min(1.0, max(0.0, 2 * variation - 1))
-        weight *= min(1.0, max(0.0, 2 * (skewness - max(0.0, variation - 1 / variation)) - 1))
+        count = tests.degrees_of_freedom + 1
+        skewness += estimate_skewness_deficit(count) - max(0.0, variation - 1 / variation)
+        weight = min(1.0, max(0.0, 2 * skewness - 1))
         squared_margin = self._test_critical_value * self._test_critical_value * tests.variance
         # Effects are skewed as the scores are. Their allowance for few groups is not extended.
         effects = [critical_value * math.sqrt(term.spread.variance) for term in self.terms]
         margin = math.sqrt(squared_margin + self._add_terms(effects, math.inf))
         # Heavy tests skew the estimate more than their effective count implies.
-        weight *= math.sqrt(tests.effective_count / (tests.degrees_of_freedom + 1))
-        extension = compute_long_tail_extension(margin, mean, variation, self.confidence, weight)
+        weight *= math.sqrt(tests.effective_count / count)
+        extension = compute_long_tail_extension(
+            margin, mean, variation, count, self.confidence, weight
+        )
         squared_margin += self._add_terms(margins, math.sqrt(squared_margin))
         squared_margin += extension * (2 * margin + extension)
         return math.sqrt(squared_margin)

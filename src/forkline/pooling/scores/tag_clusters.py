@@ -1,4 +1,4 @@
-"""Decides which tags of a run without `cluster_by` count as clusters, from their sizes alone.
+"""Decides which tags besides that of `cluster_by` count as clusters, from their sizes alone.
 
 The values of a tag with many effective values were probably drawn, as repositories are. Those of
 any other tag define the suite, as its languages do.
@@ -18,6 +18,7 @@ from forkline.pooling.scores.score_queries import (
     SliceSumsQuery,
     TagSizesQuery,
 )
+from forkline.results import NO_CLUSTERS
 from forkline.schema import MethodOptions
 
 MIN_EFFECTIVE_VALUE_COUNT = 20  # by Kish's formula
@@ -35,22 +36,23 @@ class ClusterTags:
     fixed_value_counts: dict[str, int] = field(default_factory=dict)  # of every fixed tag
 
     def cluster_sample(self, sample: Sample, tag: str) -> Sample:
-        """Return `sample` with the clusters of `tag` and of all drawn tags, whose variances add."""
-        other_tags = [name for name in self.drawn if name != tag]
-        return structs.replace(sample, cluster_by=tag, other_cluster_tags=other_tags)
+        """Add the clusters of `tag` and of all drawn tags to `sample`. Their variances add."""
+        first_tag, *other_tags = dict.fromkeys([*sample.cluster_tags, tag, *self.drawn])
+        return structs.replace(sample, cluster_by=first_tag, other_cluster_tags=other_tags)
 
 
 def find_cluster_tags(
     sample: Sample, options: MethodOptions, *runs: MetricScores
 ) -> Rounds[ClusterTags]:
     """Classify the tags of `sample`, which has the scores of one or two `runs`."""
-    if sample.cluster_by is not None:
+    if sample.cluster_by == NO_CLUSTERS:
         return ClusterTags()
     [sums] = yield [SliceSumsQuery(sample, compute_sum_scale(*runs), _MAX_LISTED_VALUE_COUNT)]
     tags, rankings = ClusterTags(), dict[tuple[bool, bool], list[tuple[float, float, str]]]()
+    declared_tags = sample.cluster_by, options.stratify_by, options.weight_by
     for tag, values in sums.items():
         sizes = np.array([count for count, _ in values.values()])
-        if len(sizes) < 2 or sizes.max() < 2 or tag in (options.stratify_by, options.weight_by):
+        if len(sizes) < 2 or sizes.max() < 2 or tag in declared_tags:
             continue
         if is_truncated := len(sizes) > _MAX_LISTED_VALUE_COUNT:
             [all_sizes] = yield [TagSizesQuery(sample, tag)]
@@ -64,7 +66,7 @@ def find_cluster_tags(
     for (is_fixed, _), ranks in sorted(rankings.items()):
         names = tags.fixed if is_fixed else tags.drawn
         names += [tag for *_, tag in sorted(ranks)[:_MAX_FITTED_TAG_COUNT]]
-    return tags
+    return ClusterTags(tags.drawn) if sample.cluster_by else tags
 
 
 def _estimate_squared_margin(clusters: list[list[int]]) -> float:

@@ -1,0 +1,33 @@
+"""The upper margin of costs, whose sample may have missed a long tail."""
+
+from forkline.pooling.numerics.arithmetic import compute_critical_value
+
+# These are fitted, so that the upper bound of ten or more log-normal costs with a shape of up to 2
+# misses in at most 3.5% of runs.
+_COST_TAIL_FACTOR, _COST_ERROR_GROWTH, _MAX_COST_EXTENSION = 0.9, 2.5, 3
+_MIN_TAIL_VARIATION, _MAX_SMALL_COST_COUNT, _SMALL_COST_COUNT_RAMP = 0.2, 50, 20
+AMPLE_COST_COUNT = 100  # below it, the limits of the extension grow in inverse proportion
+
+
+def estimate_skewness_deficit(count: float) -> float:
+    """Return about how much `count` costs can understate their skewness. It is 0 from 50 on."""
+    return max(0.0, (_MAX_SMALL_COST_COUNT - count) / _SMALL_COST_COUNT_RAMP)
+
+
+def compute_long_tail_extension(
+    margin: float, mean: float, variation: float, count: float, confidence: float, weight: float
+) -> float:
+    """Return what the upper `margin` of `count` non-negative scores lacks if they missed a tail.
+
+    It is `weight` times Johnson's correction, at the skewness of a log-normal distribution with the
+    coefficient of `variation`. It starts at a `variation` of 0.5, and earlier for a small `count`,
+    which understates it.
+    """
+    if not (value := compute_critical_value(confidence)):
+        return 0.0
+    share = min(estimate_skewness_deficit(count), variation / _MIN_TAIL_VARIATION - 1)
+    weight *= _COST_TAIL_FACTOR * min(1.0, max(0.0, share, 2 * variation - 1))
+    ratio = margin / mean
+    error = margin / value * (1 + ratio + _COST_ERROR_GROWTH * ratio * ratio)  # at the bound
+    shift = (2 * value * value + 1) / 6 * (3 + variation * variation) * error * error / mean
+    return min(_MAX_COST_EXTENSION * max(1, AMPLE_COST_COUNT / count) * margin, weight * shift)
