@@ -4,7 +4,10 @@ import pytest
 
 from forkline import compare, pool
 from forkline.pooling.comparison import compare_stored
-from forkline.pooling.pool import encode_records
+from forkline.pooling.index.pair_snapshot import PairSnapshot
+from forkline.pooling.index.run_index import RunIndex
+from forkline.pooling.methods import compute_comparison
+from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
 from forkline.schema import PoolingOptions
 from tests.pooling.scores.score_builders import build_record, name_scores
 
@@ -56,3 +59,26 @@ def test_compared_slices_are_filled_to_their_own_attempt_counts(partition_count)
     assert len(expected.filled_estimates) == 2
     assert comparison.filled_estimates == expected.filled_estimates
     assert compare(*map(build_run, sides), where=WHERE).verdict == "a_higher"
+
+
+def test_compared_slice_ignores_indexed_records_outside_the_record_set():
+    def build_tagged(worker, scores):
+        return {"worker_id": worker, "scores": scores, "tags": {x: {"tag": "a"} for x in scores}}
+
+    common = {f"t{n}": [1, 0] for n in range(4)}
+    a = LocalReduction(encode_records([build_tagged("w", common | {"extra": [1]})]))
+    stored = [
+        *encode_records(
+            [build_tagged("w", dict.fromkeys(common, 0)), build_tagged("x", {"extra": 0})]
+        )
+    ]
+    differences = []
+    for indexed in stored[:1], stored:
+        index = RunIndex(0)
+        order = index.sort_records(index.add_records(b"".join(indexed))[:1])
+        rounds = compute_comparison(a.columns, index.build_columns(order), None, PoolingOptions())
+        snapshot = PairSnapshot(
+            a.partitions[0][0].take_snapshot(a.partitions[0][1]), index.take_snapshot(order)
+        )
+        differences.append(run_rounds(rounds, [snapshot]).slices[0].difference)
+    assert differences == [0.5, 0.5]

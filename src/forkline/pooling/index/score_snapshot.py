@@ -216,7 +216,11 @@ class ScoreSnapshot:
 
     def _count_repeats(self, sample: Sample) -> KeyedSums:
         counts = self.selection.get_repeat_counts(sample.metric, sample.grouping.selection)
-        counts = counts[(counts[:, SLOT_COUNT] > 0) & self._match_tags(sample)].astype(np.int64)
+        is_counted = (counts[:, SLOT_COUNT] > 0) & self._match_tags(sample)
+        if other := sample.other_grouping:  # Its index may have keys of records outside its set.
+            other_counts = self._other.get_repeat_counts(sample.metric, other.selection)
+            is_counted &= self.selection.join_column(other_counts[:, SLOT_COUNT] > 0, False)
+        counts = counts[is_counted].astype(np.int64)
         keys = counts[:, SLOT_COUNT] * (MAX_REPEATS + 1) + counts[:, SHORTEST_LIST]
         return KeyedSums.count_keys(keys)
 
