@@ -470,6 +470,17 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     replica: ReplicaStatus | None
 
 
+ReplacementState = Literal["waiting", "blocked", "draining", "removed"]
+
+
+class NodeReplacement(msgspec.Struct, frozen=True):
+    """What the cluster has done about a silent node, or why it waits."""
+
+    name: str
+    state: ReplacementState
+    message: str  # also among the `warnings`
+
+
 class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[NodeStatus]
     cluster_id: str = ""  # as in the header Forkline-Cluster-Id
@@ -483,6 +494,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     metadata_used_bytes: int | None = None
     metadata_quota_bytes: int | None = None
     under_replicated_run_count: int = 0  # runs with too few copies on the members that answer
+    replacements: list[NodeReplacement] = []
     is_healthy: bool = False  # no problem, every node ready, and the metadata store available
 
 

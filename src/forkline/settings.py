@@ -55,6 +55,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     # serves 80 to 95%, but replies can take seconds: journal/ingress-admission.md.
     max_refusal_ratio: float = 12
     retention_seconds: float | None = None  # delete runs this long after their seal; None: never
+    replace_after_seconds: float = 300.0  # of silence, until other nodes take over; 0: never
     # Form a cluster on an empty store without `forkline cluster init`. `forkline node` sets it only
     # on loopback: elsewhere, empty disks on an emptied store would deny the runs of stopped nodes.
     # Turn it on for disposable clusters (journal/cluster-identity.md).

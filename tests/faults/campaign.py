@@ -19,7 +19,7 @@ from tests.faults.history import LOSS_PERIODS_SUFFIX, Recorder
 from tests.faults.injector import Injector
 from tests.faults.isolation import Network
 from tests.faults.store_loss import StoreInjector
-from tests.faults.testbed import MAX_SINGLE_GROUP_NODES, TOKEN, Servers, run_servers
+from tests.faults.testbed import MAX_SINGLE_GROUP_NODES, TOKEN, Servers, has_spare_node, run_servers
 
 NODE_FAULTS = ("kill_node", "stop_node", "pause_node", "kill_process", "pause_process")
 DISK_FAULTS = ("empty_disk", "restore_old_disk", "corrupt_log", "corrupt_archives")
@@ -78,6 +78,8 @@ def draw_episodes(
         first_faults = [next(failpoints)] if rng.random() < 0.6 else []
         if rng.random() < 0.4:
             first_faults, disk_faults = [rng.choice(DISPLACING_FAULTS + STORE_FAULTS)], []
+        if has_spare_node(node_count) and rng.random() < 0.3:
+            first_faults = ["silence_until_removed"]
         yield Episode(
             (*first_faults, *disk_faults, *other_faults),
             rng.choice(DURATIONS_SECONDS),

@@ -95,6 +95,20 @@ class Injector:
             target=wait_until, args=(partial(send_request, "DELETE"), f"{path} is deleted")
         ).start()
 
+    def silence_until_removed(self) -> Fault:
+        """Kill or pause a node until the others have replaced it. It must then rejoin by itself."""
+        node, other = self._rng.sample(self._nodes, 2)
+        fault = self._rng.choice([self.kill_node, self.pause_node])(node)
+
+        def is_removed() -> bool:
+            _, metrics = self._driver.recorder.exchange(other.url, "GET", "/metrics")
+            return 'forkline_cluster_replacements{state="removed"} 1' in metrics
+
+        next(fault)
+        wait_until(is_removed, f"{node.name} is removed")
+        yield f"{fault.__name__} {node.name}"
+        next(fault, None)
+
     def kill_all_nodes(self) -> Fault:
         yield from self._kill_together(self._nodes)
 

@@ -38,6 +38,13 @@ SCHEDULES = {
             Episode(("empty_disk", "restore_old_disk"), 0.1),
         ],
     ),
+    "spare_node": (
+        4,
+        [
+            Episode(("silence_until_removed", "kill_etcd_leader"), 0.5),
+            Episode(("silence_until_removed", "empty_disk"), 0.5),
+        ],
+    ),
     "two_groups": (
         6,
         [
@@ -59,4 +66,6 @@ def test_guarantees_hold_under_faults(tmp_path, schedule_name):
     assert report.fault_counts.keys() == {name for e in episodes for name in e.fault_names}
     for name in ("acknowledged_records", "provisional_results", "sealed_runs", "exports"):
         assert report.checked_counts[name] > len(episodes)
-    assert bool(report.checked_counts["runs_on_several_groups"]) == (schedule_name == "two_groups")
+    if schedule_name != "spare_node":  # there, it depends on when the runs are described
+        has_spread_runs = bool(report.checked_counts["runs_on_several_groups"])
+        assert has_spread_runs == (schedule_name == "two_groups")

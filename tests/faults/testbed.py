@@ -19,6 +19,7 @@ ETCD_MEMBER_COUNT = 3
 # A larger cluster has groups of three, and moves or spreads every run that receives records.
 MAX_SINGLE_GROUP_NODES = 5
 SEVERAL_GROUPS_OPTIONS = ("--replication-factor=3", "--balance-above-rate=0")
+REPLACEMENT_OPTION = "--replace-after-seconds=2"
 DISK_BYTES = 768 * MIB
 RESERVED_DISK_BYTES = 128 * MIB
 RETENTION_SECONDS = 30 * 86_400
@@ -35,6 +36,11 @@ class Servers:
     @property
     def failpoint_directory(self) -> Path:
         return self.directory / "failpoints"
+
+
+def has_spare_node(node_count: int) -> bool:
+    """Whether groups of three leave one node over. Such a cluster gets `REPLACEMENT_OPTION`."""
+    return node_count % 3 == 1
 
 
 @contextmanager
@@ -56,6 +62,8 @@ def run_servers(directory: Path, node_count: int, network: Network | None) -> It
             servers.nodes.append(_create_node(servers, name, *add_host(name)))
             if node_count > MAX_SINGLE_GROUP_NODES:
                 servers.nodes[-1].command.extend(SEVERAL_GROUPS_OPTIONS)
+            if has_spare_node(node_count):
+                servers.nodes[-1].command.append(REPLACEMENT_OPTION)
         for process in servers.etcd_members + servers.nodes:
             stack.callback(process.kill)
             process.start()

@@ -28,6 +28,7 @@ from forkline.rpc.node_updates import follow_replica_nodes
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE, Handlers
 from forkline.schema import ReplicaStatus
+from forkline.service.background.node_replacer import RejoinError
 from forkline.service.background.replica_node import run_replica_node
 from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
@@ -49,6 +50,7 @@ from tests.simulator.metadata import (
 from tests.simulator.network import Network, Server, SimulatedTransport
 from tests.simulator.old_disks import OldDiskOracle
 from tests.simulator.reducers import SimulatedReducer
+from tests.simulator.replacement_checks import check_replacement
 
 MAX_NODE_COUNT = 12
 RESERVED_DISK_BYTES = MIB
@@ -69,6 +71,8 @@ class ClusterOptions:
     has_short_delays: bool = True
     run_quota_bytes: int = 2**30
     balance_above_rate: float = 1000.0
+    replace_after_seconds: float = 300.0
+    zone_count: int = 0
     has_unchecked_removals: bool = False  # a removal can take a stream's majority, as in 0.2.0
 
 
@@ -152,6 +156,9 @@ class Cluster:
     def has_several_groups(self) -> bool:
         return self.options.node_count > self.options.replication_factor
 
+    def has_early_replacements(self) -> bool:
+        return self.has_several_groups() and self.options.replace_after_seconds < 1
+
     def has_cloned_quorum(self, target: "Machine", run_id: str) -> bool:
         """Whether `target` is replaced, and partitioned, replaced replicas are a run's quorum.
 
@@ -203,6 +210,10 @@ class Cluster:
     def _observe_writes(self, writes: Writes, replaced: Mapping[str, Entry]) -> None:
         self.old_disks.observe_writes(writes, replaced)
         self.checker.check_metadata_writes(writes)
+        if event := check_replacement(
+            writes, replaced, self.metadata.entries, self.options.replication_factor
+        ):
+            self.record_event(*event)
         for key, value in writes.items():
             if value and key.startswith(RUNS_PREFIX):
                 run = decode_value(value, Run)
@@ -248,8 +259,10 @@ class Machine:
         self._stop = asyncio.Event()
         addresses = {REPLICA_ROLE: (self.replica_name, 0)}
         addresses |= dict.fromkeys(REDUCER_ROLES, (self.reducer_name, 0))
+        zone_count = cluster.options.zone_count
+        zone = f"z{int(node_name[1:]) % zone_count}" if zone_count else None
         self._node = Node(
-            name=node_name, url=host, addresses=addresses, protocol_version=WIRE_VERSION
+            name=node_name, url=host, zone=zone, addresses=addresses, protocol_version=WIRE_VERSION
         )
         self.settings = NodeSettings(
             name=node_name,
@@ -257,6 +270,7 @@ class Machine:
             metadata_urls=(),
             replication_factor=cluster.options.replication_factor,
             retention_seconds=cluster.options.retention_seconds,
+            replace_after_seconds=cluster.options.replace_after_seconds,
             balance_above_rate=cluster.options.balance_above_rate,
             run_quota_bytes=cluster.options.run_quota_bytes,
             reserved_disk_bytes=RESERVED_DISK_BYTES,
@@ -486,7 +500,7 @@ class Machine:
         if isinstance(error, ExceptionGroup):
             return all(map(self._is_expected_error, error.exceptions))
         return (
-            isinstance(error, InjectedDiskError)
+            isinstance(error, InjectedDiskError | RejoinError)
             or (
                 isinstance(error, NodeRestartError | ConfigurationError | SupersededError)
                 and self._cluster.metadata.was_replaced

@@ -32,6 +32,7 @@ class FaultInjector:
         self.budget = DamageBudget(cluster)
         self.budget.allows_majority = self._rng.random() < 0.4
         self._is_active = True
+        self._silent_until = 0.0  # the end of the last `silence_machine`
         self._label_numbers = itertools.count()
         self._reversals: list[Callable[[], None]] = []  # each brings back a volume or a machine
         self._snapshots: dict[str, list[dict[str, bytes]]] = {}  # by host
@@ -94,6 +95,26 @@ class FaultInjector:
         for loop in machine.list_loops():
             if self._rng.random() < 0.7:
                 loop.pause(duration_seconds, self._controller)
+
+    def silence_machine(self, machine: Machine, duration_seconds: float) -> None:
+        """Stop, pause or partition `machine`. Most calls wait their turn, or none is replaced."""
+        cluster, now = self._cluster, self._cluster.scheduler.now
+        if not self._is_active or (now < self._silent_until and self._rng.random() < 0.95):
+            return
+        self._silent_until = now + duration_seconds
+        others = [other for other in cluster.machines if other is not machine]
+        match self._rng.choice(("power", "power", "pause", "partition", "one_way")):
+            case "power":
+                machine.lose_power()
+                self._controller.call_later(duration_seconds, machine.start)
+            case "pause":
+                for loop in machine.list_loops():
+                    loop.pause(duration_seconds, self._controller)
+            case "partition":
+                self.split([machine], others, duration_seconds)
+            case "one_way":  # it still reaches the metadata store
+                sides = [list_process_names([machine]), list_process_names(others)]
+                self.block(*self._rng.sample(sides, 2), duration_seconds)
 
     def interrupt_write(self, machine: Machine) -> None:
         machine.file_system.fault = Interrupted()

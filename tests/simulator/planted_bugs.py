@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from forkline.batch_sets import unite_batches
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Layout
-from forkline.metadata.model import Run
+from forkline.metadata.model import Node, Run
 from forkline.metadata.registry import Registry
 from forkline.reduce.local_storage import LocalStorage
 from forkline.replication import quorum_reader
@@ -37,7 +37,9 @@ from forkline.replication.witness.witness_store import ClockReading, WitnessStor
 from forkline.service import lifecycle, run_listing, submissions
 from forkline.service.background import replica_node
 from forkline.service.background.maintenance import Maintenance
+from forkline.service.background.node_replacer import NodeReplacer
 from forkline.service.background.retention import Retention
+from forkline.service.replacement_plan import ClusterSurvey, ReplacementStep
 from forkline.service.request_guard import RunRequestGuard
 from forkline.service.run_service import RunService
 from forkline.service.scaling.run_mover import RunMover
@@ -748,3 +750,19 @@ def commit_independent_batches() -> Patch:
 @register_bug
 def select_staged_batches() -> Patch:
     return mock.patch.object(quorum_reader, "omit_unfinished_transactions", lambda batches: batches)
+
+
+@register_bug
+@contextmanager
+def remove_silent_node_without_drain() -> Iterator[None]:
+    plan_drain = ClusterSurvey._plan_drain
+
+    def plan_removal(survey: ClusterSurvey, node: Node) -> ReplacementStep:
+        step = plan_drain(survey, node)
+        return step._replace(membership=step.membership and "removed")
+
+    with (
+        mock.patch.object(ClusterSurvey, "_plan_drain", plan_removal),
+        mock.patch.object(NodeReplacer, "_require_no_active_run", do_nothing),
+    ):
+        yield

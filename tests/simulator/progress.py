@@ -267,6 +267,9 @@ def find_unfinished_work(cluster: Cluster, *, allow_damage: bool = False) -> str
     for prefix in (ACTIVE_PREFIX, NOTIFICATIONS_PREFIX):
         if entries := cluster.metadata.list_prefix(prefix).entries:
             return f"the metadata store holds {entries[0].key}"
+    for node in _read_nodes(cluster).values():
+        if node.is_replaced and node.name in cluster.nodes:
+            return f"{node.name} was replaced and has not rejoined"
     streams = list_streams(cluster)
     members = list_nodes(cluster, "member")
     replica_count = min(cluster.options.replication_factor, len(members))

@@ -209,12 +209,26 @@ class FaultSchedule:
 
         self._workload.submit_records(client, writer).add_done_callback(damage_holders)
 
+    def silence_node(self, machine: Machine) -> None:
+        """Keep a node from answering, often for long enough that the others replace it."""
+        self._faults.silence_machine(machine, self._rng.uniform(0.2, 4))
+
+    def flap_node(self, machine: Machine) -> None:
+        """Let a node return and fall silent again, at about the times of its replacement."""
+        delay_seconds = 0.0
+        for _ in range(4):
+            duration_seconds = self._rng.uniform(0.1, 1.2)
+            self._call_later(delay_seconds, self._faults.silence_machine, machine, duration_seconds)
+            delay_seconds += duration_seconds + self._faults.draw_duration(0.5)
+
     def _choose_faults(self) -> list[Fault]:
         """Return composite and store faults, and set the budget for them before any damage."""
         rng, budget = self._rng, self._faults.budget
         faults = rng.sample(self._list_composite_faults(), rng.choice((1, 1, 2, 3)))
         if budget.allows_majority:
             faults.append(rng.choice(self._list_majority_faults()))
+        if self._cluster.has_early_replacements():
+            faults.append(rng.choice((self.silence_node, self.flap_node)))
         budget.is_cumulative = rng.random() < 0.35
         if budget.is_cumulative:
             weights = self.store_faults.get_fault_weights()
@@ -225,7 +239,7 @@ class FaultSchedule:
         budget, store_faults = self._faults.budget, self.store_faults
         weights, majority_faults = store_faults.get_fault_weights(), self._list_majority_faults()
         faults = (*self._list_single_faults(), *self._list_composite_faults(), *weights)
-        faults += (self.delete_behind_partition,)
+        faults += (self.delete_behind_partition, self.silence_node, self.flap_node)
         fault = {fault.__name__: fault for fault in (*faults, *majority_faults)}[name]
         budget.is_cumulative = fault in weights
         budget.allows_majority |= fault in majority_faults

@@ -77,6 +77,7 @@ PRODUCTION_DELAY_PROBABILITY = 0.15
 RETIREMENT_PROBABILITY = 0.06
 ROLLING_REPLACEMENT_PROBABILITY = 0.08
 UNCHECKED_REMOVAL_PROBABILITY = 0.3  # 0.2.0 removed a run's majority without a refusal
+EARLY_REPLACEMENT_PROBABILITY = 0.3  # nodes replace each other after a few missed pings
 MAX_SEED_SECONDS = 1000.0
 # The weight of each node count and replication factor.
 CLUSTER_SHAPES = {(3, 3): 15, (4, 3): 4, (5, 3): 3, (5, 5): 7, (6, 3): 2, (6, 5): 3}
@@ -118,6 +119,11 @@ def run_seed(
     if rng.random() < UNCHECKED_REMOVAL_PROBABILITY:
         constants[cluster_service, "_require_remaining_majorities"] = lambda *_: None
         options = replace(options, has_unchecked_removals=True)
+    options = replace(options, zone_count=rng.choice((0, 0, 2, 3)))
+    if fault_name in ("silence_node", "flap_node") or (
+        not is_only_fault and rng.random() < EARLY_REPLACEMENT_PROBABILITY
+    ):
+        options = replace(options, replace_after_seconds=rng.choice((0.1, 0.2, 0.5)))
     try:
         with _patch_constants(constants):
             scenario = functools.partial(_run_random_scenario, fault_name, is_only_fault)
@@ -169,7 +175,8 @@ async def _run_random_scenario(
 ) -> None:
     cluster.controller.call_later(MAX_SEED_SECONDS, require, False, "the seed does not end")
     cluster.network.latency_seconds = cluster.rng.choice((0.001, 0.001, 0.004, 0.015))
-    workload = Workload(cluster, cluster.rng.uniform(0.6, 2.2))
+    max_seconds = 5 if cluster.has_early_replacements() else 2.2
+    workload = Workload(cluster, cluster.rng.uniform(0.6, max_seconds))
     faults = FaultInjector(cluster, workload)
     schedule = FaultSchedule(cluster, workload, faults)
     injection = cluster.start_task(schedule.run(fault_name, is_only_fault=is_only_fault))

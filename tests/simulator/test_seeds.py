@@ -62,6 +62,14 @@ def test_promises_hold_and_work_finishes(first_seed):
     assert [event for event in EXPECTED_EVENTS if not event_counts[event]] == []
 
 
+@pytest.mark.parametrize("fault_name", ["silence_node", "flap_node"])
+def test_promises_hold_while_nodes_are_replaced(fault_name):
+    event_counts = Counter()
+    for seed in range(15):
+        event_counts += run_seed(seed, fault_name, 4, is_only_fault=True).event_counts
+    assert event_counts["drained_automatically"] == event_counts["rejoined"] > 0
+
+
 @pytest.mark.parametrize("name", SEARCHED_BUGS)
 def test_planted_bug_is_found(name):
     """The search starts from scratch, because any change to the code changes every trace."""

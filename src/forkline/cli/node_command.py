@@ -183,6 +183,12 @@ def run_node_command(
             MIN_DURATION_SECONDS,
         ),
     ] = None,
+    replace_after_seconds: Annotated[
+        float,
+        declare_limit_option(
+            "replace-after-seconds", "Replace a node that is silent for this long. 0: never.", 0
+        ),
+    ] = DEFAULTS.replace_after_seconds,
     request_timeout_seconds: Annotated[
         float,
         declare_limit_option(
@@ -258,6 +264,7 @@ def run_node_command(
         max_connections=max_connections,
         max_refusal_ratio=max_refusal_ratio,
         retention_seconds=retention_seconds,
+        replace_after_seconds=replace_after_seconds,
         auto_init=configuration.is_loopback_host(host) if auto_init is None else auto_init,
         recover_metadata=recover_metadata,
         allow_missing_nodes=allow_missing_nodes,

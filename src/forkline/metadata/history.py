@@ -131,6 +131,7 @@ def merge_nodes(stored: Node | None, witnessed: Node) -> Node:
         damaged_before_epoch=0 if is_repaired else max(n.damaged_before_epoch for n in starts),
         is_repaired=is_repaired,
         membership=member.membership,
+        is_replaced=member.is_replaced,
         membership_version=member.membership_version,
         removal_id=member.removal_id,
         shutdown_marker=None,

@@ -84,7 +84,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     protocol_version: int = 1  # the `WIRE_VERSION` of its processes
     # A removed node keeps its entry, so that its name can never repeat an epoch.
     membership: Literal["member", "draining", "removed"] = "member"
-    membership_version: int = 0  # `Registry` increases it at every change of `membership`
+    is_replaced: bool = False  # drained or removed for its silence, which its next start undoes
+    membership_version: int = 0  # `Registry` increases it at every change of those two fields
     removal_id: bytes = b""  # random; tells a removal from its repetition on a restored store
     member_since: float = 0.0  # Unix time; it takes a share of the streams that are older
     shutdown_marker: ShutdownMarker | None = None

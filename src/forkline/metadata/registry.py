@@ -476,14 +476,16 @@ class Registry:
         """Store `run`. Its new streams get the epochs that their nodes have at the commit.
 
         Raises:
-            UnavailableError: one of those nodes has been removed.
+            UnavailableError: one of those nodes has been removed or replaced.
         """
         new_streams = run.streams[len(previous.streams) if previous else 0 :]
         names = sorted({name for stream in new_streams for name in stream.replicas})
         entries = {name: self._node_entries.get(name, (None, 0)) for name in names}
         while True:
             nodes = {name: node for name, (node, _) in entries.items() if node}
-            removed_names = [name for name in nodes if nodes[name].membership == "removed"]
+            removed_names = [
+                n.name for n in nodes.values() if n.membership == "removed" or n.is_replaced
+            ]
             if not removed_names:
                 revisions = {NODES_PREFIX + name: entries[name][1] for name in names}
                 value = _update_epochs(run, new_streams, nodes)
@@ -491,7 +493,7 @@ class Registry:
                     return stored
             current = {name: await self.read_node(name) for name in names}
             if current == entries and removed_names:
-                raise UnavailableError(f"node {removed_names[0]!r} has just been removed")
+                raise UnavailableError(f"node {removed_names[0]!r} has just left the cluster")
             if current == entries:
                 return None
             entries = current
@@ -567,7 +569,7 @@ def set_membership_version(node: Node, previous: Node | None) -> Node:
     """Return `node` with the `membership_version` that follows `previous`."""
     if previous is None:
         return node
-    has_changed = node.membership != previous.membership
+    has_changed = (node.membership, node.is_replaced) != (previous.membership, previous.is_replaced)
     return replace(node, membership_version=previous.membership_version + has_changed)
 
 

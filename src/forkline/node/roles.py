@@ -99,8 +99,11 @@ def _run_role(
     except (IdentityError, WitnessFormatError) as error:
         raise ConfigurationError(str(error)) from error
     except ExceptionGroup as group:
-        if group.subgroup(NodeRestartError):
-            raise NodeRestartError("the metadata store was recovered or replaced") from group
+        cause: Exception | None = group.subgroup(NodeRestartError)
+        while isinstance(cause, ExceptionGroup):
+            cause = cause.exceptions[0]
+        if cause:
+            raise cause from None
         raise
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import logging
-import zlib
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
@@ -16,7 +15,12 @@ from forkline.metadata.model import Run, Stream
 from forkline.records.formats.archive_description import ArchiveDescription
 from forkline.records.formats.archive_format import HEADER_WITHOUT_DESCRIPTION
 from forkline.replication.archive_backoff import ArchiveBackoff
-from forkline.replication.archive_placement import Membership, get_membership, plan_next_replicas
+from forkline.replication.archive_placement import (
+    Membership,
+    get_membership,
+    get_replica_rank,
+    plan_next_replicas,
+)
 from forkline.replication.lost_streams import is_stream_lost, set_missing
 from forkline.replication.quorum import Quorums
 from forkline.replication.quorum_reader import select_final
@@ -57,12 +61,6 @@ MAX_DEFERRAL_SECONDS = 120.0
 MAX_BLOCKER_COUNT = 1000  # beyond this, the status only counts sealed runs that lack an archive
 
 logger = logging.getLogger(__name__)
-
-
-def get_replica_rank(stream: Stream, node_name: str) -> int:
-    """Order a stream's replicas for a job that one of them suffices for. The first gets 0."""
-    shift = zlib.crc32(stream.stream_id.encode())
-    return (stream.replicas.index(node_name) + shift) % len(stream.replicas)
 
 
 class ArchiveManager:
@@ -325,7 +323,7 @@ class ArchiveManager:
         return (
             stream.state == "closed"
             and not self.is_urgent
-            and get_replica_rank(stream, self._replica.name) > 0
+            and get_replica_rank(self._context, stream) > 0
             and self._measure_wait_seconds(stream) < PASSIVE_FRACTION * BUILD_TAKEOVER_SECONDS
         )
 
@@ -377,7 +375,7 @@ class ArchiveManager:
         # No peer has the archive before the first attempt of the replica that has the first rank.
         is_first = (
             stream.state == "closed"
-            and get_replica_rank(stream, self._replica.name) == 0
+            and get_replica_rank(self._context, stream) == 0
             and stream.stream_id not in self._attempted_ids
         )
         if is_first:
@@ -449,7 +447,7 @@ class ArchiveManager:
         if stream.manifest is None:
             stream = self._guess_manifest(stream)
         await self._replica.pull_batches(stream, stream.manifest or {}, ())
-        rank = get_replica_rank(stream, self._replica.name)
+        rank = get_replica_rank(self._context, stream)
         if rank and self._measure_wait_seconds(stream) < BUILD_TAKEOVER_SECONDS * rank:
             raise UnavailableError(f"another replica is archiving {stream.stream_id!r}")
         async with self._acquire_slot(self._build_slots, stream):

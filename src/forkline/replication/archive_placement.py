@@ -7,6 +7,7 @@ So does a node in a further zone, if two of the copies share one.
 A roster instead follows its run's primary stream, because every result needs both.
 """
 
+import zlib
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -43,6 +44,17 @@ class Membership(NamedTuple):
 def get_membership(context: NodeContext) -> Membership:
     nodes = context.directory.nodes
     return Membership(nodes, get_replication_factor(context.settings, nodes.values()))
+
+
+def get_replica_rank(context: NodeContext, stream: Stream) -> int:
+    """Return this node's turn, from 0, at a job for which one of the stream's replicas suffices.
+
+    Draining and removed nodes come last, because they may be dead.
+    """
+    start = -zlib.crc32(stream.stream_id.encode()) % len(stream.replicas)
+    names = stream.replicas[start:] + stream.replicas[:start]
+    members = Membership(context.directory.nodes, len(names)).list_members(names)
+    return list(dict.fromkeys(members + names)).index(context.settings.name)
 
 
 def plan_next_replicas(run: Run, stream: Stream, membership: Membership) -> tuple[str, ...]:

@@ -9,11 +9,12 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from itertools import accumulate
+from typing import get_args
 
 from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 
-from forkline.schema import ClusterStatus
+from forkline.schema import ClusterStatus, ReplacementState
 from forkline.server.http.http_context import HttpRequest
 from forkline.server.routing import UNMATCHED_ROUTE_NAME
 from forkline.server.shared_counters import SharedCounters
@@ -163,6 +164,14 @@ def _collect_cluster(node_name: str, cluster: ClusterStatus | None) -> Iterator[
         for state in _NODE_STATES:
             states.add_metric([state], sum(node.state == state for node in nodes))
         yield states
+        replacements = GaugeMetricFamily(
+            "forkline_cluster_replacements",
+            "Silent nodes by the state of their replacement.",
+            labels=["state"],
+        )
+        for state in get_args(ReplacementState):
+            replacements.add_metric([state], sum(r.state == state for r in cluster.replacements))
+        yield replacements
         yield GaugeMetricFamily(
             "forkline_cluster_under_replicated_runs",
             "Runs with fewer copies on answering members than the replication factor.",

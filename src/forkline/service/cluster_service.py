@@ -43,11 +43,17 @@ from forkline.replication.witness.run_counts import UnderReplicatedCounts
 from forkline.replication.witness.store_witness import RECOVERY_HINT
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
-from forkline.schema import ClusterStatus, NodeStatus, ReplicaStatus
+from forkline.schema import ClusterStatus, NodeReplacement, NodeStatus, ReplicaStatus
 from forkline.service.cluster_identity import (
     format_cluster_id,
     initialize_cluster,
     set_restored_copy,
+)
+from forkline.service.replacement_plan import (
+    ClusterSurvey,
+    ReportSilence,
+    SilenceReport,
+    describe_removal,
 )
 from forkline.service.request_guard import REQUEST_WITHOUT_ID, ChangeRequest, ClusterRequestGuard
 from forkline.service.request_ids import issue_cluster_request_id
@@ -88,6 +94,24 @@ async def collect_blockers(
     return await broadcast(context, node_names, ListBlockers(), dict[str, Blocker])
 
 
+async def collect_statuses(context: NodeContext) -> dict[str, ReplicaStatus]:
+    """Return the status of each node that is not removed and answers promptly."""
+    removed_names = tuple(sorted(context.directory.list_removed_names()))
+    names = sorted(context.directory.nodes.keys() - removed_names)
+    request = GetStatus(removed_names, get_membership(context).compute_key())
+    return await broadcast(context, names, request, ReplicaStatus)
+
+
+async def survey_cluster(
+    context: NodeContext, layout: Layout, statuses: dict[str, ReplicaStatus]
+) -> ClusterSurvey:
+    """Ask the nodes in `statuses` which of their peers are silent."""
+    nodes = [node for _, node in sorted(context.directory.nodes.items())]
+    names = [n.name for n in nodes if n.name in statuses and n.membership != "removed"]
+    reports = await broadcast(context, names, ReportSilence(), SilenceReport)
+    return ClusterSurvey(context.settings, nodes, layout, statuses, reports)
+
+
 class ClusterService:
     """The cluster operations of the HTTP API: status, readiness, draining, removal and scrubs.
 
@@ -125,7 +149,7 @@ class ClusterService:
         nodes = self._list_nodes()
         membership = get_membership(self._context)
         replicas, under_replicated_count = await self._count_live_copies(
-            await self._collect_statuses()
+            await collect_statuses(self._context)
         )
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
@@ -157,13 +181,17 @@ class ClusterService:
                 for name, replica in replicas.items()
                 if replica.is_stale or not replica.is_caught_up
             )
+        replacements = (
+            await self._list_replacements(layout, replicas) if is_metadata_available else []
+        )
         is_ready = all(status.state == "ready" for status in statuses)
         return ClusterStatus(
             nodes=statuses,
             cluster_id=format_cluster_id(self._context.cluster_id),
             is_restored_copy=is_restored_copy,
             problems=[UNINITIALIZED_MESSAGE] if is_uninitialized and not refusals else problems,
-            warnings=warnings,
+            warnings=warnings + [replacement.message for replacement in replacements],
+            replacements=replacements,
             metadata_used_bytes=usage.used_bytes if usage else None,
             metadata_quota_bytes=usage.quota_bytes if usage else None,
             under_replicated_run_count=under_replicated_count,
@@ -271,15 +299,21 @@ class ClusterService:
             if context.settings.name in context.directory.list_removed_names():  # it may rejoin
                 await asyncio.wait_for(context.directory.refresh(), STATUS_TIMEOUT_SECONDS)
         if context.settings.name in context.directory.list_removed_names():
+            if context.directory.nodes[context.settings.name].is_replaced:
+                raise UnavailableError("the node was replaced, and rejoins once its peers reach it")
             raise UnavailableError("the node was removed; stop it, or restart it to rejoin")
         member_names = [node.name for node in self._list_nodes() if node.membership == "member"]
         await context.liveness.require_contact(member_names)
 
-    async def _collect_statuses(self) -> dict[str, ReplicaStatus]:
-        context, names = self._context, [node.name for node in self._list_nodes()]
-        removed_names = tuple(sorted(context.directory.list_removed_names()))
-        request = GetStatus(removed_names, get_membership(context).compute_key())
-        return await broadcast(context, names, request, ReplicaStatus)
+    async def _list_replacements(
+        self, layout: Layout, replicas: dict[str, ReplicaStatus]
+    ) -> list[NodeReplacement]:
+        context, steps = self._context, []
+        if context.settings.replace_after_seconds and len(replicas) < len(self._list_nodes()):
+            steps = (await survey_cluster(context, layout, replicas)).plan_steps()
+        nodes = map(context.directory.nodes.__getitem__, context.directory.list_removed_names())
+        removals = [describe_removal(node) for node in nodes if node.is_replaced]
+        return [step.replacement for step in steps] + removals
 
     async def _count_live_copies(
         self, replicas: dict[str, ReplicaStatus]
@@ -316,7 +350,7 @@ class ClusterService:
             async with asyncio.timeout(ADOPTION_TIMEOUT_SECONDS):
                 await self._context.directory.refresh()
                 while not all(
-                    r.has_checked_archives for r in (await self._collect_statuses()).values()
+                    r.has_checked_archives for r in (await collect_statuses(self._context)).values()
                 ):
                     await asyncio.sleep(ADOPTION_POLL_SECONDS)
 
@@ -354,12 +388,6 @@ class ClusterService:
         nodes = sorted(self._context.directory.nodes.items())
         return [node for _, node in nodes if node.membership != "removed"]
 
-    async def _get_node(self, name: str) -> Node:
-        node = (await self._context.directory.refresh()).get(name)
-        if node is None or node.membership == "removed":
-            raise NotFoundError(f"the cluster has no node {name!r}")
-        return node
-
     async def _change_membership(
         self, name: str, membership: Membership, request: ChangeRequest
     ) -> None:
@@ -370,7 +398,9 @@ class ClusterService:
                 return
             if membership == "removed":
                 await self._context.registry.exclude_registration(name)
-            await self._get_node(name)
+            node = (await self._context.directory.refresh()).get(name)
+            if node is None or not _may_change(node, membership):
+                raise NotFoundError(f"the cluster has no node {name!r}")
             if membership == "removed":
                 await self._require_stopped(name)
             await self._set_membership(name, membership, guard)
@@ -393,7 +423,7 @@ class ClusterService:
         def change_membership(nodes: dict[str, Node]) -> Node:
             if name not in nodes:
                 raise UnavailableError(f"the metadata store has lost node {name!r}")
-            if nodes[name].membership == "removed":  # since the caller's check
+            if not _may_change(nodes[name], membership):  # removed since the caller's check
                 return nodes[name]
             others = [n for n in nodes.values() if n.name != name and n.membership == "member"]
             replication_factor = get_replication_factor(self._context.settings, others)
@@ -408,7 +438,9 @@ class ClusterService:
                 raise UnavailableError(f"another node was removed during the removal of {name!r}")
             _require_remaining_majorities(name, active_runs, nodes)
             removal_id = self._context.rng.randbytes(8) if membership == "removed" else b""
-            node = replace(nodes[name], membership=membership, removal_id=removal_id)
+            node = replace(
+                nodes[name], membership=membership, removal_id=removal_id, is_replaced=False
+            )
             has_joined = (nodes[name].membership, membership) == ("draining", "member")
             return replace(node, member_since=self._context.get_unix_time()) if has_joined else node
 
@@ -433,6 +465,11 @@ class ClusterService:
             is_draining=node.membership == "draining",
             replica=replica,
         )
+
+
+def _may_change(node: Node, membership: Membership) -> bool:
+    """An operator's removal of a replaced node keeps its running processes from rejoining."""
+    return node.membership != "removed" or (node.is_replaced and membership == "removed")
 
 
 def _require_remaining_majorities(name: str, runs: list[Run], nodes: dict[str, Node]) -> None:

@@ -172,14 +172,14 @@ class _Start:
             positions=list(self._log.positions.values()),
             last_segment_number=max(self._log.positions, default=0),
         )
-        has_joined = not previous.epoch or previous.membership == "removed"
+        has_joined = not previous.epoch or previous.membership == "removed" or previous.is_replaced
         node = replace(
             self._node,
             epoch=checkpoint.epoch,
             member_since=self._context.get_unix_time() if has_joined else previous.member_since,
             damaged_before_epoch=_find_first_continuous_epoch(history),
             lost_vote_epoch=lost_vote_epoch,
-            membership="draining" if previous.membership == "draining" else "member",
+            membership="member" if has_joined else previous.membership,
         )
         node = set_membership_version(node, previous)
         conditions = {

@@ -63,6 +63,11 @@ class RunCounts:
             for names in groups
         )
 
+    def list_replica_names(self) -> list[str] | None:
+        """Return the nodes of this node's runs, or None until the scan has ended."""
+        names = {name for groups in self._counts for group in groups for name in group}
+        return sorted(names) if self.cursor is None else None
+
     def _add_count(self, run: Run, increment: int) -> None:
         groups = frozenset(tuple(sorted(s.replicas)) for s in run.streams if not s.is_abandoned)
         if not run.is_deleted and any(self._node_name in names for names in groups):

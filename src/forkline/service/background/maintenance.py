@@ -10,8 +10,7 @@ from msgspec.structs import replace
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunIncompleteError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
-from forkline.replication.archive_manager import get_replica_rank
-from forkline.replication.archive_placement import get_membership
+from forkline.replication.archive_placement import get_membership, get_replica_rank
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import Blocker
@@ -86,7 +85,7 @@ class Maintenance:
             self._watch_run(run)
             due_since[stream.stream_id] = self._due_since.get(stream.stream_id, now)
             # Whoever fenced the stream has the first rank.
-            rank = get_replica_rank(stream, self._replica.name) + (stream.state == "fenced")
+            rank = get_replica_rank(self._context, stream) + (stream.state == "fenced")
             if now - due_since[stream.stream_id] >= rank * TAKEOVER_SECONDS:
                 job = self._finish_seal if run.state == "sealing" else self._close_stream
                 self._jobs.start(stream.stream_id, functools.partial(job, run, stream))

@@ -30,6 +30,7 @@ from forkline.replication.witness.witness_service import WitnessService
 from forkline.rpc.node_updates import NodeUpdateService
 from forkline.rpc.transport import Handlers
 from forkline.service.background.maintenance import Maintenance
+from forkline.service.background.node_replacer import NodeReplacer
 from forkline.service.background.retention import Retention
 from forkline.service.background.run_monitor import RunMonitor
 from forkline.service.lifecycle import Lifecycle
@@ -154,12 +155,14 @@ async def _serve_and_maintain(
         updates = NodeUpdateService(
             replica.context.directory, replica.context.transport, replica.name, replica.epoch
         )
-        parts = (replica, reconciler, retention, handoffs, updates, *meters, *services)
+        replacer = NodeReplacer(replica.context, witness)
+        parts = (replica, reconciler, retention, replacer, handoffs, updates, *meters, *services)
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
             group.create_task(updates.announce_start())
             group.create_task(witness.run())
             group.create_task(handoffs.run())
             group.create_task(retention.run())
+            group.create_task(replacer.run())
             group.create_task(monitor.run())
             group.create_task(Balancer(lifecycle, Jobs(group)).run())
             group.create_task(Maintenance(lifecycle, replica, reconciler.poller, Jobs(group)).run())
