@@ -154,9 +154,15 @@ def test_log_of_a_provably_old_disk_stays_damaged_after_a_recovery(has_missed_ep
         restore_and_catch_up(script, image)
         intact_volume = b.file_system.export_volume()
         files = {k: v for k, v in intact_volume.files.items() if not k.startswith("log/")}
-        reboot_with_volume(a, volume)
+        a.lose_power()
         reboot_with_volume(b, intact_volume._replace(files=files))
         bring_online([c])
+        # On a store that no node has refused, the old device could claim its missed epoch again.
+        # Nothing would then prove it old, which the fault model excludes for a damaged majority.
+        await progress.wait_until_resolved(
+            lambda: "no refusal" if has_missed_epoch and cluster.metadata.is_in_order() else None
+        )
+        reboot_with_volume(a, volume)
         require(await recover_store(cluster), "the recovery failed")
         for _ in range(2):
             await asyncio.sleep(1)
