@@ -31,7 +31,7 @@ if TYPE_CHECKING:
     from forkline.client import AsyncClient, Client
     from forkline.gates.gate_schema import GateReport
     from forkline.importers import read_records
-    from forkline.pooling.comparison import compare, evaluate_gate
+    from forkline.pooling.comparison import compare, evaluate_gate, evaluate_policy
     from forkline.pooling.partial import Partial
     from forkline.pooling.planning import plan
     from forkline.pooling.pool import explain, pool
@@ -70,6 +70,7 @@ __all__ = [
     "UnreachableError",
     "compare",
     "evaluate_gate",
+    "evaluate_policy",
     "explain",
     "plan",
     "pool",
@@ -89,6 +90,7 @@ _MODULES_BY_NAME = {
     "RunInfo": "schema",
     "compare": "pooling.comparison",
     "evaluate_gate": "pooling.comparison",
+    "evaluate_policy": "pooling.comparison",
     "explain": "pooling.pool",
     "plan": "pooling.planning",
     "pool": "pooling.pool",

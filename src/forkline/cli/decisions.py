@@ -13,6 +13,7 @@ from forkline.cli.options import (
     ImportSelection,
     JsonFlag,
     MethodSelection,
+    SideSelection,
     Where,
     check_finite,
 )
@@ -32,6 +33,9 @@ EXIT_CODES = {
 }
 SOURCE_HELP = "A sealed run, a file, or a directory of logs."
 
+MarkdownFlag = Annotated[
+    bool, typer.Option("--markdown", help="Print Markdown for a pull request.")
+]
 AtLeast = Annotated[
     float | None, typer.Option(callback=check_finite, help="Required minimum of the lower bound.")
 ]
@@ -47,6 +51,13 @@ class GateSelection:
     at_least: AtLeast = None
     at_most: AtMost = None
     where: Where = None
+    pass_at_k: Annotated[
+        int | None,
+        typer.Option(metavar="K", help="Gate on the chance that any of K attempts passes."),
+    ] = None
+    pass_hat_k: Annotated[
+        int | None, typer.Option(metavar="K", help="Gate on the chance that all K attempts pass.")
+    ] = None
     distribution_free: Annotated[
         bool,
         typer.Option(
@@ -115,9 +126,7 @@ class GateSelection:
         ),
     ] = None
     as_json: JsonFlag = False
-    as_markdown: Annotated[
-        bool, typer.Option("--markdown", help="Print Markdown for a pull request.")
-    ] = False
+    as_markdown: MarkdownFlag = False
 
     def build_gate(
         self, selection: ImportSelection, *, needs_bound: bool, allow_different_tests: bool = False
@@ -208,6 +217,7 @@ def compare_runs(
     name_a: Annotated[str, typer.Argument(metavar="A", help=SOURCE_HELP)],
     name_b: Annotated[str, typer.Argument(metavar="B", help="The same, for the baseline.")],
     options: GateSelection,
+    side_selection: SideSelection,
     method: MethodSelection,
     selection: ImportSelection,
     connection: ConnectionOptions,
@@ -234,8 +244,9 @@ def compare_runs(
         selection, needs_bound=False, allow_different_tests=allow_different_tests
     )
     given, sides = method.build_arguments(options.where), [[name_a], [name_b]]
+    selectors = side_selection.parse_selectors()
     with open_sources(
-        sides, connection, selection, given, options.allow_incomplete, roster
+        sides, connection, selection, given, options.allow_incomplete, roster, selectors
     ) as sources:
         report = options.evaluate_sources(sources, given, gate)
     assert report.comparison

@@ -18,12 +18,17 @@ def build_gate_fields(report: GateReport) -> dict[str, Any]:
     return comparison | (fields if report.decision else {})
 
 
+def describe_bounds(report: GateReport) -> str:
+    """Return a phrase such as "at least 0.5"."""
+    bounds = {"at least": report.at_least, "at most": report.at_most}
+    return " and ".join(f"{name} {value!r}" for name, value in bounds.items() if value is not None)
+
+
 def describe_decision(report: GateReport, subject: str) -> str:
     """Return the decision about `subject` as a sentence."""
     assert report.decision
-    bounds = {"at least": report.at_least, "at most": report.at_most}
-    required = [f"{name} {value!r}" for name, value in bounds.items() if value is not None]
-    return f"{subject} {_VERBS[report.decision]} {' and '.join(required)}"
+    subject = f"{report.notes[0]} of {subject}" if report.pass_rate else subject
+    return f"{subject} {_VERBS[report.decision]} {describe_bounds(report)}"
 
 
 def explain_decision(report: GateReport, names: Sequence[str]) -> list[str]:
@@ -36,10 +41,12 @@ def explain_decision(report: GateReport, names: Sequence[str]) -> list[str]:
     assert document
     assert document.interval
     assert interval
-    assert missing
     sign, sentences = "+" if report.comparison else "", []
     numbers = NumberFormat(report.sequential_interval or document.interval)
     bounds = numbers.format_interval(interval, sign)
+    if report.pass_rate:
+        return [f"{report.notes[0]} is {numbers.format_value(report.estimate, sign)} ({bounds})."]
+    assert missing
     if report.sequential_interval:
         progress = " and ".join(
             f"{item.expected_workers - item.missing_worker_count:,} of {item.expected_workers:,}"

@@ -282,6 +282,26 @@ def format_method_options(arguments: dict[str, Any]) -> list[str]:
     return options
 
 
+@dataclasses.dataclass(frozen=True)
+class SideSelection:
+    """Which model or run of a table each side of a comparison is."""
+
+    where_a: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="COLUMN=VALUE", help="Select the model or run of table A. Repeatable."
+        ),
+    ] = None
+    where_b: Annotated[
+        list[str] | None, typer.Option(metavar="COLUMN=VALUE", help="The same for B.")
+    ] = None
+
+    def parse_selectors(self) -> dict[int, dict[str, str]]:
+        """Return the conditions of each side that has any, by its index."""
+        pairs = enumerate([("--where-a", self.where_a), ("--where-b", self.where_b)])
+        return {side: parse_assignments(option, texts) for side, (option, texts) in pairs if texts}
+
+
 class IdentityOption(StrEnum):
     CONTENT = "content"
     NAME = "name"

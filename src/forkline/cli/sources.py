@@ -7,7 +7,7 @@ import gc
 import io
 import re
 import resource
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain, islice
 from pathlib import Path
 from typing import Any
@@ -147,6 +147,22 @@ class FileSource:
 
     def __exit__(self, *_: object) -> None:
         self.files.__exit__()
+
+    def check_selector(self, selector: Mapping[str, str]) -> None:
+        """Refuse a condition of the import that is a slice; the files keep the other tests."""
+        for name, value in selector.items():
+            logs, has_models = (
+                self.files.logs,
+                self.files.kinds <= {"table", "agent harness result"},
+            )
+            values = {
+                log.tags.get(key, {}).get(name) for log in logs for key in log.selected_scores
+            }
+            if not has_models or len(values) > 1 or values == {None}:
+                raise InvalidRequestError(
+                    f"--where {name}={value} selects no model or run of a table; for a slice of "
+                    "the tests, pass that option to `check` or `compare`"
+                )
 
     def set_roster(self, given: Roster | None) -> None:
         """Use the roster of `--roster`, or else the one that accompanies an export."""
@@ -498,9 +514,11 @@ def open_sources(
     arguments: dict[str, Any],
     allow_incomplete: bool,
     roster_path: Path | None = None,
+    selectors: Mapping[int, Mapping[str, str]] | None = None,
 ) -> Iterator[list[Source]]:
     """Yield a source for each of `sides`: one run ID, or files.
 
+    `selectors` has the conditions that choose a model or run of a side's files, by its index.
     The cluster is contacted only if a name may be a run ID. Logs are read with the metric and
     clusters of a run on the other side. Leaving the block checks what the records that it has read
     say about their scores, so print a decision only after it.
@@ -518,13 +536,15 @@ def open_sources(
         options = selection.build_options(arguments, allow_incomplete, run_arguments)
         for item in runs.values():
             options = apply_run_labels(options, item.run.labels)
-        files = {
-            index: stack.enter_context(
-                FileSource(names, options, allow_unused_options=True, is_gated=True)
-            )
-            for index, names in enumerate(sides)
-            if index not in runs
-        }
+        files, selectors = {}, dict(selectors or {})
+        for index in sorted(set(range(len(sides))) - runs.keys()):
+            selector = selectors.pop(index, {})
+            own = dataclasses.replace(options, where={**options.where, **selector})
+            source = FileSource(sides[index], own, allow_unused_options=True, is_gated=True)
+            files[index] = stack.enter_context(source)
+            source.check_selector(selector)
+        for selector in selectors.values():
+            raise InvalidRequestError(f"{dict(selector)} selects rows of a side that is no table")
         if roster_path and not files:
             raise InvalidRequestError(
                 f"--roster applies only to files, got {str(roster_path)!r} for runs, which have "

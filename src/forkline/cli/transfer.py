@@ -108,7 +108,7 @@ def submit_files(
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
         _check_worker_id(source, worker_id, run)
-        _check_selection(source, options)
+        source.check_selector(options.where)
         if is_existing_run:
             _adapt_to_run(source, run, given, arguments, options)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
@@ -163,18 +163,6 @@ def _check_worker_id(source: "FileSource", worker_id: str | None, run: "RunInfo 
         print_diagnostic("the run counts its workers; pass --worker-id so that a rerun counts once")
     elif run and any(log.kind == "table" and not log.replicate_keys for log in logs):
         print_diagnostic("pass --worker-id if other submissions have tables of the same tests")
-
-
-def _check_selection(source: "FileSource", options: "ImportOptions") -> None:
-    """Refuse a `where` that is a slice, because the run would also get the tests outside it."""
-    for name, value in options.where.items():
-        logs = source.files.logs
-        values = {log.tags.get(key, {}).get(name) for log in logs for key in log.selected_scores}
-        if not source.files.kinds <= {"table", "agent harness result"} or len(values) > 1:
-            raise InvalidRequestError(
-                f"--where {name}={value} selects no model or run of a table; submit all tests, "
-                "and pass that option to `check` or `compare`"
-            )
 
 
 def _check_against_records(

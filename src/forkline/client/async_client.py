@@ -35,6 +35,13 @@ from forkline.errors import (
     RunDeletedError,
 )
 from forkline.gates.gate_schema import GateArguments, GateReport, split_gate_arguments
+from forkline.gates.policy import (
+    PolicyLike,
+    PolicyReport,
+    build_policy_report,
+    name_check_in_errors,
+    parse_policy,
+)
 from forkline.records import Record
 from forkline.records.roster_entries import RosterLike, pack_roster, unpack_roster
 from forkline.results import Comparison, Explanation, Result, SurveySummary
@@ -446,6 +453,17 @@ class AsyncClient:
         return await self._fetch_document(
             ApiRequest("GET", path, run_id=run_id, is_long=True), GateReport
         )
+
+    async def evaluate_policy(
+        self, policy: PolicyLike, run_id: str, baseline_run_id: str | None = None
+    ) -> PolicyReport:
+        """Call `evaluate_gate` for each check of `policy`, which is TOML text or a mapping."""
+        reports = {}
+        for check in parse_policy(policy):
+            with name_check_in_errors(check.name):
+                gate = self.evaluate_gate(run_id, baseline_run_id, **check.arguments)
+                reports[check.name] = await gate
+        return build_policy_report(reports)
 
     async def export_ndjson(
         self, run_id: str, *, late: bool = False, raw: bool = False, for_gate: bool = False

@@ -173,6 +173,7 @@ class Client:
     submit_batch = _wrap_method(AsyncClient.submit_batch)
     get_result = _wrap_method(AsyncClient.get_result)
     seal = _wrap_method(AsyncClient.seal)
+    evaluate_policy = _wrap_method(AsyncClient.evaluate_policy)
     evaluate_gate = _wrap_method(AsyncClient.evaluate_gate)
     get_survey = _wrap_method(AsyncClient.get_survey)
     count_late_records = _wrap_method(AsyncClient.count_late_records)

@@ -8,6 +8,7 @@ from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import Decision, GateOptions, GateReport, MissingSummary
 from forkline.gates.next_step import find_next_step
 from forkline.gates.refusals import check_bounds, check_evidence, check_pending_records
+from forkline.gates.repeated_attempts import compute_pass_rate
 from forkline.gates.verdicts import decide_verdicts
 from forkline.results import Comparison, Result
 
@@ -44,10 +45,16 @@ def evaluate_gate(evidence: GateEvidence, options: GateOptions) -> GateReport:
         return report
     check_evidence(evidence, options)
     gated = compute_gate_interval(evidence, options)
-    interval, present = gated.interval, gated.present_interval
+    rate = compute_pass_rate(evidence, options, gated) if options.attempt_count else None
+    interval, present = (rate or gated).interval, gated.present_interval
     check_bounds(evidence, options, interval)
     if (decision := options.decide_interval(interval)) != "inconclusive":
         check_pending_records(evidence, options)
+    if rate:
+        name = f"pass{'@' if options.pass_at_k else '^'}{options.attempt_count}"
+        return msgspec.structs.replace(
+            report, decision=decision, gate_interval=interval, pass_rate=rate, notes=[name]
+        )
     new_values_decision: Decision | None = None
     if document.new_values_interval:
         for_new_values = compute_gate_interval(evidence, options, "new_values_interval")

@@ -8,10 +8,11 @@ import msgspec
 
 from forkline.documents import convert_document
 from forkline.gates.completeness import Completeness
-from forkline.results import Comparison, Interval, Result
+from forkline.results import Comparison, Interval, Result, ScoreSummary
 
 Decision = Literal["pass", "fail", "inconclusive"]
 StepAction = Literal["declare", "wait", "rerun_missing", "add_tests", "add_branches"]
+_AttemptCount = Annotated[int, msgspec.Meta(ge=2, le=100)]
 _TestCount = Annotated[int, msgspec.Meta(ge=1, le=10**12)]
 
 
@@ -20,6 +21,8 @@ class GateOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
 
     at_least: float | None = None
     at_most: float | None = None
+    pass_at_k: _AttemptCount | None = None  # gate on that rate, and not on the mean
+    pass_hat_k: _AttemptCount | None = None
     distribution_free: bool = False
     expected_tests: _TestCount | None = None
     expected_worker_tests: _TestCount | None = None
@@ -40,6 +43,15 @@ class GateOptions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
                 raise ValueError(f"{name} must be finite, got {bound}")
         if self.minimum > self.maximum:
             raise ValueError(f"--at-least {self.at_least} exceeds --at-most {self.at_most}")
+        if sum(map(bool, (self.pass_at_k, self.pass_hat_k, self.distribution_free))) > 1:
+            raise ValueError("pass at most one of pass_at_k, pass_hat_k and distribution_free")
+        if self.attempt_count and not self.has_bound:
+            raise ValueError("pass_at_k and pass_hat_k need at_least or at_most")
+
+    @property
+    def attempt_count(self) -> int:
+        """The k of a gate on pass@k or pass^k, and otherwise 0."""
+        return self.pass_at_k or self.pass_hat_k or 0
 
     @property
     def has_bound(self) -> bool:
@@ -66,6 +78,8 @@ class GateArguments(TypedDict, total=False):
 
     at_least: float | None
     at_most: float | None
+    pass_at_k: int | None
+    pass_hat_k: int | None
     distribution_free: bool
     expected_tests: int | None
     expected_worker_tests: int | None
@@ -124,6 +138,7 @@ class GateReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     at_most: float | None
     completeness: list[Completeness]  # of each run
     gate_interval: Interval | None = None  # the interval of `decision`
+    pass_rate: ScoreSummary | None = None  # of a gate on pass@k or pass^k, or on their difference
     missing: MissingSummary | None = None
     # Of each run, if one has missing_score="random": the share of its scores that are missing.
     missing_shares: list[float] = []
@@ -133,3 +148,11 @@ class GateReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     notes: list[str] = []  # what else `gate_interval` allows for or assumes
     result: Result | None = None  # of a gate on one run
     comparison: Comparison | None = None  # of a gate on a difference
+
+    @property
+    def estimate(self) -> float:
+        """The score, the rate or the difference that `gate_interval` is for."""
+        item = self.pass_rate or self.result
+        estimate = item.estimate if item else self.comparison and self.comparison.difference
+        assert isinstance(estimate, float)
+        return estimate

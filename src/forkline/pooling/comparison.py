@@ -13,6 +13,7 @@ from forkline.gates.completeness import Completeness
 from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.exports import list_omitted_options
 from forkline.gates.gate_schema import GateArguments, GateOptions, GateReport, split_gate_arguments
+from forkline.gates.policy import PolicyLike, PolicyReport, evaluate_checks
 from forkline.gates.verdicts import decide_verdicts
 from forkline.pooling.index.pair_snapshot import PairSnapshot
 from forkline.pooling.methods import compute_comparison, needs_union
@@ -99,6 +100,22 @@ def evaluate_gate(
     runs = [records] if baseline_records is None else [records, baseline_records]
     evidence = _collect_evidence(runs, build_pooling_options(**method_arguments), gate, roster)
     return decision.evaluate_gate(evidence, gate)
+
+
+def evaluate_policy(
+    policy: PolicyLike,
+    records: Iterable[RecordLike],
+    baseline_records: Iterable[RecordLike] | None = None,
+    *,
+    roster: RosterLike | None = None,
+) -> PolicyReport:
+    """Call `evaluate_gate` for each check of `policy`, which is TOML text or a mapping.
+
+    Raises:
+        ForklineError: The policy is invalid, or as for `evaluate_gate`. It names the check.
+    """
+    runs = [list(encode_records(item)) for item in (records, baseline_records) if item is not None]
+    return evaluate_checks(policy, lambda x: evaluate_gate(*runs, roster=roster, **x.arguments))
 
 
 def _collect_evidence(

@@ -1,0 +1,74 @@
+"""The estimate of a gate on pass@k or pass^k."""
+
+import math
+
+from forkline.errors import InvalidRequestError, RunIncompleteError
+from forkline.gates.bounds import GateInterval
+from forkline.gates.evidence import GateEvidence
+from forkline.gates.gate_schema import GateOptions
+from forkline.gates.missing_parts import get_design
+from forkline.results import Comparison, Interval, ScoreSummary
+
+
+def _get_rate(evidence: GateEvidence, options: GateOptions, side: int) -> ScoreSummary:
+    name, result, k = evidence.inputs[side].name, evidence.results[side], options.attempt_count
+    rates = {rate.k: rate for rate in result.repeated_pass_rates}
+    if k not in rates:
+        raise InvalidRequestError(
+            f"k must be one of {list(rates)}, for which {name} has enough pass/fail attempts, "
+            f"got {k}"
+        )
+    rate = rates[k].pass_at_k if options.pass_at_k else rates[k].pass_hat_k
+    # The interval covers the tests that have k attempts only with their null scores.
+    null_count = result.missing_scores.count if result.missing_scores else 0
+    short_count = get_design(result).test_count - rate.test_count - null_count
+    if short_count > 0 and not options.allow_incomplete:
+        raise RunIncompleteError(
+            f"{short_count:,} tests of {name} have fewer than {k} attempts; pass "
+            "--allow-incomplete to omit them"
+        )
+    return rate
+
+
+def compute_pass_rate(
+    evidence: GateEvidence, options: GateOptions, gated: GateInterval
+) -> ScoreSummary:
+    """Return one run's rate, or the difference of two. `gated` is the interval of their mean.
+
+    Raises:
+        InvalidRequestError: A run has no rate for this k.
+        RunIncompleteError: A run lacks scores other than nulls, which the rate's interval omits.
+    """
+    document = evidence.document
+    counts = document.test_counts if isinstance(document, Comparison) else None
+    causes = [part.description for part in gated.parts if gated.has_counted_parts]
+    causes += ["a run has late records"] * bool(evidence.amended_document)
+    causes += ["a run is open"] * gated.is_sequential
+    causes += ["the runs have different tests"] * bool(
+        counts and options.allow_different_tests and counts.only_a + counts.only_b
+    )
+    if causes:
+        raise RunIncompleteError(
+            f"{causes[0]}, for which a gate on pass@k or pass^k has no bound; list the tests of "
+            "each trial in a --roster"
+        )
+    a = _get_rate(evidence, options, 0)
+    if not isinstance(document, Comparison):
+        return a
+    b, correlation = _get_rate(evidence, options, 1), min(0.0, document.correlation)
+
+    def add_margins(first: float, second: float) -> float:
+        """The tests are not paired, so only a negative correlation of the means is used."""
+        return math.sqrt(first * first + second * second - 2 * correlation * first * second)
+
+    difference = a.estimate - b.estimate
+    interval = Interval(
+        lower=difference
+        - add_margins(a.estimate - a.interval.lower, b.interval.upper - b.estimate),
+        upper=difference
+        + add_margins(a.interval.upper - a.estimate, b.estimate - b.interval.lower),
+        confidence=a.interval.confidence,
+    )
+    return ScoreSummary(
+        estimate=difference, interval=interval, test_count=min(a.test_count, b.test_count)
+    )
