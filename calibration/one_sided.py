@@ -158,6 +158,21 @@ def list_suites(seed: int) -> dict[str, Sequence[Design]]:
             for count, stddev, exponent in itertools.product((6, 12, 25, 60), (0.3, 0.8), (0, 1))
             for rate, baseline in ((0.5, None), (0.9, None), (0.7, 0))
         ],
+        "crossed": [
+            ProbitDesign(
+                rate,
+                (6, 5, 4, 4, 3, 3, 3, 2, 2, 2, 1, 1),
+                stddev,
+                private_count=15,
+                prompt_count=prompt_count,
+                prompt_stddev=stddev,
+                cluster_count=24,
+                cluster_stddev=stddev,
+                baseline_fork_stddev=baseline,
+            )
+            for rate, stddev in itertools.product((0.6, 0.9), (0.15, 0.4))
+            for prompt_count, baseline in ((7, None), (9, None), (7, stddev))
+        ],
         "informative_sizes": [
             SizedClusterDesign(*values)
             for values in itertools.product((12, 25, 60), (0.6, 1), (None, 0.3, 0.7))

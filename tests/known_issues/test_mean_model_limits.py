@@ -7,7 +7,6 @@ from tests.pooling.means.coverage import (
     MIN_COVERAGE,
     TRIAL_COUNT,
     draw_broken_forks,
-    draw_mixed_forks,
     measure_mean_coverage,
 )
 
@@ -26,14 +25,5 @@ def test_means_of_rarely_broken_forks_are_covered(has_trigger):
     field = "interval" if has_trigger else "distribution_free_interval"
 
     coverage = measure_mean_coverage(lambda rng: draw_broken_forks(rng, 0.98), 0.9 * 0.98, field)
-
-    assert_correct(coverage >= MIN_COVERAGE, coverage)
-
-
-@xfail_with_trigger("ties of differing replicates in only some forks are taken for chance")
-def test_clones_in_several_other_forks_are_covered(has_trigger):
-    holder_count = 5 if has_trigger else 1
-
-    coverage = measure_mean_coverage(lambda rng: draw_mixed_forks(rng, 6, holder_count), 0.5)
 
     assert_correct(coverage >= MIN_COVERAGE, coverage)

@@ -215,5 +215,8 @@ def test_few_reruns_that_contradict_a_large_run_are_not_left_out():
     assert after.interval.lower < before.interval.lower
 
 
-def test_clones_of_differing_replicates_in_every_fork_keep_the_coverage() -> None:
-    assert measure_mean_coverage(lambda rng: draw_mixed_forks(rng, 3, 3), 0.5) >= MIN_COVERAGE
+@pytest.mark.parametrize("counts", [(3, 3), (6, 5)])
+def test_clones_of_differing_replicates_in_most_forks_keep_the_coverage(
+    counts: tuple[int, int],
+) -> None:
+    assert measure_mean_coverage(lambda rng: draw_mixed_forks(rng, *counts), 0.5) >= MIN_COVERAGE

@@ -16,6 +16,8 @@ _MIN_DISTINCT_RECORD_COUNT = 3
 # Independent replicates have far fewer matched records than this share, if a test set has at least
 # so many distinct records, and a branch has at most so many of each.
 _MIN_MATCHED_SHARE, _MIN_OUTCOMES_PER_SET, _MAX_TIES_PER_BRANCH = 0.9, 1.5, 2
+# Among this many distinct records of independent replicates, many are in only a few forks.
+_MIN_PARTLY_CLONED_COUNT = 10
 
 
 def _hash_records(columns: RecordColumns, sets: Integers, rows: Integers) -> Array:
@@ -24,7 +26,7 @@ def _hash_records(columns: RecordColumns, sets: Integers, rows: Integers) -> Arr
 
 
 def find_mixed_forks(columns: RecordColumns) -> Integers:
-    """Return the forks if each holds a clone of nearly all differing replicates, and else none."""
+    """Return the forks if most hold a clone of nearly all differing replicates, and else none."""
     sets, parents = split_by_trial(columns, columns.test_set_indexes), columns.node_parents
     set_count = np.count_nonzero(np.bincount(sets))
     min_outcome_count = max(_MIN_DISTINCT_RECORD_COUNT, _MIN_OUTCOMES_PER_SET * set_count)
@@ -43,8 +45,13 @@ def find_mixed_forks(columns: RecordColumns) -> Integers:
     ):
         return forks[:0]
     counts = np.bincount(outcomes * len(forks) + branches, minlength=cell_count)
-    matched_count = len(forks) * counts.reshape(len(keys), -1).min(axis=1).sum()
-    return forks if matched_count >= _MIN_MATCHED_SHARE * len(sets) else forks[:0]
+    counts = counts.reshape(len(keys), -1)
+    matched_share = len(forks) * counts.min(axis=1).sum() / len(sets)
+    if len(keys) >= _MIN_PARTLY_CLONED_COUNT:
+        min_fork_count = len(forks) / 2 if len(forks) > 4 else len(forks) // 2 + 1
+        is_cloned = np.count_nonzero(counts, axis=1) >= min_fork_count
+        matched_share = max(matched_share, np.count_nonzero(is_cloned) / len(keys))
+    return forks if matched_share >= _MIN_MATCHED_SHARE else forks[:0]
 
 
 def omit_cloned_branches(

@@ -270,11 +270,16 @@ class Bound:
         any one factor adds.
         """
         total = largest = 0.0
-        for term, margin in zip(self.terms, margins, strict=True):
+        for term, margin, value in zip(
+            self.terms, margins, self._term_critical_values, strict=True
+        ):
             noise, weight = self._bound_noise(term, reduction), term.relevance * term.relevance
-            noise *= self._test_critical_value * self._test_critical_value
-            total += weight * term.uncovered_share * max(0.0, margin * margin - noise)
-            noise = min(noise, test_margin * test_margin)
+            test_value = self._test_critical_value
+            # Otherwise each factor would add the excess of its t to the same noise.
+            value = value if term.degrees_of_freedom >= _MIN_DEGREES_OF_FREEDOM else test_value
+            excess = max(0.0, margin * margin - value * value * noise)
+            total += weight * term.uncovered_share * excess
+            noise = min(test_value * test_value * noise, test_margin * test_margin)
             largest = max(largest, weight * (margin * margin - noise))
         return max(total, largest)
 
