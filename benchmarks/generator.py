@@ -59,6 +59,7 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True):
     shape: Shape = Shape()
     batch_size: int = 1
     read_interval_seconds: float = 0.0  # 0: no provisional reads
+    end_seconds: float = 0.0  # 0: the plan's `duration_seconds`
     max_run_count: int = 0  # 0: no limit
     retry_count: int = 0  # duplicates that follow each run's last worker, under the label "retry"
     index: int = 0  # among the streams of the plan; `split_plan` sets it
@@ -89,6 +90,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     connects_on_demand: bool = False  # open a connection only while all others are in use
     is_chunked: bool = False
     routing: str = "follow"
+    # "python" fails over, hedges and backs off as that client does, and `attempt_timeout_seconds`
+    # is then the timeout of a call. "eager" retries at once, and ignores Retry-After.
+    client: str = "eager"
     # A failed request takes the place of a later arrival, so retries do not raise the offered rate.
     is_single_attempt: bool = False
     duplicate_fraction: float = 0.05

@@ -21,6 +21,7 @@ from benchmarks.generator import (
     build_generator,
 )
 from benchmarks.system import System
+from forkline.client.client_options import ClientOptions
 
 # Shares of the load. Unequal shares keep the seals of the busy runs from coinciding.
 BUSY_SHARES = (0.5, 0.3)
@@ -68,6 +69,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     add("--seconds", type=int, default=20, help="length of the timed part")
     add("--warmup-seconds", type=int, default=2, help="untimed load before it")
     add("--mode", choices=("keep-alive", "connect", "batch"), default="keep-alive", help=" ")
+    add("--client", choices=("eager", "python"), default="eager", help="the rules for retries")
     add("--tls", action="store_true", help="start the local cluster with TLS")
     add("--tokens", choices=TOKEN_SCOPES, default="none", help="a submit token for each of these")
     add("--batch-size", type=int, default=DEFAULT_BATCH_SIZE, help="in batch mode")
@@ -163,6 +165,8 @@ def build_plan(options: argparse.Namespace, system: System, rate: float) -> Plan
         connection_count=options.connections or (64 if options.mode == "batch" else 1024),
         keep_alive=options.mode != "connect",
         connects_on_demand=options.on_demand,
+        client=options.client,
+        attempt_timeout_seconds=ClientOptions.timeout_seconds if options.client == "python" else 15,
         is_chunked=options.chunked,
         routing=options.routing,
         streams=streams,

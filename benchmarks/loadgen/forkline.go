@@ -50,9 +50,8 @@ func newForkline(plan *Plan, network *network, recorder *recorder) *forkline {
 
 func (*forkline) startSession(*connection) error { return nil }
 
-// keepOpen sends a first request: a node soon closes a connection that has carried none.
-func (f *forkline) keepOpen(c *connection) error {
-	if _, err := io.WriteString(c, "GET /healthz HTTP/1.1\r\nHost: forkline\r\n\r\n"); err != nil {
+func (f *forkline) probe(c *connection, path string) error {
+	if _, err := io.WriteString(c, "GET "+path+" HTTP/1.1\r\nHost: forkline\r\n\r\n"); err != nil {
 		return err
 	}
 	return f.readReply(c.reader, nil)

@@ -75,7 +75,9 @@ type load struct {
 	target       target
 	network      *network
 	recorder     *recorder
-	dashboard    *dashboard // nil without Plan.ReadsPerSecond
+	dashboard    *dashboard    // nil without Plan.ReadsPerSecond
+	clients      []*client     // with Plan.KeepAlive; otherwise each submission has its own
+	callSlots    chan struct{} // one for each submission that a client is delivering
 	deadline     time.Time
 	isOverloaded atomic.Bool
 	pendingTasks sync.WaitGroup // seals and reads
@@ -98,6 +100,10 @@ func newLoad(plan *Plan) *load {
 		log.Fatalf("protocol must be forkline or postgres, got %q", plan.Protocol)
 	}
 	l.network.protocol = l.target
+	for range 1 + plan.ConnectionCount/callsPerClient {
+		l.clients = append(l.clients, newClient(l.network, l.recorder))
+	}
+	l.callSlots = make(chan struct{}, max(plan.ConnectionCount-1, 1)) // A probe needs a connection too.
 	return l
 }
 
@@ -187,7 +193,10 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 	drawInterval := func(meanSeconds float64) time.Duration { return toDuration(random.ExpFloat64() * meanSeconds) }
 	readInterval := toDuration(stream.ReadIntervalSeconds)
 	nextRead := l.recorder.start.Add(toDuration(random.Float64() * stream.ReadIntervalSeconds))
-	scheduled := l.recorder.start
+	scheduled, end := l.recorder.start, l.deadline
+	if stream.EndSeconds > 0 {
+		end = scheduled.Add(toDuration(stream.EndSeconds))
+	}
 	retries := &retryQueue{}
 	flushRetries := func() {
 		for _, s := range retries.close() {
@@ -201,7 +210,7 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 		createNextRun := sync.OnceFunc(func() { go l.createRun(streamIndex, serial, upcoming) })
 		for current.sentCount < current.WorkerCount {
 			scheduled = scheduled.Add(drawInterval(float64(stream.BatchSize) / stream.RecordsPerSecond))
-			if scheduled.After(l.deadline) || l.isOverloaded.Load() {
+			if scheduled.After(end) || l.isOverloaded.Load() {
 				if l.plan.IsSingleAttempt && !l.isOverloaded.Load() {
 					time.Sleep(time.Until(l.deadline)) // The retries are outside the timed part.
 				}
@@ -284,6 +293,20 @@ func (l *load) startSender(task func()) {
 	l.tasks <- task
 }
 
+// deliverWithClient makes one call, whose deadline includes the wait for a connection.
+func (l *load) deliverWithClient(s *submission, start time.Time) error {
+	c, timeout := l.clients[rand.IntN(len(l.clients))], toDuration(l.plan.AttemptTimeoutSeconds)
+	if !l.plan.KeepAlive {
+		c = newClient(l.network, l.recorder)
+	}
+	l.callSlots <- struct{}{}
+	defer func() { <-l.callSlots }()
+	if time.Since(start) < timeout-c.getMinRemainingTime(timeout) && c.deliver(s, start.Add(timeout)) {
+		return nil
+	}
+	return errors.New("the client's timeout has passed")
+}
+
 // submit retries at once or, with IsSingleAttempt, leaves a failed submission to a later arrival.
 func (l *load) submit(s *submission, retries *retryQueue) {
 	label, scheduled := s.run.label, s.scheduled
@@ -292,7 +315,14 @@ func (l *load) submit(s *submission, retries *retryQueue) {
 		if l.plan.IsSingleAttempt && attempt == 0 {
 			deadline = scheduled.Add(toDuration(l.plan.AttemptTimeoutSeconds))
 		}
-		err := l.network.send(s.run, s.workers, deadline)
+		var err error
+		if l.plan.Client != "python" {
+			err = l.network.send(s.run, s.workers, deadline)
+		} else if attempt == 0 {
+			err = l.deliverWithClient(s, scheduled)
+		} else {
+			err = l.deliverWithClient(s, time.Now())
+		}
 		if time.Since(scheduled).Seconds() > l.plan.MaxBacklogSeconds {
 			l.isOverloaded.Store(true)
 		}

@@ -37,6 +37,7 @@ type Plan struct {
 	KeepAlive             bool     `json:"keep_alive"`
 	IsChunked             bool     `json:"is_chunked"`
 	Routing               string   `json:"routing"`
+	Client                string   `json:"client"` // "python" retries as that client does; otherwise at once
 	IsSingleAttempt       bool     `json:"is_single_attempt"`
 	DuplicateFraction     float64  `json:"duplicate_fraction"`
 	LeaveRunsOpen         bool     `json:"leave_runs_open"` // do not seal incomplete runs at the end
@@ -57,6 +58,7 @@ type Stream struct {
 	Evidence            []string `json:"evidence"` // successive runs cycle through these patterns
 	Shape               Shape    `json:"shape"`
 	ReadIntervalSeconds float64  `json:"read_interval_seconds"`
+	EndSeconds          float64  `json:"end_seconds"`   // 0: Plan.DurationSeconds
 	MaxRunCount         int      `json:"max_run_count"` // 0: no limit
 	RetryCount          int      `json:"retry_count"`   // duplicates sent to each run while it is sealed
 

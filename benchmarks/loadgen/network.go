@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"io"
 	"log"
 	"math/rand/v2"
 	"net"
@@ -20,14 +21,23 @@ import (
 )
 
 const (
-	probeInterval   = time.Second
-	dialConcurrency = 16 // for each endpoint, before the load
+	probeInterval       = time.Second
+	dialConcurrency     = 16              // for each endpoint, before the load
+	connectTimeout      = 5 * time.Second // of the Python client, without the TLS handshake
+	ipBindAddressNoPort = 24              // <linux/in.h>
+)
+
+// The progress of an attempt.
+const (
+	stageConnecting int32 = iota
+	stageHandshaking
+	stageSent
 )
 
 // wireProtocol encodes submissions. A connection carries one request at a time.
 type wireProtocol interface {
 	startSession(c *connection) error
-	keepOpen(c *connection) error
+	probe(c *connection, path string) error
 	appendRequest(buffer []byte, spec *RunSpec, workers []int) []byte
 	readReply(reader *bufio.Reader, r *run) error
 }
@@ -39,7 +49,8 @@ func (r refusal) Error() string { return string(r) }
 
 type connection struct {
 	net.Conn
-	reader *bufio.Reader
+	reader     *bufio.Reader
+	resetCount int64 // of its endpoint when it connected
 }
 
 // endpoint is one node. After a connection failure it gets one request every probeInterval.
@@ -48,6 +59,7 @@ type endpoint struct {
 	connections     chan *connection // idle ones, in FIFO order; Conn is nil when disconnected
 	unusedCount     atomic.Int64     // connections that ConnectsOnDemand has yet to add
 	nextProbe       atomic.Int64     // Unix nanoseconds; 0 while the node is healthy
+	resetCount      atomic.Int64     // connections that the node has ended; older idle ones are stale
 	pinnedTLSConfig atomic.Pointer[tls.Config]
 }
 
@@ -128,7 +140,19 @@ func (e *endpoint) acquireConnection() *connection {
 	if len(e.connections) == 0 && e.unusedCount.Add(-1) >= 0 {
 		return &connection{reader: bufio.NewReader(nil)}
 	}
-	return <-e.connections
+	c := <-e.connections
+	// A client sees the end of its idle connections. Otherwise each would fail one more probe.
+	if c.resetCount != e.resetCount.Load() {
+		c.disconnect()
+	}
+	return c
+}
+
+func (c *connection) disconnect() {
+	if c.Conn != nil {
+		c.Close()
+		c.Conn = nil
+	}
 }
 
 // openConnections connects to the endpoints known so far. Others connect at their first use.
@@ -144,9 +168,10 @@ func (n *network) openConnections() {
 			dialers.Go(func() {
 				for c := range unopened {
 					// After a failure, the first request on c connects again and is counted.
-					if n.connect(e, c) == nil {
+					if n.connectWithTimeout(e, c) == nil {
 						exitOnError(c.SetDeadline(time.Now().Add(toDuration(n.plan.AttemptTimeoutSeconds))))
-						_ = n.protocol.keepOpen(c)
+						_ = n.protocol.probe(c, "/healthz") // A node soon closes a connection without a request.
+						exitOnError(c.SetDeadline(time.Time{}))
 					}
 					e.connections <- c
 				}
@@ -193,26 +218,30 @@ func (e *endpoint) cancelOnFailure(ctx context.Context, cancel context.CancelFun
 	}
 }
 
-// disableLinger avoids TIME_WAIT: one generator stands for many hosts and would run out of ports.
-func disableLinger(_, _ string, socket syscall.RawConn) error {
+// prepareSocket saves ports, because one generator stands for many hosts. It avoids TIME_WAIT, and
+// lets a socket with a source address share its port with connections to other destinations.
+func prepareSocket(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
 		exitOnError(syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}))
+		exitOnError(syscall.SetsockoptInt(int(fd), syscall.SOL_IP, ipBindAddressNoPort, 1))
 	})
 }
 
-// dialTLS verifies a node's chain once and then requires the same certificate. That saves the
+// startTLS verifies a node's chain once and then requires the same certificate. That saves the
 // generator a signature check in each handshake, and changes nothing for the node.
-func (n *network) dialTLS(dialer *net.Dialer, e *endpoint) (net.Conn, error) {
-	config := e.pinnedTLSConfig.Load()
-	if config != nil {
-		return tls.DialWithDialer(dialer, "tcp", e.url.Host, config)
+func (n *network) startTLS(ctx context.Context, socket net.Conn, e *endpoint) (net.Conn, error) {
+	if config := e.pinnedTLSConfig.Load(); config != nil {
+		session := tls.Client(socket, config)
+		return session, session.HandshakeContext(ctx)
 	}
-	socket, err := tls.DialWithDialer(dialer, "tcp", e.url.Host, n.tlsConfig)
-	if err != nil {
-		return nil, err
+	config := n.tlsConfig.Clone()
+	config.ServerName = e.url.Hostname()
+	session := tls.Client(socket, config)
+	if err := session.HandshakeContext(ctx); err != nil {
+		return session, err
 	}
-	certificate := socket.ConnectionState().PeerCertificates[0]
-	config = n.tlsConfig.Clone()
+	certificate := session.ConnectionState().PeerCertificates[0]
+	config = config.Clone()
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if !certificate.Equal(state.PeerCertificates[0]) {
@@ -222,35 +251,40 @@ func (n *network) dialTLS(dialer *net.Dialer, e *endpoint) (net.Conn, error) {
 		return nil
 	}
 	e.pinnedTLSConfig.Store(config)
-	return socket, nil
+	return session, nil
 }
 
-func (n *network) connect(e *endpoint, c *connection) (err error) {
-	dialer := &net.Dialer{Timeout: toDuration(n.plan.AttemptTimeoutSeconds), KeepAlive: -1, Control: disableLinger}
-	var socket net.Conn
-	if e.url.Scheme == "https" {
-		socket, err = n.dialTLS(dialer, e)
-	} else {
-		socket, err = dialer.Dial("tcp", e.url.Host)
+func (n *network) connect(ctx context.Context, e *endpoint, c *connection, setStage func(int32)) error {
+	dialer := &net.Dialer{KeepAlive: -1, Control: prepareSocket}
+	if n.plan.Client == "python" {
+		dialer.Timeout = connectTimeout
+		if e.url.Hostname() == "127.0.0.1" { // One source address has ports for 28,000 connections.
+			dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(1+rand.IntN(250)))}
+		}
 	}
+	socket, err := dialer.DialContext(ctx, "tcp", e.url.Host)
 	if err != nil {
 		return err
 	}
-	c.Conn = socket
+	if e.url.Scheme == "https" {
+		setStage(stageHandshaking)
+		if socket, err = n.startTLS(ctx, socket, e); err != nil {
+			socket.Close()
+			return err
+		}
+	}
+	c.Conn, c.resetCount = socket, e.resetCount.Load()
 	c.reader.Reset(socket)
 	return n.protocol.startSession(c)
 }
 
-func (n *network) exchange(e *endpoint, c *connection, r *run, workers []int, deadline time.Time) error {
-	if c.Conn == nil {
-		if err := n.connect(e, c); err != nil {
-			return err
-		}
-	}
-	if deadline.IsZero() {
-		deadline = time.Now().Add(toDuration(n.plan.AttemptTimeoutSeconds))
-	}
-	exitOnError(c.SetDeadline(deadline))
+func (n *network) connectWithTimeout(e *endpoint, c *connection) error {
+	ctx, cancel := context.WithTimeout(context.Background(), toDuration(n.plan.AttemptTimeoutSeconds))
+	defer cancel()
+	return n.connect(ctx, e, c, func(int32) {})
+}
+
+func (n *network) submitRecords(c *connection, r *run, workers []int) error {
 	buffer := n.buffers.Get().(*[]byte)
 	*buffer = n.protocol.appendRequest((*buffer)[:0], &r.RunSpec, workers)
 	_, err := c.Write(*buffer)
@@ -259,6 +293,48 @@ func (n *network) exchange(e *endpoint, c *connection, r *run, workers []int, de
 		return err
 	}
 	return n.protocol.readReply(c.reader, r)
+}
+
+func (n *network) exchange(e *endpoint, c *connection, r *run, workers []int, deadline time.Time) error {
+	if c.Conn == nil {
+		if err := n.connectWithTimeout(e, c); err != nil {
+			return err
+		}
+	}
+	if deadline.IsZero() {
+		deadline = time.Now().Add(toDuration(n.plan.AttemptTimeoutSeconds))
+	}
+	exitOnError(c.SetDeadline(deadline))
+	return n.submitRecords(c, r, workers)
+}
+
+// useConnection runs exchange on a connection to e. The end of ctx closes that connection.
+func (n *network) useConnection(ctx context.Context, e *endpoint, exchange func(*connection) error, setStage func(int32)) error {
+	c := e.acquireConnection()
+	defer func() { e.connections <- c }()
+	if c.Conn == nil {
+		if err := n.connect(ctx, e, c, setStage); err != nil {
+			return err
+		}
+	}
+	setStage(stageSent)
+	socket := c.Conn
+	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
+	err := exchange(c)
+	if !stopClosing() {
+		c.disconnect()
+	}
+	n.finishExchange(e, c, err)
+	return err
+}
+
+func (n *network) finishExchange(e *endpoint, c *connection, err error) {
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		e.resetCount.Add(1)
+	}
+	if !n.plan.KeepAlive || err != nil && !errors.As(err, new(refusal)) {
+		c.disconnect()
+	}
 }
 
 // send makes one attempt to submit the records of workers. A client that gives up at a deadline
@@ -279,9 +355,6 @@ func (n *network) send(r *run, workers []int, deadline time.Time) error {
 	if deadline.IsZero() {
 		e.updateHealth(err)
 	}
-	if c.Conn != nil && (!n.plan.KeepAlive || err != nil && !errors.As(err, new(refusal))) {
-		c.Close()
-		c.Conn = nil
-	}
+	n.finishExchange(e, c, err)
 	return err
 }

@@ -70,6 +70,13 @@ func (r *recorder) handleFailure(operation string, err error, attempt int, start
 	if time.Since(start) > retryTimeout {
 		log.Fatalf("%s still fails after %v: %v", operation, retryTimeout, err)
 	}
+	r.countError(operation, err)
+	if attempt > 0 {
+		time.Sleep(rand.N(10 * time.Millisecond << min(attempt, 7)))
+	}
+}
+
+func (r *recorder) countError(operation string, err error) {
 	// The wrappers name addresses and runs, which would make every message distinct.
 	for errors.Unwrap(err) != nil {
 		err = errors.Unwrap(err)
@@ -77,9 +84,6 @@ func (r *recorder) handleFailure(operation string, err error, attempt int, start
 	r.mutex.Lock()
 	r.errorCounts[operation+": "+err.Error()]++
 	r.mutex.Unlock()
-	if attempt > 0 {
-		time.Sleep(rand.N(10 * time.Millisecond << min(attempt, 7)))
-	}
 }
 
 func (r *recorder) buildReport(isOverloaded bool) map[string]any {

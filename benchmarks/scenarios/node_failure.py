@@ -1,16 +1,16 @@
-"""Latency of the main job while one node is killed, paused or restarted on an empty disk."""
+"""Latency of the main job during a fault of one node, and during its catch-up afterwards."""
 
 import contextlib
-import os
-import shutil
-import signal
-import threading
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
-from benchmarks.generator import Acknowledged, Event, Started
+from benchmarks.generator import Event, Started
 from benchmarks.local_cluster import start_cluster
 from benchmarks.measurement import Measurement, measure_load
+from benchmarks.node_faults import FAULTS, FaultInjector, create_private_network
 from benchmarks.options import build_plan, create_parser, prepare_process
 from benchmarks.report import (
     Figures,
@@ -19,72 +19,74 @@ from benchmarks.report import (
     summarize_latencies,
     summarize_measurement,
 )
-from benchmarks.scenarios.restart import start_node, stop_nodes
+from benchmarks.scenarios.overload import ReadinessProbe, count_seconds_until_normal
 from benchmarks.verification import verify_sealed_runs
 
-SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "wipe": signal.SIGKILL}
 
-
-def summarize_fault(measurement: Measurement, before: range, after: range) -> Figures:
-    """Return the latencies of the records scheduled in the seconds before and after the fault."""
-    select = measurement.select_latencies
-    p99_by_second = [select("acknowledgement", [each]).get_quantile_ms(0.99) for each in after]
-    return {
-        **summarize_latencies("before_fault", select("acknowledgement", before)),
-        **summarize_latencies("after_fault", select("acknowledgement", after)),
-        **summarize_latencies("read_after_fault", select("read", after)),
-        **summarize_latencies("seal_after_fault", select("seal", after)),
-        "after_fault_p99_ms_by_second": p99_by_second,
-    }
+def summarize_phases(measurement: Measurement, phases: dict[str, range]) -> Figures:
+    """Return the latencies of the requests that were scheduled in each phase's seconds."""
+    figures, select = {}, measurement.select_latencies
+    for name, seconds in phases.items():
+        figures |= summarize_latencies(name, select("acknowledgement", seconds))
+        for metric in "read", "seal":
+            figures[f"{name}_{metric}_max_ms"] = select(metric, seconds).get_quantile_ms(1)
+    return figures
 
 
 def main() -> None:
     parser = create_parser(__doc__)
     add = parser.add_argument_group("fault").add_argument
-    add("--fault", choices=SIGNALS, default="kill", help="starts a third into the timed part")
-    add("--attempt-timeout", type=float, default=0.25, help="seconds until a client fails over")
+    add("--fault", choices=FAULTS, default="kill", help="partition: of packets to its peers")
+    add("--fault-start", type=int, default=8, help="seconds into the timed part")
+    add("--fault-seconds", type=int, default=20, help="until the fault ends or the node restarts")
+    add("--attempt-timeout", type=float, default=0.25, help="until an eager client fails over")
     add("--avoid-node", action="store_true", help="clients never contact the failing node")
+    parser.set_defaults(seconds=56, client="python", connections=4096, tokens="run")
     options = parser.parse_args()
+    network = create_private_network() if options.fault == "partition" else None
     prepare_process(options)
-    fault_second = options.warmup_seconds + options.seconds // 3
+    fault_second = options.warmup_seconds + options.fault_start
 
     with start_cluster(options) as system, contextlib.ExitStack() as stack:
-        node = system.nodes[-1]
+        injector = FaultInjector(options.fault, system, network, stack)
+        executor = stack.enter_context(ThreadPoolExecutor())
+        # A node that the fault does not affect must stay ready.
+        probe = ReadinessProbe(system, [] if options.fault == "rolling" else system.urls[:-1])
+        injections = []
 
-        def inject_fault() -> None:
-            if options.fault == "wipe":
-                stop_nodes([node], SIGNALS[options.fault])
-                shutil.rmtree(node.data_directory)
-                stack.enter_context(start_node(node))
-            else:
-                os.killpg(node.pid, SIGNALS[options.fault])
-
-        timer = threading.Timer(fault_second, inject_fault)
-
-        def resume_node() -> None:
-            timer.cancel()
-            if options.fault == "pause":
-                os.killpg(node.pid, signal.SIGCONT)
+        def inject_fault() -> list[float]:
+            """Return the seconds of the load at which the fault ends, and the node is ready."""
+            started_at, times = time.monotonic(), []
+            time.sleep(fault_second)
+            injector.inject_fault(options.fault_seconds, lambda: times.append(time.monotonic()))
+            return [each - started_at for each in (*times, time.monotonic())]
 
         def handle_event(event: Event) -> None:
+            probe.handle_event(event)
             if isinstance(event, Started):
-                timer.start()
-            elif isinstance(event, Acknowledged):
-                resume_node()
+                injections.append(executor.submit(inject_fault))
 
         plan = replace(
             build_plan(options, system, options.rate),
-            attempt_timeout_seconds=options.attempt_timeout,
-            excluded_urls=[node.url] if options.avoid_node else [],
+            excluded_urls=system.urls[-1:] if options.avoid_node else [],
+            max_backlog_seconds=60,
         )
-        try:
-            measurement = measure_load(system, plan, handle_event)
-        finally:
-            resume_node()
+        if options.client == "eager":
+            plan = replace(plan, attempt_timeout_seconds=options.attempt_timeout)
+        measurement = measure_load(system, plan, handle_event)
+        end_seconds, ready_seconds = injections[0].result()
 
+    load_end = int(plan.duration_seconds)
+    phases = {
+        "before": range(options.warmup_seconds, fault_second),
+        "fault": range(fault_second, int(end_seconds)),
+        "catch_up": range(int(end_seconds), math.ceil(ready_seconds)),
+        "after": range(math.ceil(ready_seconds), load_end),
+    }
     figures = summarize_measurement(measurement, options.warmup_seconds)
-    before = range(options.warmup_seconds, fault_second)
-    figures |= summarize_fault(measurement, before, range(fault_second, int(plan.duration_seconds)))
+    figures |= summarize_phases(measurement, phases) | probe.summarize_probes()
+    figures["seconds_until_ready"] = round(ready_seconds - end_seconds, 1)
+    figures["seconds_until_normal"] = count_seconds_until_normal(measurement, int(end_seconds))
     figures |= verify_sealed_runs(options, measurement.sealed_runs)
     publish_report(options, Report(figures, measurement))
 

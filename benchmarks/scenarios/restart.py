@@ -41,7 +41,11 @@ def stop_nodes(nodes: list[Node], signal_number: int) -> None:
 def start_node(node: Node) -> Iterator[None]:
     """Run the node's command on its CPUs."""
     command = ["taskset", "--cpu-list", ",".join(map(str, node.cpus)), *node.command]
-    with subprocess.Popen(command, start_new_session=True, stderr=subprocess.DEVNULL) as process:
+    with (
+        node.data_directory.with_suffix(".log").open("ab") as log,
+        subprocess.Popen(command, start_new_session=True, stderr=log) as process,
+    ):
+        node.pid = process.pid
         try:
             yield
         finally:
