@@ -323,6 +323,7 @@ class _Delivery:
         )
         attempt, sent_at = asyncio.create_task(send), time.monotonic()
         self._attempts[attempt] = _Attempt(url, sent_at)
+        self._nodes.track_attempt(url, attempt)
         failover_seconds = self._options.failover_seconds + self._upload_seconds
         elapsed_seconds = 0.0
         while True:
@@ -436,12 +437,14 @@ class _Delivery:
         self._cluster_window.record_success()
         if self._request.is_hedged_early:
             overtaken = [
-                attempt.url
+                attempt
                 for task, attempt in self._attempts.items()
                 if attempt.sent_at < winner.sent_at and not task.done()
             ]
-            for url in overtaken:
-                self._nodes.record_lost_race(url)
+            for url, sent_at, _ in overtaken:
+                # Avoiding a node that is merely busy would overload the others.
+                if not self._nodes.has_served_since(url, sent_at):
+                    self._nodes.record_lost_race(url)
             latency_seconds = time.monotonic() - winner.sent_at
             self._hedges.record_reply(latency_seconds, has_overtaken=bool(overtaken))
 

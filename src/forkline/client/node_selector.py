@@ -37,6 +37,7 @@ class _NodeHealth:
     failed_at: float = -math.inf
     cleared_at: float = -math.inf
     relapse_count: int = 0
+    attempt_count: int = 0  # in flight
     lost_races: float = 0.0
     traffic_fraction: float = 1.0
     replied_at: float = -math.inf
@@ -72,7 +73,11 @@ class NodeSelector:
         await self._tasks.cancel_all()
 
     def order_urls(self, run_id: str | None) -> list[str]:
-        """Return all URLs: responsive nodes of the run in rotation, other nodes, then suspects."""
+        """Return all URLs: responsive nodes of the run, other nodes, then suspects.
+
+        Within each, those with fewer attempts in flight come first, and ties rotate. The nodes'
+        queues then stay even, so hedges rarely overtake: journal/failure-at-peak.md.
+        """
         run_urls = self._urls_by_run.get(run_id or "", frozenset())
         tiers: list[list[str]] = [[], [], [], []]
         for url in self._urls:
@@ -87,7 +92,21 @@ class NodeSelector:
                 is_due = health.traffic_fraction == 1 or self._draw_admission(health)
                 tiers[url not in run_urls if is_due else 2].append(url)
         self._rotation += 1
-        return [url for tier in tiers for url in _rotate_urls(tier, self._rotation)]
+        tiers = [_rotate_urls(tier, self._rotation) for tier in tiers]
+        return [url for tier in tiers for url in sorted(tier, key=self._get_attempt_count)]
+
+    def track_attempt(self, url: str, attempt: "asyncio.Task[object]") -> None:
+        """Count `attempt` as in flight at the node until it ends."""
+
+        def finish_attempt(_: object) -> None:
+            self._health[url].attempt_count -= 1
+
+        self._health[url].attempt_count += 1
+        attempt.add_done_callback(finish_attempt)
+
+    def has_served_since(self, url: str, sent_at: float) -> bool:
+        """Return whether the node has answered any request after `sent_at`."""
+        return self._health[url].served_at > sent_at
 
     def has_failed_since(self, url: str, sent_at: float) -> bool:
         """Return whether the node is suspected, and failed a probe or a request after `sent_at`."""
@@ -166,6 +185,9 @@ class NodeSelector:
             now = time.monotonic()
             if any(now >= self._health[url].next_probe_at for url in {*urls} - {*self._urls}):
                 self._tasks.start(self._add_run_from(reply.url, run_id))
+
+    def _get_attempt_count(self, url: str) -> int:
+        return self._health[url].attempt_count
 
     def _draw_admission(self, health: _NodeHealth) -> bool:
         """Random, because a fixed period could always meet the same phase of the rotation."""
