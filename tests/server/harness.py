@@ -218,7 +218,8 @@ class ServerThread:
             settings, self.services, self.services, metrics, b"cluster", lambda digests: []
         )
         self._count_converted_requests(application)
-        self.http = HttpServer(application, limits, metrics, self._listener, tls_context)
+        tls = tls_context and (lambda _: tls_context)
+        self.http = HttpServer(application, limits, metrics, self._listener, tls)
         self._stop = asyncio.Event()
         self._started.set()
         await self.http.serve_requests(self._stop, TIMEOUT_SECONDS)

@@ -153,7 +153,10 @@ def test_closed_connections_get_no_handshake(server):
 
 
 def test_queue_serves_both_of_its_ends_and_evicts_the_oldest():
-    transport, hello = TlsTransport(SERVER_CONTEXT, max_queue_length=5), encode_client_hello()
+    transport, hello = (
+        TlsTransport(lambda _: SERVER_CONTEXT, max_queue_length=5),
+        encode_client_hello(),
+    )
     buffer = memoryview(bytearray(2**18))
     with contextlib.ExitStack() as stack:
         pairs = [[*map(stack.enter_context, socket.socketpair())] for _ in range(6)]

@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+import ssl
+from functools import partial
 
 from forkline.concurrency import BackgroundTasks
 from forkline.context import NodeContext
@@ -10,11 +12,13 @@ from forkline.server.advertised_urls import AdvertisedUrls
 from forkline.server.application import Application
 from forkline.server.http.http_limits import derive_limits
 from forkline.server.http.http_server import HttpServer
+from forkline.server.http.key_exchange import KeyExchangeSelector
 from forkline.server.metrics import Metrics
 from forkline.server.routes import ROUTES
 from forkline.server.systemd import notify_when_ready
 from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
+from forkline.settings import TlsSettings
 from forkline.tls import create_server_context
 
 
@@ -43,13 +47,20 @@ async def run_ingress(
         urls.list_unknown_digests,
         urls.is_restored_copy,
     )
-    tls_context = create_server_context(settings.tls)
-    if tls_context is not None:
-        # Only the process that issued a ticket could resume its session, and most clients never do.
-        tls_context.num_tickets = 0
-    server = HttpServer(application, derive_limits(settings), metrics, listener, tls_context)
+    tls = None
+    if settings.tls is not None:
+        tls = KeyExchangeSelector(partial(_create_tls_context, settings.tls)).select_context
+    server = HttpServer(application, derive_limits(settings), metrics, listener, tls)
     tasks = BackgroundTasks()
     if slot == 0:
         tasks.start(notify_when_ready(cluster))
     await server.serve_requests(stop, settings.request_timeout_seconds)
     await tasks.cancel_all()
+
+
+def _create_tls_context(tls: TlsSettings) -> ssl.SSLContext:
+    context = create_server_context(tls)
+    assert context is not None  # `validate_settings` requires a certificate
+    # Only the process that issued a ticket could resume its session, and most clients never do.
+    context.num_tickets = 0
+    return context

@@ -2,12 +2,12 @@
 
 import asyncio
 import socket
-import ssl
 from email.utils import formatdate
 
 from forkline.server.http.http_context import HttpApplication, HttpMetrics, ServerContext
 from forkline.server.http.http_limits import ConnectionLimits
 from forkline.server.http.poller import SocketPoller
+from forkline.server.http.transports import ContextSelector
 
 _PRESSURE_FRACTION = 0.9
 _DRAIN_POLL_SECONDS = 0.01
@@ -22,10 +22,10 @@ class HttpServer(ServerContext):
         limits: ConnectionLimits,
         metrics: HttpMetrics,
         listener: socket.socket,
-        tls_context: ssl.SSLContext | None,
+        tls: ContextSelector | None,
     ) -> None:
         super().__init__(application, limits, metrics)
-        self._poller = SocketPoller(self, listener, tls_context)
+        self._poller = SocketPoller(self, listener, tls)
 
     async def serve_requests(self, stop: asyncio.Event, drain_timeout_seconds: float) -> None:
         """Serve until `stop` is set, then finish the requests in progress."""

@@ -8,7 +8,6 @@ import logging
 import os
 import select
 import socket
-import ssl
 import time
 from collections import OrderedDict
 
@@ -30,7 +29,12 @@ from forkline.server.http.kernels.poll_state import (
     RECEIVING,
 )
 from forkline.server.http.server_connection import HttpConnection
-from forkline.server.http.transports import PlainTransport, SocketTransport, TlsTransport
+from forkline.server.http.transports import (
+    ContextSelector,
+    PlainTransport,
+    SocketTransport,
+    TlsTransport,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -52,12 +56,12 @@ class SocketPoller:
     """
 
     def __init__(
-        self, server: ServerContext, listener: socket.socket, tls_context: ssl.SSLContext | None
+        self, server: ServerContext, listener: socket.socket, tls: ContextSelector | None
     ) -> None:
         self.states, self.state = server.poll_states, server.poll_state
         # Queued handshakes must not use up the limit, past which a handshake only earns a 429.
         max_queue_length = max(server.limits.max_connections // 2, MAX_POLL_TLS_ACCEPTS)
-        self._tls = None if tls_context is None else TlsTransport(tls_context, max_queue_length)
+        self._tls = None if tls is None else TlsTransport(tls, max_queue_length)
         self.transport: SocketTransport = self._tls or PlainTransport()
         self.read_buffer = memoryview(bytearray(READ_BYTES))
         self._callbacks = KernelCallbacks(self.state, self.transport)
@@ -86,8 +90,7 @@ class SocketPoller:
         self.state["max_delay_ns"] = server.limits.max_queue_delay_seconds * 1e9
         self.state["burst_ns"] = server.limits.burst_seconds * 1e9
         self.state["max_refusal_ratio"] = server.limits.max_refusal_ratio
-        # The default's credit suffices for what has queued up by the time that the queue stands.
-        credit = server.limits.max_refusal_ratio * server.limits.max_connections * 2 / 3
+        credit = server.limits.max_refusal_ratio * server.limits.max_connections
         self.state["refusal_credit"] = self.state["max_refusal_credit"] = credit
 
     def start_accepting(self) -> None:

@@ -6,17 +6,22 @@ import select
 import socket
 import ssl
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Protocol, TypeAlias
 
 from forkline.server.http.handshake_queue import HandshakeQueue
 
 _TLS_READ_BYTES = 2**16
 _TLS_WRITE_BYTES = 2**18
 _TLS_RECORD_BYTES = 2**14
+# A HelloRetryRequest is cheap, and leaves the costly step to the queue of established connections.
+_MAX_STARTED_SESSIONS = 6
 # A TLS record with one byte of content has 30 bytes at most, and a handshake a few thousand.
 _MAX_TLS_EXPANSION, _MAX_HANDSHAKE_BYTES = 32, 2**17
+
+# Returns the TLS context of a connection, given its first input.
+ContextSelector: TypeAlias = Callable[[bytes], ssl.SSLContext]
 
 
 class SocketTransport(Protocol):
@@ -65,9 +70,9 @@ class TlsTransport:
 
     can_write_eof = False
 
-    def __init__(self, context: ssl.SSLContext, max_queue_length: int) -> None:
+    def __init__(self, select_context: ContextSelector, max_queue_length: int) -> None:
         self.handshakes = HandshakeQueue(max_queue_length)
-        self._context = context
+        self._select_context = select_context
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._sessions: dict[int, _TlsSession] = {}
 
@@ -114,9 +119,10 @@ class TlsTransport:
         return size
 
     def start_sessions(self, max_seconds: float) -> None:
-        """Answer the first message of queued connections, until `max_seconds` have passed."""
+        """Answer the first message of a few queued connections, for at most `max_seconds`."""
         deadline = time.perf_counter() + max_seconds
-        while self.handshakes and time.perf_counter() < deadline:
+        end_length = max(len(self.handshakes) - _MAX_STARTED_SESSIONS, 0)
+        while len(self.handshakes) > end_length and time.perf_counter() < deadline:
             descriptor = self.handshakes.pop_descriptor()
             # Without input, or after a hangup or an error, an event causes the next read.
             with contextlib.suppress(OSError):
@@ -135,7 +141,8 @@ class TlsTransport:
                 self._send_ciphertext(descriptor, session)
 
     def _start_session(self, descriptor: int, ciphertext: bytes) -> None:
-        codec = self._context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        context = self._select_context(ciphertext)
+        codec = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
         session = self._sessions[descriptor] = _TlsSession(codec)
         # A client can encrypt nothing before the server's reply, so there is no plaintext yet.
         self._decrypt_input(descriptor, session, ciphertext, memoryview(bytearray()))
