@@ -51,9 +51,9 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     max_open_runs: int = 10_000
     max_connections: int = 16_000  # for each ingress process
     # Refusals for queueing delay, for each served submission, past which requests wait instead.
-    # The default refuses at once at three times the capacity, and serves about half of it. 0.5
-    # serves 80 to 95%, but replies can take seconds: journal/ingress-admission.md.
-    max_refusal_ratio: float = 12
+    # A refusal costs a fifth of a record. 12 refuses all excess at three times the capacity, but
+    # then serves half of the capacity: journal/failure-at-peak.md.
+    max_refusal_ratio: float = 0.1
     retention_seconds: float | None = None  # delete runs this long after their seal; None: never
     replace_after_seconds: float = 300.0  # of silence, until other nodes take over; 0: never
     # Form a cluster on an empty store without `forkline cluster init`. `forkline node` sets it only

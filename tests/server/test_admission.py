@@ -1,6 +1,8 @@
 """Sharing of an ingress process between runs, and refusal by queueing delay."""
 
 import json
+import socket
+import time
 
 from tests.server.harness import encode_get, encode_submission, make_record, run_server
 
@@ -61,12 +63,30 @@ def test_standing_queue_refuses_any_submission_past_the_maximum_delay():
         assert len(server.services.submissions) == 2
 
 
+def test_queued_request_is_not_stored_once_its_client_has_closed():
+    with run_server() as server:
+        clients = [server.connect() for _ in range(BUSY_COUNT)]
+        for client in clients:
+            client.send(encode_submission(make_record(), run_id=b"busy"))
+            assert client.read_response()[0] == 200
+        with server.block_loop():
+            for client in clients:
+                client.send(BUSY_SUBMISSION)
+            for client in clients[::2]:
+                client.socket.shutdown(socket.SHUT_WR)
+            server.http.loop.call_soon_threadsafe(
+                server.http.loop.call_later, 0.002, time.sleep, 0.06
+            )
+        statuses = [client.read_response()[0] for client in clients]
+        assert (429 in statuses[::2], set(statuses[1::2])) == (True, {200})
+
+
 def test_refusals_do_not_displace_all_work():
-    limits = {"burst_seconds": 0, "max_queue_delay_seconds": 0, "max_refusal_ratio": 2}
-    with run_server(max_connections=3, **limits) as server:
+    limits = {"burst_seconds": 0, "max_queue_delay_seconds": 0, "max_refusal_ratio": 0.25}
+    with run_server(max_connections=16, **limits) as server:
         client, statuses = server.connect(), []
         for _ in range(15):
             client.send(QUIET_SUBMISSION)
             statuses.append(client.read_response()[0])
-        # The general path serves the first. The initial credit is 2 * 3 * 2 / 3 refusals.
+        # The general path serves the first. The initial credit is 0.25 * 16 refusals.
         assert statuses == [200] + [429] * 4 + ([200] * 4 + [429]) * 2

@@ -49,7 +49,7 @@ from forkline.service.roster import require_stored_roster
 PENDING_BUDGET_FRACTION = 1 / 16
 # A run is refused while its unsent records exceed both. Its queue then adds only latency.
 MAX_BACKLOG_BYTES = 8 * 2**20
-MAX_BACKLOG_SECONDS = 0.1
+MAX_BACKLOG_SECONDS = 0.5  # A shorter wait costs a client less than `Retry-After` does.
 # Submissions that arrived together fail with their group's error, which names the cause. Only one
 # that is older than its group by this fraction of the timeout expires alone.
 EXPIRY_DELAY_FRACTION = 0.02

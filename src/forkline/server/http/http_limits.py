@@ -39,9 +39,10 @@ class ConnectionLimits:
     write_ticks: int = 30  # the most a response may lag behind the minimum rate
     min_bytes_per_tick: int = 16 * 1024
     # Once the queueing delay has exceeded its target for `burst_seconds`, a request gets 429 after
-    # the maximum delay, or after twice the target if its run is over its share.
-    target_queue_delay_seconds: float = 0.04
-    max_queue_delay_seconds: float = 0.1
+    # the maximum delay, or after twice the target if its run is over its share. A shorter wait
+    # costs its client less than `Retry-After` does: journal/failure-at-peak.md.
+    target_queue_delay_seconds: float = 0.2
+    max_queue_delay_seconds: float = 0.5
     burst_seconds: float = 0.5
     max_refusal_ratio: float = math.inf  # see `NodeSettings`
 

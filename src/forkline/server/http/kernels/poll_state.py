@@ -146,7 +146,6 @@ _DTYPE = np.dtype(
         ),
         ("is_listener_ready", np.bool_),
         ("has_signing_key", np.bool_),
-        ("is_saturated", np.bool_),  # the standing queue has used all refusal credit
     ],
     align=True,
 )

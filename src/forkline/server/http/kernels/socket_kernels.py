@@ -8,10 +8,9 @@ others by at most a quantum and one request.
 
 The queue is *standing* once its delay has exceeded `target_delay_ns` for `burst_ns`. Requests are
 then refused before they are parsed: any that has waited for `max_delay_ns`, and without a wait the
-excess of a run whose deferred requests have fallen behind. A refusal has a cost too, and uses
-a credit, of which each converted request earns `max_refusal_ratio`. If the credit runs out,
-refusals cannot empty the queue and only invite retries. The process is then *saturated* until the
-queue no longer stands: it refuses little, and the requests wait.
+excess of a run whose deferred requests have fallen behind. A refusal has a cost too, and its
+request returns. So it uses a credit, of which each converted request earns `max_refusal_ratio`.
+Without credit, requests wait.
 
 Only its response closes a SUBMITTED connection, so the descriptor in a ticket stays valid.
 """
@@ -108,7 +107,9 @@ _MAX_POLL_NS = 5_000_000
 _MIN_PACED_SUBMISSIONS, _MIN_PACED_HELD = 32, 3
 # With this fraction of their connections in use, clients' pools would soon limit the rate.
 _EXHAUSTED_FRACTION = 0.95
-_SATURATED_RATIO = 0.25  # refusals then take about 5% of a node's CPU time
+# A client that closes its side after this wait has probably given up, or has another node's reply.
+_MIN_ABANDONED_WAIT_NS = 50_000_000
+_MIN_WATCHED_QUEUE_LENGTH = 512  # from which epoll watches new connections, to report such a close
 # A longer interval between polls counts as this much backlog: a pause is not an overload.
 _MAX_BACKLOG_STEP_NS = 20_000_000
 # An acknowledgement ends in `"ID","ID"]}`.
@@ -264,6 +265,8 @@ def _accept_connections(state: PollState, now_ns: int) -> tuple[int, int]:
         if state.connection_count > state.max_connections:
             _hand_over(state, descriptor, IS_PAST_LIMIT)
         else:
+            if state.queue_length >= _MIN_WATCHED_QUEUE_LENGTH:
+                _register_connection(state, descriptor)
             _enqueue_connection(state, descriptor, now_ns)
     return count, 0
 
@@ -310,10 +313,7 @@ def _hold_request(
     request[DESCRIPTOR], request[GROUP], request[STORED_OFFSET] = descriptor, run.group, offset
     state.request_count += 1
     state.record_count += record_count
-    credit = state.max_refusal_ratio
-    credit = state.refusal_credit + (
-        min(credit, _SATURATED_RATIO) if state.is_saturated else credit
-    )
+    credit = state.refusal_credit + state.max_refusal_ratio
     state.refusal_credit = min(credit, state.max_refusal_credit)
     _await_response(state, descriptor, body_size)
 
@@ -338,7 +338,6 @@ def _update_backlog(state: PollState, now_ns: int) -> None:
     step_ns = min(step_ns, _MAX_BACKLOG_STEP_NS) if is_delayed else -step_ns
     state.backlog_ns = max(0, min(state.backlog_ns + step_ns, 2 * state.burst_ns))
     state.polled_ns, state.longest_wait_ns = now_ns, 0
-    state.is_saturated &= state.backlog_ns >= state.burst_ns
 
 
 @compile_inline_helper
@@ -351,11 +350,10 @@ def _must_refuse(state: PollState, run: Any, connection: Any, now_ns: int) -> bo
     wait_ns = now_ns - connection.queued_ns
     if now_ns < run.refused_until_ns:
         return True
-    if state.backlog_ns < state.burst_ns:
+    if connection.has_hangup and wait_ns >= _MIN_ABANDONED_WAIT_NS:
+        return True
+    if state.backlog_ns < state.burst_ns or state.refusal_credit < 1:
         return False
-    if state.refusal_credit < 1:
-        state.is_saturated = True
-        return bool(connection.has_hangup)  # Its client has probably given up.
     if not _has_used_quantum(state, run):
         return bool(wait_ns >= state.max_delay_ns)
     if wait_ns >= 2 * state.target_delay_ns:
