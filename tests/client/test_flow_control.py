@@ -167,3 +167,18 @@ def test_window_loses_no_slot_to_a_cancelled_waiter():
         await asyncio.wait_for(waiters[2], 60)
 
     asyncio.run(scenario())
+
+
+def test_slower_node_gets_fewer_requests_and_is_not_avoided():
+    async def answer(node_index, run_id):
+        await asyncio.sleep(0.002 if node_index else 0.2)
+        return ACKNOWLEDGEMENT
+
+    async def scenario():
+        nodes = CountingNodes(answer)
+        options = {"max_concurrency": 8, "failover_seconds": 10}
+        async with AsyncClient(await nodes.start(), **options) as client:
+            await submit_concurrently(client, 300)
+        assert 2 <= nodes.submission_counts[0] <= 50
+
+    asyncio.run(scenario())

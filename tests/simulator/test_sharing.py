@@ -65,6 +65,7 @@ def test_backlog_of_one_run_delays_and_refuses_only_that_run(monkeypatch):
     for name in ("MAX_BATCH_BYTES", "MAX_REQUEST_BYTES", "WRITER_WINDOW_BYTES"):
         monkeypatch.setattr(appender, name, RECORD.size)
     monkeypatch.setattr(submissions, "MAX_BACKLOG_BYTES", 10 * RECORD.size)
+    monkeypatch.setattr(submissions, "MAX_BACKLOG_SECONDS", 0.1)
 
     async def steps(script):
         a, _, _ = script.list_replicas()
