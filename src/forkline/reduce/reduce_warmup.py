@@ -4,7 +4,15 @@ import numpy as np
 
 from forkline.pooling.comparison import compare
 from forkline.pooling.index import holder_lists
-from forkline.pooling.pool import LocalReduction, encode_records, explain, explain_stored
+from forkline.pooling.methods import compute_explanation
+from forkline.pooling.pool import (
+    DEFAULT_OPTIONS,
+    LocalReduction,
+    encode_records,
+    explain,
+    explain_stored,
+    run_rounds,
+)
 from forkline.pooling.queries import OverlapQuery
 from forkline.records.placeholders import ValidRoster
 from forkline.records.record_layout import ALL_KINDS_MASK
@@ -56,7 +64,19 @@ def load_kernels() -> None:
         ),
         cluster_by="tag",
     )
+    # With this many scores, slices copy their cells, and the tables are kept for the next snapshot.
+    large = {"scores": dict.fromkeys("ab", [0, 1] * 2**12), "tags": {"a": {"tag": "a"}}}
+    reduction = LocalReduction(encode_records(large | {"worker_id": name} for name in "vw"))
+    index, _ = reduction.partitions[0]
+    for rows in np.arange(2), np.arange(1):
+        order = index.sort_records(rows)
+        rounds = compute_explanation(index.build_columns(order), DEFAULT_OPTIONS)
+        run_rounds(rounds, [index.take_snapshot(order)])
     explain([{"worker_id": "w", "scores": {"a": None}}], missing_score=0)
+    # Two executions of a worker tie in the slots of pass@k.
+    explain({"worker_id": "w", "scores": {"a": [score, 1]}} for score in (0, 1))
+    explain(runs[0], roster=[{"worker_id": "0", "tests": ["d"]}])
+    explain(record | {"lineage": [str(index // 2)]} for index, record in enumerate(runs[0]))
     # Three distinct records on the same tests are compared with a reference.
     explain({"worker_id": str(w), "scores": {str(n): n > w for n in range(8)}} for w in range(3))
     # Records with equal means are ranked by their overlaps.

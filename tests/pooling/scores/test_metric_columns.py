@@ -27,12 +27,11 @@ def build_index() -> RunIndex:
     return index
 
 
-def test_blocks_and_evictions_bound_the_memory_and_change_no_value(monkeypatch):
+def test_evictions_bound_the_memory_and_change_no_value(monkeypatch):
     index = build_index()
     order = index.sort_records(np.arange(3, index.row_count))
     expected = index.build_columns(order).metrics
     expected_columns = dict(expected.by_name)
-    monkeypatch.setattr(metric_columns, "_BLOCK_ROW_COUNT", 7)
     monkeypatch.setattr(metric_columns, "_MAX_CACHED_COLUMN_BYTES", 0)
     tracemalloc.start()
     try:

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import mmap
+import secrets
 import weakref
 from collections import deque
 from contextvars import ContextVar
@@ -10,9 +11,11 @@ from typing import Any, Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
+from xxhash import xxh3_128_digest
 
 Array: TypeAlias = NDArray[Any]
 
+_HASH_SEED = secrets.randbits(64)  # so that a submitter cannot choose arrays that collide
 _MIN_MAPPED_BYTES = 2**18
 _HUGE_PAGE_BYTES = 2**21
 # A smaller array of one reduce is on the heap, whose pages any later array can reuse, and which no
@@ -94,6 +97,11 @@ def allocate_zeros(shape: tuple[int, ...], dtype: DTypeLike, *, is_index: bool =
     if is_reused:
         rows[: shape[0]].view(np.uint8).fill(0)
     return rows[: shape[0]]
+
+
+def hash_array(array: Array) -> bytes:
+    """Return a digest of the elements of `array`, for a cache key within this process."""
+    return xxh3_128_digest(np.ascontiguousarray(array).data, _HASH_SEED)
 
 
 def prefault_heap(size_bytes: int) -> None:

@@ -1,36 +1,99 @@
 """Each test's pass@k and pass^k in one partition. An attempt is a slot with a score."""
 
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.index.selected_scores import SelectedScores
+from forkline.pooling.index.grouped_scores import get_table
+from forkline.pooling.index.kept_tables import Changes, KeptTable, TableRequest, build_request
+from forkline.pooling.index.key_table import KEY_WORDS, KeyTable
+from forkline.pooling.index.selected_scores import SelectedScores, identify_entries
+from forkline.pooling.index.slots import NO_TIES, number_slots
+from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.scores.score_queries import Grouping
 
+MAX_DRAWN_COUNT = 100
+# The *outcome* of a slot counts its failures, passes and nulls in so many bits each.
+_COUNT_BITS = 21
+_ONE = 2**36  # a weight of 1 in fixed point
 
-@dataclass(frozen=True, eq=False)
+
 class Attempts:
-    """A slot whose tied records disagree is *mixed*: its chance to pass is their mean."""
+    """A slot whose tied records disagree is *mixed*: its chance to pass is their mean.
 
-    counts: Array  # of each key
-    pass_counts: Array  # of each key, without its mixed slots
-    mixed_bounds: Array  # the start of each key in `mixed_rates`, and the end of the last
-    mixed_rates: Array
+    `mixed` has the start of each key's rows and the end of the last, and rows of a chance and its
+    number of slots. `pass_counts` omits those slots.
+    """
+
+    def __init__(self, counts: Array, pass_counts: Array, mixed: tuple[Array, Array]) -> None:
+        self.counts, self._pass_counts, self._mixed = counts, pass_counts, mixed
 
     @property
     def nbytes(self) -> int:
-        return 3 * self.counts.nbytes + self.mixed_rates.nbytes
+        return 16 * self.counts.nbytes + self._mixed[1].nbytes
 
-    def compute_rates(self, tests: Array, drawn_count: int, needs_all: bool) -> Array:
-        """Return the chance of each of `tests` that any, or all, of `drawn_count` attempts pass."""
-        rates = np.empty(len(tests))
-        arrays = self.counts, self.pass_counts, self.mixed_bounds, self.mixed_rates
-        _rate_attempts(tests, arrays, needs_all, np.empty(drawn_count + 1), rates)
-        return rates
+    @cache_attribute
+    def profile_rates(self) -> tuple[Array, Array]:
+        """Each key's *profile*, which keys with equal attempts share, and the rates of those.
+
+        The rates are indexed by profile, whether all must pass, and k up to the key's count.
+        """
+        attempts, words = (
+            (self.counts, self._pass_counts, *self._mixed),
+            np.zeros((len(self.counts), KEY_WORDS)),
+        )
+        _describe_attempts(attempts, words)
+        profiles = (table := KeyTable()).intern(words.view(np.uint64)).astype(np.int64)
+        tests, size = (
+            np.empty(len(table), np.int64),
+            min(MAX_DRAWN_COUNT, self.counts.max(initial=0)) + 1,
+        )
+        tests[profiles], rates = np.arange(len(profiles)), np.zeros((len(tests), 2, size))
+        _rate_attempts(tests, attempts, np.empty((4, size)), rates)
+        return profiles, rates
+
+
+class TiedSlotTable(KeptTable):
+    """The slots in which several attempts count. A label is a trial's unit.
+
+    `keys` are sorted, and have a test above the index of an outcome. Their `sums` are the number of
+    such slots, and the weights of their failures, passes and nulls.
+    """
+
+    has_joint_labels = True
+
+    def __init__(self, _: None) -> None:
+        super().__init__()
+        self.keys, self.sums = np.empty(0, np.int64), np.empty((0, 4), np.int64)
+        self.outcome_indexes: dict[int, int] = {}
+
+    @property
+    def nbytes(self) -> int:
+        return self.keys.nbytes + self.sums.nbytes
+
+    def apply_changes(self, request: TableRequest[Any], changes: Changes) -> None:
+        all_keys, all_sums, indexes = [self.keys], [self.sums], self.outcome_indexes
+        for entries, rows, units, sign in self.list_steps(request, changes):
+            numbers = number_slots(entries, rows, units)
+            slots = np.zeros((numbers.slot_count, 8), np.int64)
+            _sum_ties(entries.get_reader(), rows, numbers, slots)
+            slots = slots[slots[:, 0] > 0]
+            outcomes, inverse = np.unique(slots[:, 4], return_inverse=True)
+            outcomes[:] = [
+                indexes.setdefault(outcome, len(indexes)) for outcome in outcomes.tolist()
+            ]
+            all_keys.append(slots[:, 7] << 32 | outcomes[inverse])
+            all_sums.append(sign * slots[:, :4])
+        if len(keys := np.concatenate(all_keys)) > len(self.keys):
+            order = np.argsort(keys, kind="stable")  # which is fast on the sorted old keys
+            starts = np.flatnonzero(np.diff(keys[order], prepend=-1))
+            sums = np.add.reduceat(np.concatenate(all_sums).take(order, axis=0), starts)
+            is_used = sums[:, 0] > 0
+            self.keys, self.sums = keys[order[starts[is_used]]], sums.compress(is_used, axis=0)
 
 
 def get_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> Attempts:
@@ -40,63 +103,154 @@ def get_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> Att
 
 
 def _count_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> Attempts:
-    selection, key_count = grouping.limited_selection, scores.key_count
-    passes, counts, null_weights = scores.get_test_sums(metric, grouping).T[: access.ATTEMPT_COUNT]
-    if selection.imputed_score is not None:
-        passes, counts = passes + selection.imputed_score * null_weights, counts + null_weights
-    slots, entries = scores.get_slots(metric, selection), scores.get_entries(metric, selection)
-    ties = np.zeros((slots.slot_count, 3))
-    _sum_ties(entries.get_arguments(), np.array(grouping.positions), slots.attempt_slots, ties)
-    totals, weights, keys = ties[ties[:, 1] > 0].T
-    rates, keys = totals / weights, keys.astype(np.int64)
-    counts = np.rint(counts + np.bincount(keys, 1 - weights, key_count)).astype(np.int64)
-    passes = np.rint(passes + np.bincount(keys, (rates == 1) - totals, key_count)).astype(np.int64)
-    is_mixed = (rates > 0) & (rates < 1)
-    rates, keys = rates[is_mixed], keys[is_mixed]
-    mixed_counts = np.bincount(keys, minlength=key_count)
-    # `_sum_ties` ignores that omitted repeats may displace a tied slot from the repeat limit.
-    counts = np.maximum(counts, mixed_counts)
-    bounds, rates = np.r_[0, np.cumsum(mixed_counts)], rates[np.lexsort((rates, keys))]
-    return Attempts(counts, passes.clip(0, counts - mixed_counts), bounds, rates)
+    selection, table = grouping.limited_selection, get_table(scores, metric, grouping)
+    codes, units = (
+        table.entries.state.codes,
+        scores.get_executions(selection.executions).trial_units,
+    )
+    has_ties = (codes >= 2 * NO_TIES) | (codes & access.HAS_TIE_LIST > 0)
+    labels = np.where(has_ties & (table.groups.groups >= 0), units, np.int32(-1))
+    name = table.groups.worker_digest, identify_entries(selection)
+    request = build_request(TiedSlotTable, None, metric, table.entries, labels, name)
+    with scores.tables.open_table(request) as tied:
+        ties = tied.keys, tied.sums, np.array(list(tied.outcome_indexes), np.int64)
+    null_scores = (
+        np.nan if x is None else float(x) for x in (selection.null_score, selection.imputed_score)
+    )
+    counts, mixed = np.empty((3, scores.key_count + 1), np.int64), np.empty((len(ties[0]), 2))
+    _merge_attempts(table.key_sums, ties, tuple(null_scores), counts, mixed)
+    return Attempts(counts[0, :-1], counts[1, :-1], (counts[2], mixed))
 
 
 @compile_kernel
-def _sum_ties(entries: Any, positions: Any, slots: Any, ties: Any) -> None:
-    """Write the total, the weight and the key of each slot in which several attempts count."""
-    repeat_limit, null_score, imputed_score, _ = entries[4]
-    null_score = imputed_score if np.isnan(null_score) else null_score
-    for record in positions:
-        start, attempt = entries[1][record, access.TIES_START], 0
-        if start < 0:
-            continue
-        keys = access.load_keys(entries, record)
-        for i in range(len(keys)):
-            for repeat in range(access.get_repeat_count(entries, record, i)):
-                score = access.get_score(entries, record, attempt)
-                score = null_score if np.isnan(score) else score
-                weight = access.get_attempt_weight(entries, record, attempt)
-                if 0 < weight < 1 and repeat < repeat_limit and not np.isnan(score):
-                    row = ties[slots[start + attempt]]
-                    row[0], row[1], row[2] = row[0] + weight * score, row[1] + weight, keys[i]
+def _sum_ties(reader: Any, rows: Any, numbers: Any, slots: Any) -> None:
+    """Give each tied slot a row of `TiedSlotTable.sums`, its outcome, two zeros and its key."""
+    for index, row in enumerate(rows):
+        attempt = 0
+        for i in range(access.load_keys(reader, row, 0)):
+            for repeat in range(access.get_repeat_count(reader, row, i)):
+                weight = access.get_attempt_weight(reader, row, attempt)
+                if 0 < weight < 1 and repeat < reader.rule.repeat_limit:
+                    score, slot = (
+                        access.get_score(reader, row, attempt),
+                        slots[numbers.slots[numbers.starts[index] + attempt]],
+                    )
+                    column, slot[0], slot[7] = (
+                        2 if np.isnan(score) else int(score > 0),
+                        1,
+                        reader.keys[i],
+                    )
+                    slot[1 + column] += int(weight * _ONE)
+                    slot[4 + column] += 1
                 attempt += 1
+    for slot in slots:
+        divisor = 1 + (max(slot[4], slot[5], slot[6]) >> _COUNT_BITS)  # Only the ratios matter.
+        for column in range(3):
+            count, slot[4 + column] = slot[4 + column] // divisor, 0
+            slot[4] |= count << column * _COUNT_BITS
 
 
 @compile_kernel
-def _rate_attempts(tests: Any, attempts: Any, needs_all: bool, chances: Any, rates: Any) -> None:
-    """A hit is a pass if `needs_all`, and otherwise a failure.
+def _merge_attempts(key_sums: Any, ties: Any, null_scores: Any, counts: Any, mixed: Any) -> None:
+    """Write the arguments of `Attempts`. A tied slot with a score is one whole attempt."""
+    (keys, sums, outcomes), (null_score, imputed_score), index, end = ties, null_scores, 0, 0
+    null_score = imputed_score if np.isnan(null_score) else null_score
+    null_factor, null_score = (0.0, 0.0) if np.isnan(null_score) else (1.0, null_score)
+    counts[2, 0], mask = 0, 2**_COUNT_BITS - 1
+    for key in range(key_sums.shape[1]):
+        passes, count, mixed_count = (
+            key_sums[access.TOTAL, key],
+            key_sums[access.SCORE_WEIGHT, key],
+            0,
+        )
+        if not np.isnan(imputed_score):
+            passes += imputed_score * key_sums[access.NULL_WEIGHT, key]
+            count += key_sums[access.NULL_WEIGHT, key]
+        added_passes = added_count = 0  # Integers, because outcomes are in arrival order.
+        while index < len(keys) and keys[index] >> 32 == key:
+            outcome, row, index = outcomes[keys[index] & (2**32 - 1)], sums[index], index + 1
+            pass_count, null_count = outcome >> _COUNT_BITS & mask, outcome >> 2 * _COUNT_BITS
+            size = (outcome & mask) + pass_count + null_factor * null_count
+            if size:
+                rate = (pass_count + null_score * null_count) / size
+                added_count += row[0] * _ONE - row[1] - row[2] - int(null_factor) * row[3]
+                added_passes += row[0] * _ONE * (rate == 1) - row[2] - int(null_score * row[3])
+                if 0 < rate < 1:
+                    new_row_count = _insert_rate(mixed, counts[2, key], end, rate, row[0])
+                    end += new_row_count
+                    mixed_count += row[0]
+        # `_sum_ties` ignores that omitted repeats may displace a tied slot from the repeat limit.
+        counts[0, key] = max(mixed_count, int(np.rint(count + added_count / _ONE)))
+        pass_count = int(np.rint(passes + added_passes / _ONE))
+        counts[1, key], counts[2, key + 1] = (
+            min(max(0, pass_count), counts[0, key] - mixed_count),
+            end,
+        )
 
-    `chances[j]` is the probability that j attempts, drawn without replacement, are all hits. A
-    further attempt is among j of n with the probability j / n.
+
+@compile_inline_helper
+def _insert_rate(mixed: Any, start: Any, end: Any, rate: float, slot_count: Any) -> Any:
+    """Add to the rows from `start` to `end`, whose rates ascend, and return the new rows."""
+    while start < end and mixed[start, 0] < rate:
+        start += 1
+    if start < end and mixed[start, 0] == rate:
+        mixed[start, 1] += slot_count
+        return 0
+    for row in range(end, start, -1):
+        mixed[row, 0], mixed[row, 1] = mixed[row - 1, 0], mixed[row - 1, 1]
+    mixed[start, 0], mixed[start, 1] = rate, slot_count
+    return 1
+
+
+@compile_kernel
+def _describe_attempts(attempts: Any, words: Any) -> None:
+    """Keys with several mixed rates share no profile."""
+    counts, pass_counts, bounds, mixed = attempts
+    for key in range(len(words)):
+        words[key, 0], words[key, 1] = counts[key], pass_counts[key]
+        if bounds[key + 1] == bounds[key] + 1:
+            words[key, 2], words[key, 3] = mixed[bounds[key], 0], mixed[bounds[key], 1]
+        elif bounds[key + 1] > bounds[key]:
+            words[key, 3] = key + 1
+
+
+@compile_inline_helper
+def _expand_binomial(count: Any, factor: float, size: Any, coefficients: Any) -> None:
+    """Write the first `size` coefficients of (1 + `factor` x)**`count`."""
+    for j in range(size):
+        coefficients[j] = max(0, count - j) * factor / (j + 1)
+    product = 1.0
+    for j in range(size):
+        coefficients[j], product = product, product * coefficients[j]
+
+
+@compile_kernel
+def _rate_attempts(tests: Any, attempts: Any, scratch: Any, rates: Any) -> None:
+    """A hit is a pass for pass^k, and a failure for pass@k.
+
+    The chance that k attempts, drawn without replacement, are all hits is the coefficient of x**k
+    in the product of (1 + chance of a hit * x), over the same with certain hits. To keep both
+    finite, x is divided by the number of attempts.
     """
-    counts, pass_counts, mixed_bounds, mixed_rates = attempts
-    for index, test in enumerate(tests):
-        mixed = mixed_rates[mixed_bounds[test] : mixed_bounds[test + 1]]
-        count, chances[0] = counts[test] - len(mixed), 1.0
-        hit_count = pass_counts[test] if needs_all else count - pass_counts[test]
-        for j in range(len(chances) - 1):
-            chances[j + 1] = chances[j] * (max(0, hit_count - j) / max(1, count - j))
-        for rate in mixed:
-            count, hit_rate = count + 1, rate if needs_all else 1 - rate
-            for j in range(min(count, len(chances) - 1), 0, -1):
-                chances[j] = ((count - j) * chances[j] + j * hit_rate * chances[j - 1]) / count
-        rates[index] = chances[-1] if needs_all else 1 - chances[-1]
+    (counts, pass_counts, bounds, mixed), (chances, factors, divisors, previous) = (
+        attempts,
+        (scratch[0], scratch[1], scratch[2], scratch[3]),
+    )
+    for profile, test in enumerate(tests):
+        rows, size = mixed[bounds[test] : bounds[test + 1]], min(len(chances), counts[test] + 1)
+        unit, fail_count = 1 / max(1, counts[test]), counts[test] - pass_counts[test]
+        for row in rows:
+            fail_count -= int(row[1])
+        _expand_binomial(counts[test], unit, size, divisors)
+        for needs_all in range(2):
+            _expand_binomial(pass_counts[test] if needs_all else fail_count, unit, size, chances)
+            for row in rows:
+                slot_count, hit_rate = int(row[1]), row[0] if needs_all else 1 - row[0]
+                _expand_binomial(slot_count, hit_rate * unit, min(size, slot_count + 1), factors)
+                access.copy_values(chances, 0, previous, 0, size)
+                for j in range(1, min(size, slot_count + 1)):
+                    for k in range(size - j):
+                        chances[np.uint64(k + j)] += factors[j] * previous[k]
+            for k in range(size):
+                chance = min(1.0, chances[k] / divisors[k])
+                rates[profile, needs_all, k] = chance if needs_all else 1 - chance

@@ -1,156 +1,120 @@
 """The helpers with which kernels read entries and cells.
 
-An *entry* is what one record contributes to one test: the weighted total of its scores that count,
-their weight, and the weight of its missing scores. A *cell* is the sum of one group's entries.
-Imputing x for the missing scores gives (total + x * null weight) / (score weight + null weight).
+An *entry* is what one record contributes to one test: the mean of its scores that count, their
+weight, and the weight of its missing scores. A *cell* is the sum of one group's entries. Imputing x
+for the missing scores gives the *value* (total + x * null weight) / (score weight + null weight).
 
-`log` is `ScoreLog.arrays`, `entries` is `Entries.get_arguments()`, and `cells` is
-`Cells.get_arguments()`. Each load overwrites the arrays that the previous one returned.
+Each `load_` function overwrites the buffers of an `EntryReader`, and returns the number of keys.
+Its loops are simple enough for LLVM to vectorize.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from forkline.compiled import intrinsics
+from forkline.compiled.intrinsics import prefetch
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
+from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.score_index import (
+    COMMON_COUNT,
+    COMMON_START,
     KEY_COUNT,
-    KNOWN_COUNT,
-    KNOWN_START,
-    NEW_START,
-    NULL_COUNT,
+    MAX_REPEAT_COUNT,
     NULL_PASS,
     PASSES_START,
+    RARE_START,
     REPEATS_START,
     VALUES_START,
 )
 
-# Columns of `holders`: the groups that hold a test, and the sum of their workers that do.
-GROUP_COUNT, WORKER_COUNT = range(2)
-# Columns of an entry. A cell has the first three. Tied attempts count whole in ATTEMPT_COUNT.
-ENTRY_SIZE = 4
-TOTAL, SCORE_WEIGHT, NULL_WEIGHT, ATTEMPT_COUNT = range(ENTRY_SIZE)
-# Columns of `Entries.records`. A record that lacks the metric has the segment of another one.
-# TIES_START is -1 if no other record can have its slots. A list that is shorter than
-# EXPECTED_COUNT omits repeats. In a record without any score, one null stands for MIN_COUNT.
-# All scores of a record that IS_OMITTED are missing.
-SEGMENT, KIND, TIES_START, EXPECTED_COUNT, MIN_COUNT, IS_OMITTED = range(6)
-HAS_METRIC, LACKS_METRIC, PLACEHOLDER, UNPLACED_PLACEHOLDER, MET_PLACEHOLDER = range(5)  # of KIND
-# Columns of `Entries.key_factors`: the share of a test's omitted repeats that is missing, and the
-# slots of unplaced placeholders for each of its other slots.
-OMITTED_SHARE, UNPLACED_RATIO = range(2)
+# Rows of `EntryReader.columns`. Tied attempts count whole in ATTEMPT_COUNT. WEIGHT includes the
+# imputed scores. Where it is 0, VALUE is undefined.
+COLUMN_COUNT = 7
+TOTAL, SCORE_WEIGHT, NULL_WEIGHT, ATTEMPT_COUNT, SCORE, VALUE, WEIGHT = range(COLUMN_COUNT)
+# Rows of `EntryReader.terms`: the first three in fixed point, and further bits of TOTAL.
+TERM_COUNT, TOTAL_FRACTION = 4, 3
+# A record's *code* determines its entries, given the `Rule` and the key factors. Its fields:
+HAS_METRIC, LACKS_METRIC, PLACEHOLDER, UNPLACED_PLACEHOLDER, MET_PLACEHOLDER = range(5)
+KIND_MASK = 7
+IS_OMITTED = 8  # all of its scores are missing
+IS_PADDED = 16  # it has no score, and each of its lists stands for `Rule.min_list_length` nulls
+IS_COMPLEX = 32  # it has repeats, is padded or is unplaced; only such records use the key factors
+# The bits from TIES_SHIFT have the number of attempts that count in each of its slots, or 0 if its
+# own do not. With HAS_TIE_LIST, they have the start of one such number for each attempt instead.
+HAS_TIE_LIST, TIES_SHIFT = 64, 7
+# Columns of `key_factors`: the share of a test's omitted repeats that is missing, and whether its
+# other entries take the weight of its unplaced placeholders.
+OMITTED_SHARE, IS_PLACED = range(2)
 # Means that differ by less than this fraction of their magnitude differ by rounding only.
 EQUALITY_TOLERANCE = 1e-12
 _MAX_PREFETCHED_COUNT = 256
 
 
-# A compiled function cannot return a slice without reference counting, so the functions that
-# return one are inlined before they are typed.
-@intrinsics.compile_inline
-def get_known_keys(log: Any, segment: Any) -> Any:
-    start = log[0][segment, KNOWN_START]
-    return log[1][start : start + log[0][segment, KNOWN_COUNT]]
+class LogArrays(NamedTuple):
+    """The fields of a `ScoreLog` that have entries."""
+
+    segments: Array
+    keys: Array
+    passes: Array
+    values: Array
+    repeats: Array
+    summaries: Array
 
 
-@intrinsics.compile_inline
-def get_new_keys(log: Any, segment: Any) -> Any:
-    start = log[0][segment, NEW_START]
-    return log[1][start : start + log[0][segment, KEY_COUNT] - log[0][segment, KNOWN_COUNT]]
+class Rule(NamedTuple):
+    """The parts of a `ScoreSelection` that sums depend on."""
+
+    repeat_limit: int
+    min_list_length: int
+    has_null_score: bool
+    null_score: float
+    imputes_repeats: bool  # the omitted repeats of a list are missing scores
 
 
-@intrinsics.compile_inline
-def load_keys(entries: Any, record: Any) -> Any:
-    """Return the keys of the tests of `record`."""
-    return entries[5][0][: _write_keys(entries, record)]
+class Imputation(NamedTuple):
+    """How the sums of a cell give its value."""
+
+    score_factor: float
+    null_factor: float  # 0 if missing scores are left out
+    score: float
+    # Of each key, or empty: the nulls of unplaced placeholders for each of its other slots.
+    unplaced_ratios: Array
 
 
-@compile_inline_helper
-def is_plain(entries: Any, record: Any) -> Any:
-    """Return whether `record` has one attempt at each test, and is the only one of its trial."""
-    row = entries[1][record]
-    has_other_weights = row[TIES_START] >= 0 or row[EXPECTED_COUNT] > 1 or len(entries[3]) > 0
-    return not (row[KIND] or row[IS_OMITTED] or has_other_weights)
+class FixedPoint(NamedTuple):
+    """Two powers of two. A weight of 1, or a score of `magnitude`, is `one` in fixed point."""
+
+    one: float
+    magnitude: float
 
 
-@intrinsics.compile_inline
-def load_plain_scores(entries: Any, record: Any) -> Any:
-    """Return the keys of a record that `is_plain`, and its scores. A missing one is NaN."""
-    return entries[5][0][: _write_plain_scores(entries, record)], entries[5][2]
+class EntryReader(NamedTuple):
+    """The entries of one metric, and the buffers of one kernel call."""
+
+    log: LogArrays
+    segments: Array  # by row; a record that lacks the metric has the segment of another one
+    codes: Array  # by row
+    tie_counts: Array
+    key_factors: Array  # empty if all are 0
+    rule: Rule
+    imputation: Imputation
+    keys: Array
+    columns: Array
+    terms: Array
 
 
-@intrinsics.compile_inline
-def load_entries(entries: Any, record: Any) -> Any:
-    """Return the keys of the tests of `record`, and an array whose row i is the entry of key i."""
-    return entries[5][0][: _write_entries(entries, record)], entries[5][1]
+class CellReader(NamedTuple):
+    """The cells of each group, in no order within a group."""
 
-
-@intrinsics.compile_inline
-def load_scores(entries: Any, record: Any) -> Any:
-    """Return the keys on which `record` has a score that counts or is imputed, and the scores."""
-    count = _write_scores(entries, record)
-    return entries[5][0][:count], entries[5][2][:count]
-
-
-@intrinsics.compile_inline
-def load_sums(cells: Any, group: Any) -> Any:
-    """Return the keys of the cells of `group`, and their rows, including those without a score."""
-    if cells[3][group] >= 0:
-        prefetch_records(cells[4], cells[3], group)
-        return load_entries(cells[4], cells[3][group])
-    start, end = cells[2][group], cells[2][group + 1]
-    return cells[0][start:end], cells[1][start:end]
-
-
-@intrinsics.compile_inline
-def load_group(cells: Any, group: Any) -> Any:
-    """Return the keys and the values of the cells of `group` that have a value."""
-    count = _write_group(cells, group)
-    return cells[4][5][0][:count], cells[4][5][2][:count]
-
-
-@intrinsics.compile_inline
-def load_weights(cells: Any, group: Any) -> Any:
-    """Return the number of slots in each cell of `group`. `load_group` must have loaded it last."""
-    return cells[4][5][3][: cells[5][group]]
-
-
-@compile_inline_helper
-def get_repeat_count(entries: Any, record: Any, i: Any) -> Any:
-    """Return the number of attempts of `record` at its key `i`."""
-    log, row = entries[0], entries[1][record]
-    start = log[0][row[SEGMENT], REPEATS_START]
-    return 1 if start < 0 or row[KIND] == LACKS_METRIC else np.int64(log[4][start + i])
-
-
-@compile_inline_helper
-def get_score(entries: Any, record: Any, attempt: Any) -> Any:
-    """Return a score of `record`, or NaN. Its attempts are numbered in the order of its keys."""
-    log, row = entries[0], entries[1][record]
-    segment = log[0][row[SEGMENT]]
-    if row[KIND] != HAS_METRIC:
-        return np.nan
-    if segment[VALUES_START] >= 0:
-        return log[3][segment[VALUES_START] + attempt]
-    score = log[2][segment[PASSES_START] + attempt]
-    return np.nan if score == NULL_PASS else np.float64(score)
-
-
-@compile_inline_helper
-def get_attempt_weight(entries: Any, record: Any, attempt: Any) -> Any:
-    """Return an attempt's share of its slot, which is 0 if another one replaces it."""
-    start = entries[1][record, TIES_START]
-    tie_count = 1 if start < 0 else entries[2][start + attempt]
-    return 1 / tie_count if tie_count > 1 else np.float64(tie_count)
-
-
-@compile_inline_helper
-def has_any_score(entries: Any, record: Any, start: Any, count: Any) -> Any:
-    """Return whether `record` has a score in the `count` attempts from `start`."""
-    end = start + count
-    while start < end and np.isnan(get_score(entries, record, start)):
-        start += 1
-    return start < end
+    entries: EntryReader
+    rows: Array  # of each group: its only record, whose entries are its cells, or -1
+    starts: Array  # of each other group, in the next three
+    ends: Array
+    keys: Array
+    terms: Array  # like `EntryReader.terms`
+    sums: Array  # unless empty, it replaces `terms` with a row of three floats for each cell
+    scale: FixedPoint
+    has_fractions: bool  # if not, TOTAL_FRACTION is 0 in all cells
 
 
 @compile_inline_helper
@@ -163,171 +127,309 @@ def find_run_end(values: Any, start: Any) -> Any:
 
 
 @compile_inline_helper
+def order_float(value: Any) -> Any:
+    """Map floats to integers in the same order. LLVM vectorizes only a minimum of integers."""
+    bits = np.float64(value).view(np.int64)
+    return bits ^ ((bits >> 63) & (2**63 - 1))
+
+
+@compile_inline_helper
+def restore_float(number: Any) -> Any:
+    """Invert `order_float`."""
+    return np.int64(number ^ ((number >> 63) & (2**63 - 1))).view(np.float64)
+
+
+@compile_inline_helper
 def is_at_mean(value: Any, mean: Any) -> Any:
     return abs(value - mean) <= EQUALITY_TOLERANCE * abs(mean)
 
 
 @compile_inline_helper
-def prefetch_records(entries: Any, order: Any, index: Any) -> None:
-    """Prefetch the records after `order[index]`, which are scattered over the log."""
-    (segments, keys, passes, values, _), records = entries[0], entries[1]
-    if index + 6 >= len(order):
-        return
-    intrinsics.prefetch(records, np.int64(order[index + 6]) * records.shape[1])
-    row_start = records[order[index + 4], SEGMENT] * segments.shape[1]
-    intrinsics.prefetch(segments, row_start)
-    intrinsics.prefetch(segments, row_start + segments.shape[1] - 1)
-    segment = segments[records[order[index + 2], SEGMENT]]
-    count = min(segment[KEY_COUNT], _MAX_PREFETCHED_COUNT)
-    intrinsics.prefetch(keys, segment[NEW_START])
-    for i in range(0, count, 16):
-        intrinsics.prefetch(keys, segment[KNOWN_START] + i)
-    if segment[VALUES_START] < 0:
-        for i in range(0, count + 63, 64):
-            intrinsics.prefetch(passes, segment[PASSES_START] + i)
-    else:
-        for i in range(0, count + 7, 8):
-            intrinsics.prefetch(values, segment[VALUES_START] + i)
+def get_repeat_count(reader: Any, row: Any, i: Any) -> Any:
+    """Return the number of attempts of `row` at its key `i`."""
+    start = reader.log.segments[reader.segments[row], REPEATS_START]
+    if start < 0 or reader.codes[row] & KIND_MASK == LACKS_METRIC:
+        return 1
+    return np.int64(reader.log.repeats[start + i])
 
 
 @compile_inline_helper
-def _copy_values(source: Any, target: Any) -> None:
-    for i in range(len(source)):
-        target[i] = source[i]
+def get_list_lengths(reader: Any, row: Any) -> Any:
+    """Return the length to which the lists of `row` are padded, and the longest one's length."""
+    code, longest = reader.codes[row], reader.log.summaries[reader.segments[row], MAX_REPEAT_COUNT]
+    min_length = reader.rule.min_list_length if code & IS_PADDED else 1
+    return min_length, max(min_length, 1 if code & KIND_MASK == LACKS_METRIC else int(longest))
 
 
 @compile_inline_helper
-def _write_keys(entries: Any, record: Any) -> Any:
-    log, segment, keys = entries[0], entries[1][record, SEGMENT], entries[5][0]
-    if entries[1][record, KIND] == MET_PLACEHOLDER:
-        return 0
-    _copy_values(get_known_keys(log, segment), keys)
-    _copy_values(get_new_keys(log, segment), keys[log[0][segment, KNOWN_COUNT] :])
-    return log[0][segment, KEY_COUNT]
-
-
-@compile_inline_helper
-def _write_plain_scores(entries: Any, record: Any) -> Any:
-    log, scores = entries[0], entries[5][2]
-    segment = log[0][entries[1][record, SEGMENT]]
+def get_score(reader: Any, row: Any, attempt: Any) -> Any:
+    """Return a score of `row`, or NaN. Its attempts are numbered in the order of its keys."""
+    segment = reader.log.segments[reader.segments[row]]
+    if reader.codes[row] & KIND_MASK != HAS_METRIC:
+        return np.nan
     if segment[VALUES_START] >= 0:
-        _copy_values(log[3][segment[VALUES_START] :][: segment[KEY_COUNT]], scores)
+        return reader.log.values[segment[VALUES_START] + attempt]
+    score = reader.log.passes[segment[PASSES_START] + attempt]
+    return np.nan if score == NULL_PASS else np.float64(score)
+
+
+@compile_inline_helper
+def get_attempt_weight(reader: Any, row: Any, attempt: Any) -> Any:
+    """Return an attempt's share of its slot, which is 0 if another one replaces it."""
+    ties = reader.codes[row] >> TIES_SHIFT
+    tie_count = reader.tie_counts[ties + attempt] if reader.codes[row] & HAS_TIE_LIST else ties
+    return 1 / tie_count if tie_count else 0.0
+
+
+@compile_inline_helper
+def has_any_score(reader: Any, row: Any, start: Any, count: Any) -> Any:
+    """Return whether `row` has a score in the `count` attempts from `start`."""
+    end = start + count
+    while start < end and np.isnan(get_score(reader, row, start)):
+        start += 1
+    return start < end
+
+
+@compile_inline_helper
+def prefetch_records(reader: Any, rows: Any, index: Any, needs_common: bool) -> None:
+    """Prefetch the records after `rows[index]`, which are scattered over the log."""
+    log = reader.log
+    if index + 9 >= len(rows):
+        return
+    prefetch(reader.segments, np.int64(rows[index + 9]))
+    prefetch(reader.codes, np.int64(rows[index + 9]))
+    prefetch(log.segments, reader.segments[rows[index + 6]] * log.segments.shape[1])
+    segment = log.segments[reader.segments[rows[index + 3]]]
+    first = 0 if needs_common else segment[COMMON_COUNT]
+    end = min(segment[KEY_COUNT], first + _MAX_PREFETCHED_COUNT)
+    for i in range(0, end - segment[COMMON_COUNT] + 15, 16):
+        prefetch(log.keys, segment[RARE_START] + i)
+    if segment[VALUES_START] < 0:
+        for i in range(first, end + 63, 64):
+            prefetch(log.passes, segment[PASSES_START] + i)
     else:
-        passes = log[2][segment[PASSES_START] :][: segment[KEY_COUNT]]
-        for i in range(len(passes)):
-            scores[i] = np.nan if passes[i] == NULL_PASS else np.float64(passes[i])
-    for i in range(len(scores[: segment[KEY_COUNT] * (segment[NULL_COUNT] > 0)])):
-        scores[i] = entries[4][1] if np.isnan(scores[i]) else scores[i]
-    return _write_keys(entries, record)
+        for i in range(first, end + 7, 8):
+            prefetch(log.values, segment[VALUES_START] + i)
+
+
+@compile_inline_helper
+def find_common_keys(reader: Any, rows: Any, index: Any, end: Any) -> Any:
+    """Return the number of common keys of `rows[index]`, and whether the next row has the same."""
+    row, next_row = rows[index], rows[min(index + 1, end - 1)]
+    if reader.codes[row] & KIND_MASK == MET_PLACEHOLDER:
+        return 0, False
+    segment = reader.log.segments[reader.segments[row]]
+    is_same = segment[COMMON_START] == reader.log.segments[reader.segments[next_row], COMMON_START]
+    has_next = index + 1 < end and reader.codes[next_row] & KIND_MASK != MET_PLACEHOLDER
+    return segment[COMMON_COUNT], is_same and has_next
+
+
+@compile_inline_helper
+def copy_values(source: Any, start: Any, target: Any, target_start: Any, count: Any) -> None:
+    for i in range(count):  # An unsigned index needs no test for wraparound.
+        target[np.uint64(target_start + i)] = source[np.uint64(start + i)]
+
+
+@compile_inline_helper
+def load_keys(reader: Any, row: Any, first: Any) -> Any:
+    """Load the keys of `row`. `first` is 0, or its COMMON_COUNT to skip the common keys."""
+    if reader.codes[row] & KIND_MASK == MET_PLACEHOLDER:
+        return 0
+    segment, keys = reader.log.segments[reader.segments[row]], reader.log.keys
+    common_count, count = segment[COMMON_COUNT] - first, segment[KEY_COUNT] - first
+    copy_values(keys, segment[COMMON_START], reader.keys, 0, common_count)
+    copy_values(keys, segment[RARE_START], reader.keys, common_count, count - common_count)
+    return count
+
+
+@compile_inline_helper
+def load_entries(reader: Any, row: Any, first: Any) -> Any:
+    """Load the keys of `row` from `first`, and its entries into the columns up to SCORE."""
+    count, code, columns = load_keys(reader, row, first), reader.codes[row], reader.columns
+    if code & IS_COMPLEX:
+        _sum_lists(reader, row, first, count)
+        return count
+    segment, rule, ties = reader.log.segments[reader.segments[row]], reader.rule, code >> TIES_SHIFT
+    scores, weights = columns[SCORE], columns[SCORE_WEIGHT]
+    if code & KIND_MASK != HAS_METRIC:
+        for i in range(count):
+            scores[i] = np.nan
+    elif segment[VALUES_START] >= 0:
+        copy_values(reader.log.values, segment[VALUES_START] + first, scores, 0, count)
+    else:
+        start = segment[PASSES_START] + first
+        for i in range(count):
+            outcome = reader.log.passes[np.uint64(start + i)]
+            scores[i] = np.nan if outcome == NULL_PASS else np.float64(outcome)
+    if code & HAS_TIE_LIST:
+        for i in range(count):
+            tie_count = reader.tie_counts[np.uint64(ties + first + i)]
+            weights[i] = 1 / tie_count if tie_count else 0.0
+    else:
+        for i in range(count):
+            weights[i] = 1 / ties if ties else 0.0
+    for i in range(count):
+        is_null, weight = np.isnan(scores[i]), weights[i]
+        is_missing = (is_null & (not rule.has_null_score)) | (code & IS_OMITTED != 0)
+        scores[i] = score = rule.null_score if is_null else scores[i]
+        weights[i] = score_weight = 0.0 if is_missing else weight
+        columns[TOTAL, i], columns[NULL_WEIGHT, i] = score * score_weight, weight - score_weight
+        columns[ATTEMPT_COUNT, i] = weight > 0
+    return count
 
 
 @compile_helper
-def _write_entries(entries: Any, record: Any) -> Any:
-    keys = entries[5][0][: _write_keys(entries, record)]
-    rows, description = entries[5][1], entries[1][record]
-    key_factors, null_score, start = entries[3], entries[4][1], 0
-    # The first loop is a faster special case of the second.
-    if description[EXPECTED_COUNT] == 1 and not (len(key_factors) or description[IS_OMITTED]):
-        for i in range(len(keys)):
-            score, weight = get_score(entries, record, i), get_attempt_weight(entries, record, i)
-            score = null_score if np.isnan(score) else score
-            is_null = np.isnan(score)
-            rows[i, TOTAL], rows[i, ATTEMPT_COUNT] = 0.0 if is_null else weight * score, weight > 0
-            rows[i, SCORE_WEIGHT], rows[i, NULL_WEIGHT] = weight * (not is_null), weight * is_null
-        return len(keys)
-    for i in range(len(keys)):
-        count, row = get_repeat_count(entries, record, i), rows[i]
-        share = key_factors[keys[i], OMITTED_SHARE] if len(key_factors) else 0.0
-        length = max(count, description[MIN_COUNT])
-        omitted_count = length - count + share * (description[EXPECTED_COUNT] - length)
-        omitted_weight = _sum_repeats(entries, record, start, count, omitted_count, row)
-        ratio = key_factors[keys[i], UNPLACED_RATIO] if len(key_factors) else 0.0
-        # The test's other entries take the weight of an unplaced placeholder.
-        growth = -1.0 if ratio and description[KIND] == UNPLACED_PLACEHOLDER else ratio
-        row[NULL_WEIGHT] += growth * (row[SCORE_WEIGHT] + row[NULL_WEIGHT])
-        row[ATTEMPT_COUNT] *= 1 + growth
-        if not np.isnan(null_score):
-            row[TOTAL] += null_score * row[NULL_WEIGHT]
-            row[SCORE_WEIGHT], row[NULL_WEIGHT] = row[SCORE_WEIGHT] + row[NULL_WEIGHT], 0.0
-        row[NULL_WEIGHT] += omitted_weight  # An omitted repeat is no null, whatever a null scores.
-        if description[IS_OMITTED]:
-            row[NULL_WEIGHT] += row[SCORE_WEIGHT]
-            row[TOTAL] = row[SCORE_WEIGHT] = 0.0
-        start += count
-    return len(keys)
-
-
-@compile_inline_helper
-def _sum_repeats(
-    entries: Any, record: Any, start: Any, count: Any, omitted_count: float, row: Any
-) -> Any:
-    """Write the entry of one list of repeats to `row`, and return the weight of its omitted ones.
+def _sum_lists(reader: Any, row: Any, first: Any, key_count: Any) -> None:
+    """Write the entries of a record that IS_COMPLEX.
 
     The positions of omitted repeats are unknown, so they come first, where they always count. A
     list without a score is null in each of them. If missing scores are left out, they do not count
     toward the repeat limit.
     """
-    repeat_limit, null_score, imputed_score, _ = entries[4]
-    is_imputed, has_score = (
-        not np.isnan(imputed_score),
-        has_any_score(entries, record, start, count),
+    rule, code, columns, factors = (
+        reader.rule,
+        reader.codes[row],
+        reader.columns,
+        reader.key_factors,
     )
-    omitted_count = min(omitted_count, repeat_limit) * (is_imputed or not has_score)
-    omitted_weight = omitted_count * get_attempt_weight(entries, record, start)
-    total, score_weight, null_weight = 0.0, 0.0, omitted_weight * (not has_score)
-    attempt_count, remaining = omitted_count * (null_weight > 0), repeat_limit - omitted_count
-    for attempt in range(start, start + count):
-        if remaining <= 0:
-            break
-        score = get_score(entries, record, attempt)
-        weight = min(1.0, remaining) * get_attempt_weight(entries, record, attempt)
-        attempt_count += weight > 0
-        if np.isnan(score):
-            null_weight += weight
-            remaining -= is_imputed or not np.isnan(null_score) or weight == 0
-        else:
-            total, score_weight = total + weight * score, score_weight + weight
-            remaining -= 1
-    row[TOTAL], row[SCORE_WEIGHT], row[NULL_WEIGHT] = total, score_weight, null_weight
-    row[ATTEMPT_COUNT] = attempt_count
-    return omitted_weight * has_score
-
-
-@compile_helper
-def _write_values(entries: Any, keys: Any, rows: Any) -> Any:
-    """Write the key, the value and the weight of each of `rows` that has a value."""
-    (_, _, imputed_score, score_factor), (used_keys, _, values, weights) = entries[4], entries[5]
-    null_factor, count = 0.0 if np.isnan(imputed_score) else 1.0, np.uint64(0)
-    imputed_score = imputed_score if null_factor else 0.0
-    for i in range(len(keys)):  # branch-free
-        weight = rows[i, SCORE_WEIGHT] + null_factor * rows[i, NULL_WEIGHT]
-        total = score_factor * rows[i, TOTAL] + imputed_score * rows[i, NULL_WEIGHT]
-        used_keys[count], values[count], weights[count] = keys[i], total / weight, weight
-        count += np.uint64(weight > 0)
-    return np.int64(count)
+    (min_length, max_length), start = get_list_lengths(reader, row), 0
+    for i in range(first):
+        start += get_repeat_count(reader, row, i)
+    for i in range(key_count):
+        count, key = get_repeat_count(reader, row, first + i), reader.keys[i]
+        share = factors[key, OMITTED_SHARE] if len(factors) else 0.0
+        length, has_score = max(count, min_length), has_any_score(reader, row, start, count)
+        omitted_count = min(length - count + share * (max_length - length), rule.repeat_limit)
+        omitted_count *= rule.imputes_repeats or not has_score
+        omitted_weight = omitted_count * get_attempt_weight(reader, row, start)
+        total, score_weight, null_weight = 0.0, 0.0, omitted_weight * (not has_score)
+        attempt_count, remaining = (
+            omitted_count * (null_weight > 0),
+            rule.repeat_limit - omitted_count,
+        )
+        for attempt in range(start, start + count):
+            if remaining <= 0:
+                break
+            score = get_score(reader, row, attempt)
+            weight = min(1.0, remaining) * get_attempt_weight(reader, row, attempt)
+            attempt_count += weight > 0
+            if np.isnan(score):
+                null_weight += weight
+                remaining -= rule.imputes_repeats or rule.has_null_score or weight == 0
+            else:
+                total, score_weight = total + weight * score, score_weight + weight
+                remaining -= 1
+        if code & KIND_MASK == UNPLACED_PLACEHOLDER and len(factors) and factors[key, IS_PLACED]:
+            null_weight = attempt_count = 0.0
+        if rule.has_null_score:
+            total += rule.null_score * null_weight
+            score_weight, null_weight = score_weight + null_weight, 0.0
+        # An omitted repeat is no null, whatever a null scores.
+        null_weight += omitted_weight * has_score
+        if code & IS_OMITTED:
+            total, score_weight, null_weight = 0.0, 0.0, null_weight + score_weight
+        columns[TOTAL, i], columns[SCORE, i] = total, total / score_weight if score_weight else 0.0
+        columns[SCORE_WEIGHT, i], columns[NULL_WEIGHT, i] = score_weight, null_weight
+        columns[ATTEMPT_COUNT, i], start = attempt_count, start + count
 
 
 @compile_inline_helper
-def _write_scores(entries: Any, record: Any) -> Any:
-    (_, _, imputed_score, score_factor), (keys, rows, scores, weights) = entries[4], entries[5]
-    if not is_plain(entries, record) or score_factor == 0:
-        return _write_values(entries, keys[: _write_entries(entries, record)], rows)
-    key_count, count = _write_plain_scores(entries, record), np.uint64(0)
-    for i in range(np.uint64(key_count)):
-        weights[i] = 1.0
-    if entries[0][0][entries[1][record, SEGMENT], NULL_COUNT] == 0:
-        return key_count
-    for i in range(np.uint64(key_count)):  # branch-free
-        score = imputed_score if np.isnan(scores[i]) else scores[i]
-        keys[count], scores[count] = keys[i], score
-        count += np.uint64(not np.isnan(score))
-    return np.int64(count)
+def load_terms(reader: Any, row: Any, scale: Any, sign: Any) -> Any:
+    """Load the entries of `row`, and `sign` times their fixed-point form into `terms`."""
+    count, columns, terms = load_entries(reader, row, 0), reader.columns, reader.terms
+    one, inverse_magnitude = sign * scale.one, 1 / scale.magnitude
+    for i in range(count):
+        terms[NULL_WEIGHT, i] = np.int64(columns[NULL_WEIGHT, i] * one)
+    for i in range(count):
+        weight = np.int64(columns[SCORE_WEIGHT, i] * one)
+        total = columns[SCORE, i] * inverse_magnitude * weight  # so rounding it changes no mean
+        terms[SCORE_WEIGHT, i], terms[TOTAL, i] = weight, np.int64(total)
+        terms[TOTAL_FRACTION, i] = np.int64((total - np.int64(total)) * scale.one)
+    return count
 
 
-@compile_helper
-def _write_group(cells: Any, group: Any) -> Any:
-    keys, sums, bounds, group_records, entries, _ = cells
-    if group_records[group] >= 0:
-        prefetch_records(entries, group_records, group)
-        return _write_scores(entries, group_records[group])
-    return _write_values(entries, keys[bounds[group] : bounds[group + 1]], sums[bounds[group] :])
+@compile_inline_helper
+def convert_terms(terms: Any, index: Any, scale: Any) -> Any:
+    """Return the total, the score weight and the null weight of the column `index` of `terms`."""
+    unit = 1 / scale.one
+    total = terms[TOTAL, index] + terms[TOTAL_FRACTION, index] * unit
+    total *= unit * scale.magnitude
+    return total, terms[SCORE_WEIGHT, index] * unit, terms[NULL_WEIGHT, index] * unit
+
+
+@compile_inline_helper
+def add_unplaced_nulls(reader: Any, key: Any, sums: Any) -> Any:
+    """Return a total and two weights with their part of the unplaced placeholders of `key`."""
+    total, score_weight, null_weight = sums
+    weight = reader.imputation.unplaced_ratios[key] * (score_weight + null_weight)
+    if reader.rule.has_null_score:
+        return total + reader.rule.null_score * weight, score_weight + weight, null_weight
+    return total, score_weight, null_weight + weight
+
+
+@compile_inline_helper
+def get_loaded_sums(reader: Any, i: Any) -> Any:
+    return reader.columns[TOTAL, i], reader.columns[SCORE_WEIGHT, i], reader.columns[NULL_WEIGHT, i]
+
+
+@compile_inline_helper
+def _write_value(reader: Any, i: Any, sums: Any, has_unplaced: bool) -> None:
+    if has_unplaced:
+        sums = add_unplaced_nulls(reader, reader.keys[i], sums)
+    (total, score_weight, null_weight), imputation = sums, reader.imputation
+    weight = score_weight + imputation.null_factor * null_weight
+    total = imputation.score_factor * total + imputation.score * null_weight
+    reader.columns[VALUE, i], reader.columns[WEIGHT, i] = total / weight, weight
+
+
+@compile_inline_helper
+def load_scores(reader: Any, row: Any, first: Any) -> Any:
+    """Load the keys of `row` from `first`, and all columns."""
+    count = load_entries(reader, row, first)
+    for i in range(count):
+        _write_value(reader, i, get_loaded_sums(reader, i), False)
+    for i in range(count if len(reader.imputation.unplaced_ratios) else 0):
+        _write_value(reader, i, get_loaded_sums(reader, i), True)
+    return count
+
+
+@compile_inline_helper
+def _write_cell_values(cells: Any, start: Any, count: Any, has_unplaced: bool) -> None:
+    if len(cells.sums):
+        for i in range(count):
+            cell = np.uint64(start + i)
+            sums = cells.sums[cell, 0], cells.sums[cell, 1], cells.sums[cell, 2]
+            _write_value(cells.entries, i, sums, has_unplaced)
+    else:
+        # Memory bandwidth limits this loop, so it reads no row of `terms` that has no effect.
+        terms, unit = cells.terms, 1 / cells.scale.one
+        null_row = NULL_WEIGHT if has_unplaced or cells.entries.imputation.null_factor else TOTAL
+        fraction_row, fraction_unit = (
+            (TOTAL_FRACTION, unit) if cells.has_fractions else (TOTAL, 0.0)
+        )
+        for i in range(count):
+            cell = np.uint64(start + i)
+            total = terms[TOTAL, cell] + terms[fraction_row, cell] * fraction_unit
+            total *= unit * cells.scale.magnitude
+            sums = total, terms[SCORE_WEIGHT, cell] * unit, terms[null_row, cell] * unit
+            _write_value(cells.entries, i, sums, has_unplaced)
+
+
+@compile_inline_helper
+def load_group(cells: Any, group: Any) -> Any:
+    """Load the keys of the cells of `group`, and the columns VALUE and WEIGHT."""
+    if cells.rows[group] >= 0:
+        prefetch_records(cells.entries, cells.rows, group, True)
+        return load_scores(cells.entries, cells.rows[group], 0)
+    start, count = cells.starts[group], cells.ends[group] - cells.starts[group]
+    next_start = cells.starts[min(group + 1, len(cells.rows) - 1)]
+    for offset in range(next_start, next_start + 32 * (len(cells.sums) == 0 and count > 32), 8):
+        prefetch(cells.keys, offset)
+        prefetch(cells.terms, TOTAL * len(cells.keys) + offset)
+        prefetch(cells.terms, SCORE_WEIGHT * len(cells.keys) + offset)
+    copy_values(cells.keys, start, cells.entries.keys, 0, count)
+    if len(cells.entries.imputation.unplaced_ratios):
+        _write_cell_values(cells, start, count, True)
+    else:
+        _write_cell_values(cells, start, count, False)
+    return count

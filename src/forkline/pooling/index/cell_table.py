@@ -1,15 +1,9 @@
 """The cells of one metric in one partition: the sums of its entries by group and test.
 
-A cell is summed in fixed point, so it does not depend on the order of its entries, and subtracting
-an entry is exact. It keeps the weight of its missing scores, so one set of sums serves every
-imputed score.
+A cell keeps the weight of its missing scores, so one table serves every imputed score.
 """
 
-import math
-from collections.abc import Callable
-from dataclasses import dataclass, replace
-from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -18,284 +12,248 @@ from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.cell_access import (
-    GROUP_COUNT,
     NULL_WEIGHT,
     SCORE_WEIGHT,
-    TOTAL,
-    WORKER_COUNT,
+    TERM_COUNT,
+    CellReader,
+    FixedPoint,
 )
 from forkline.pooling.index.entries import Entries
-from forkline.pooling.scores.score_queries import Grouping
+from forkline.pooling.index.kept_tables import Changes, KeptTable, TableRequest
+from forkline.pooling.index.score_index import COMMON_COUNT, KEY_COUNT
 
-# A fixed-point sum has two words. A weight of 1, or the largest magnitude, is _ONE in the
-# first, and the second has 62 further bits. So 2**38 slots fit, and a score is exact unless it is
-# below 2**-33 of the largest.
-_ONE, _FRACTION_BITS = 2**24, 62
-_MIN_MAGNITUDE = 2.0**-990  # _ONE over it must be finite
-# An accumulator has the words of the total, and counts the scores and the nulls of plain records.
-# For other records, it has the words of both weights, counts the workers with a score and all
-# workers, and has the latest of each.
-_TOTAL, _PLAIN_COUNTS, _WEIGHTS, _WORKER_COUNTS, _LATEST_WORKERS = 0, 2, 4, 8, 10
-_ACCUMULATOR_SIZE = 12
+SLICED_CELL_BYTES = 28
+# A group's cells are from its start to its end, and may grow up to its limit.
+_START, _END, _LIMIT = range(3)
+_GROWTH_FACTOR = 1.25
+_NO_SUMS, _NO_TERMS = np.empty((0, 3)), np.empty((TERM_COUNT, 0), np.int64)
 
 
-@dataclass(frozen=True, eq=False)
-class Cells:
-    """The cells of each group, in no order within a group.
+class CellTable(KeptTable):
+    """The cells that have a weight. A record's label is its group.
 
-    The cells of a group of one record are its `entries`. Those of any other group g are from
-    `bounds[g]` to `bounds[g + 1]` in `keys` and `sums`.
+    A group that outgrows its limit moves to the free space after all groups. When that is used up,
+    all groups move to new arrays.
     """
 
+    def __init__(self, scale: FixedPoint) -> None:
+        super().__init__()
+        self._scale, self._bounds, self._used_count = scale, np.empty((3, 0), np.int64), 0
+        self._arrays: tuple[Array, Array] = np.empty(0, np.uint32), _NO_TERMS  # keys and terms
+        self._max_group_size, self._has_fractions = 0, False
+
+    @property
+    def nbytes(self) -> int:
+        return self._bounds.nbytes + self._used_count * (4 + 8 * TERM_COUNT)
+
+    def get_reader(self, entries: Entries, sole_rows: Array) -> CellReader:
+        reader, (starts, ends, _) = entries.get_reader(self._max_group_size), self._bounds
+        arrays = sole_rows, starts, ends, *self._arrays, _NO_SUMS
+        return CellReader(reader, *arrays, self._scale, self._has_fractions)
+
+    def match_labels(self, request: TableRequest[Any]) -> Array:
+        """Snapshots number the groups differently, so one of its records identifies a group."""
+        groups = np.full(self.label_count + 1, -1, np.int32)
+        _match_groups(self.labels, request.labels, np.zeros(request.label_count, np.bool_), groups)
+        return groups
+
+    def apply_changes(self, request: TableRequest[Any], changes: Changes) -> None:
+        bounds = np.zeros((3, request.label_count + 1), np.int64)
+        bounds[:, changes.label_map[:-1]] = self._bounds
+        self._bounds = bounds[:, :-1].copy()
+        for entries, rows, groups, sign in self.list_steps(request, changes):
+            reader = entries.get_reader()
+            if not self._used_count:
+                self._move_groups(entries, rows, groups)
+            while len(rows):
+                scratch = (
+                    allocate_zeros((entries.log.key_count,), np.int64),
+                    np.empty(len(reader.keys), np.uint64),
+                    np.zeros_like(reader.terms),
+                )
+                table = self._arrays, self._bounds, self._used_count
+                count, self._used_count, has_fractions = _add_records(
+                    reader, (rows, groups), (self._scale, sign), table, scratch
+                )
+                self._has_fractions |= has_fractions
+                if len(rows := rows[count:]):
+                    self._move_groups(entries, rows, groups := groups[count:])
+        self._max_group_size = int((self._bounds[_END] - self._bounds[_START]).max())
+
+    def _move_groups(self, entries: Entries, rows: Array, groups: Array) -> None:
+        """Make room for the first of `rows`, and in an empty table probably for all of them."""
+        sizes = self._bounds[_END] - self._bounds[_START]
+        limits = (sizes * _GROWTH_FACTOR).astype(np.int64).cumsum()
+        self._used_count, record_size = int(limits[-1]), entries.log.max_key_count + 1
+        free_count = 2 * (sizes.max() + 2 * record_size) + self._used_count // 4
+        if not self._used_count:  # Only the pages that are written become resident.
+            segments = entries.log.arrays.segments.take(entries.state.segments[rows], axis=0)
+            counts = np.bincount(groups, segments[:, KEY_COUNT] - segments[:, COMMON_COUNT])
+            counts[groups] += 2 * segments[:, COMMON_COUNT]  # of one record of each group
+            counts = counts.clip(max=entries.log.key_count)
+            free_count += counts.sum() + 2 * counts.max()
+        capacity = self._used_count + int(free_count * _GROWTH_FACTOR) + 1
+        arrays = (
+            allocate_empty((capacity,), np.uint32),
+            allocate_empty((TERM_COUNT, capacity), np.int64),
+        )
+        _move_all_groups(self._arrays, arrays, self._bounds, limits)
+        self._arrays = arrays
+
+
+class CellSlices(NamedTuple):
+    """Copies of the cells of disjoint sets of keys. Each set numbers its keys from 0."""
+
+    bounds: Array  # of each set: the start of each group, and the end of the last
     keys: Array
     sums: Array
-    bounds: Array
-    group_records: Array  # the position of a group's only record, or -1
-    entries: Entries
-    counts: Array  # of each group: the cells that have a value
 
     @property
     def nbytes(self) -> int:
-        return self.keys.nbytes + self.sums.nbytes + 3 * self.bounds.nbytes
+        return sum(array.nbytes for array in self)
 
-    def get_arguments(self) -> tuple[Any, ...]:
-        """Return the `cells` argument of kernels, with new buffers."""
-        entries = self.entries.get_arguments(int(np.diff(self.bounds).max(initial=0)))
-        return self.keys, self.sums, self.bounds, self.group_records, entries, self.counts
+    @classmethod
+    def from_cells(
+        cls, cells: CellReader, key_sets: list[Array], max_counts: Array
+    ) -> "CellSlices":
+        """Copy the cells of `key_sets`. No key has more than its `max_counts`."""
+        targets = np.full((len(max_counts), 2), -1, np.int32)
+        for index, keys in enumerate(key_sets):
+            targets[keys, 0], targets[keys, 1] = index, np.arange(len(keys))
+        starts = np.cumsum([0, *(max_counts.take(keys).sum() for keys in key_sets)])
+        bounds, size = np.empty((len(key_sets), len(cells.rows) + 1), np.int64), int(starts[-1])
+        slices = cls(bounds, allocate_empty((size,), np.uint32), allocate_empty((size, 3), float))
+        bounds[:, 0] = starts[:-1]
+        _copy_cells(cells, targets, starts, slices)
+        return slices
 
-    def count_by_group(self) -> Array:
-        """Return the number of cells of each group that have a value."""
-        return self.counts
-
-    def select_groups(self, start: int, end: int) -> "Cells":
-        """Return the cells of the groups from `start` to `end`, which are numbered from 0."""
-        bounds, records = self.bounds[start : end + 1], self.group_records[start:end]
-        return replace(self, bounds=bounds, group_records=records, counts=self.counts[start:end])
-
-
-@dataclass(frozen=True, eq=False)
-class CellMeans:
-    """The part of a `CellTable` that depends on the imputed score."""
-
-    means: Array
-    holders: Array
-    is_held: Array
-    counts: Array  # see `Cells`
-
-    @property
-    def nbytes(self) -> int:
-        return self.means.nbytes + self.holders.nbytes + self.is_held.nbytes + self.counts.nbytes
-
-
-class CellTable:
-    """One metric under one grouping. Its cells are loaded only if a query reads them.
-
-    `means`, `holders` and `is_held` have a row for each key: the mean of its cells, their number,
-    and whether it has any with a value.
-    """
-
-    def __init__(
-        self, means: CellMeans, entries: Entries, get_sums: Callable[[], "CellSums"]
-    ) -> None:
-        self.means, self.holders, self.is_held = means.means, means.holders, means.is_held
-        self.entries, self._counts, self._get_sums = entries, means.counts, get_sums
-
-    @cached_property
-    def cells(self) -> Cells:
-        return replace(self._get_sums().cells, entries=self.entries, counts=self._counts)
-
-    def find_sole_groups(self) -> Array:
-        """Return the group of each key that only one group holds, else -1."""
-        groups = np.empty(len(self.means), np.int32)
-        _label_keys(self.cells.get_arguments(), groups)
-        return np.where(self.holders[:, GROUP_COUNT] == 1, groups, -1)
-
-    def select_tests(self, is_selected: Array) -> Cells:
-        """Return the cells that have a value and a key that `is_selected`."""
-        cells, cell_count = self.cells, int(self.holders[is_selected, GROUP_COUNT].sum())
-        keys, sums = _allocate_cells(cell_count + 1)
-        bounds, records = np.zeros_like(cells.bounds), np.full_like(cells.group_records, -1)
-        _select_cells(cells.get_arguments(), is_selected, (keys, sums, bounds))
-        return Cells(keys, sums, bounds, records, cells.entries, np.diff(bounds))
-
-
-@dataclass(frozen=True, eq=False)
-class CellSums:
-    """The part of a `CellTable` that does not depend on the imputed score."""
-
-    cells: Cells  # without `counts`
-    # Of each key, in the groups of several records: the workers with a score, and all workers.
-    worker_counts: Array
-
-    @property
-    def nbytes(self) -> int:
-        return self.cells.nbytes + self.worker_counts.nbytes
-
-    def compute_means(self, entries: Entries) -> CellMeans:
-        """Return the means with the imputed score of `entries`."""
-        cells = replace(self.cells, entries=entries, counts=np.empty_like(self.cells.counts))
-        means = allocate_zeros((len(self.worker_counts),), float)
-        holders = allocate_zeros((len(means), 2), np.int32)
-        is_imputed = entries.selection.imputed_score is not None
-        holders[:, WORKER_COUNT] = self.worker_counts[:, int(is_imputed)]
-        _average_cells(cells.get_arguments(), means, holders, cells.counts)
-        return CellMeans(means, holders, holders[:, GROUP_COUNT] > 0, cells.counts)
-
-
-def sum_cells(entries: Entries, grouping: Grouping, magnitude: float) -> CellSums:
-    """Sum `entries` by `grouping`. No score of any partition may exceed `magnitude`."""
-    key_count, group_count = len(entries.log.key_words), grouping.group_count
-    is_alone = np.bincount(grouping.groups)[grouping.groups] == 1
-    group_records = np.full(group_count, -1, np.int32)
-    group_records[grouping.groups[is_alone]] = grouping.positions[is_alone]
-    order = tuple(x[~is_alone] for x in (grouping.positions, grouping.groups, grouping.workers))
-    is_known = entries.log.is_known.copy()  # which an addition could change during the kernel
-    known_count = int(np.count_nonzero(is_known))
-    scratch = (
-        is_known,
-        allocate_zeros((key_count,), np.uint32),
-        allocate_zeros((known_count + 1, _ACCUMULATOR_SIZE), np.int64),
-        np.empty(known_count, np.uint32),
-    )
-    entry_count = entries.count_entries(order[0])
-    keys, sums = _allocate_cells(min(entry_count, key_count + known_count * group_count))
-    sizes, worker_counts = np.zeros(group_count, np.int64), allocate_zeros((key_count, 2), np.int32)
-    exponent = math.frexp(math.nextafter(max(_MIN_MAGNITUDE, magnitude), 0))[1]
-    output = keys, sums, sizes, worker_counts
-    count = _sum_cells(entries.get_arguments(), order, math.ldexp(_ONE, -exponent), scratch, output)
-    bounds = np.r_[0, np.cumsum(sizes)]
-    cells = Cells(keys[:count], sums[:count], bounds, group_records, entries, sizes)
-    return CellSums(cells, worker_counts)
-
-
-def _allocate_cells(max_count: int) -> tuple[Array, Array]:
-    """Only the pages that a kernel writes become resident."""
-    return allocate_empty((max_count,), np.uint32), allocate_empty((max_count, 3), float)
-
-
-@compile_inline_helper
-def _add_fixed_point(accumulator: Any, start: int, value: float) -> None:
-    whole = np.int64(value)
-    if whole != value:
-        fraction = accumulator[start + 1] + np.int64((value - whole) * 2.0**_FRACTION_BITS)
-        accumulator[start + 1] = fraction & (2**_FRACTION_BITS - 1)
-        whole += fraction >> _FRACTION_BITS
-    accumulator[start] += whole
-
-
-@compile_inline_helper
-def _convert_fixed_point(whole: Any, fraction: Any) -> Any:
-    if whole < 0:  # With equal signs, a small negative sum loses no bits.
-        whole, fraction = whole + 1, fraction - 2**_FRACTION_BITS
-    return whole + fraction * 2.0**-_FRACTION_BITS
-
-
-@compile_inline_helper
-def _add_entry(accumulator: Any, entry: Any, worker: Any, scale: float) -> None:
-    _add_fixed_point(accumulator, _TOTAL, entry[TOTAL] * scale)
-    _add_fixed_point(accumulator, _WEIGHTS, entry[SCORE_WEIGHT] * _ONE)
-    _add_fixed_point(accumulator, _WEIGHTS + 2, entry[NULL_WEIGHT] * _ONE)
-    for column in range(2):
-        if entry[SCORE_WEIGHT] + column * entry[NULL_WEIGHT]:
-            accumulator[_WORKER_COUNTS + column] += accumulator[_LATEST_WORKERS + column] != worker
-            accumulator[_LATEST_WORKERS + column] = worker
-
-
-@compile_inline_helper
-def _move_cell(accumulator: Any, key: Any, unit: float, output: Any, cell: Any) -> None:
-    """Convert `accumulator` to the row `cell` of `output`, and clear it."""
-    keys, sums, _, worker_counts = output
-    keys[cell], plain_count = key, 0
-    sums[cell, TOTAL] = _convert_fixed_point(accumulator[_TOTAL], accumulator[_TOTAL + 1]) * unit
-    for column in range(2):
-        count, start = accumulator[_PLAIN_COUNTS + column], _WEIGHTS + 2 * column
-        weight = _convert_fixed_point(accumulator[start] + count * _ONE, accumulator[start + 1])
-        sums[cell, SCORE_WEIGHT + column], plain_count = weight / _ONE, plain_count + count
-        worker_counts[key, column] += accumulator[_WORKER_COUNTS + column] + plain_count
-    for column in range(_ACCUMULATOR_SIZE):
-        accumulator[column] = 0
-
-
-@compile_kernel
-def _sum_cells(entries: Any, order: Any, scale: float, scratch: Any, output: Any) -> int:
-    """Fill `output` from the records of `order`, and return the number of cells.
-
-    The known keys of a group get the accumulators from 1 on. Any other key is in one record only,
-    so it uses accumulator 0, and gets its cell at once.
-    """
-    positions, groups, workers = order
-    is_known, accumulator_indexes, accumulators, summed_keys = scratch
-    cell_count = group_start = summed_count = np.uint64(0)
-    for index in range(len(positions)):
-        access.prefetch_records(entries, positions, index)
-        rows, scores, is_plain = (
-            entries[5][1],
-            entries[5][2],
-            access.is_plain(entries, positions[index]),
+    def get_reader(self, entries: Entries, index: int, key_count: int) -> CellReader:
+        """Return the cells of the set at `index`, which has `key_count` keys."""
+        reader, bounds = entries.get_reader(key_count), self.bounds[index]
+        groups = np.full(len(bounds) - 1, -1), bounds[:-1], bounds[1:]
+        return CellReader(
+            reader, *groups, self.keys, _NO_TERMS, self.sums, FixedPoint(1.0, 1.0), False
         )
-        if is_plain:
-            keys, scores = access.load_plain_scores(entries, positions[index])
-        else:
-            keys, rows = access.load_entries(entries, positions[index])
-        for i in range(len(keys)):
-            key = keys[i]
-            if accumulator_indexes[key] == 0 and is_known[key]:
-                summed_keys[summed_count], summed_count = key, summed_count + np.uint64(1)
-                accumulator_indexes[key] = summed_count
-            row = accumulator_indexes[key]
-            if not is_plain:
-                _add_entry(accumulators[row], rows[i], workers[index] + 1, scale)
-            elif np.isnan(scores[i]):
-                accumulators[row, _PLAIN_COUNTS + 1] += 1
-            else:
-                accumulators[row, _PLAIN_COUNTS] += 1
-                _add_fixed_point(accumulators[row], _TOTAL, scores[i] * scale)
-            if row == 0:
-                _move_cell(accumulators[0], key, 1 / scale, output, cell_count)
-                cell_count += np.uint64(1)
-        if index + 1 == len(positions) or groups[index + 1] != groups[index]:
-            for key in summed_keys[:summed_count]:
-                _move_cell(
-                    accumulators[accumulator_indexes[key]], key, 1 / scale, output, cell_count
-                )
-                accumulator_indexes[key], cell_count = 0, cell_count + np.uint64(1)
-            output[2][groups[index]] = cell_count - group_start
-            group_start, summed_count = cell_count, np.uint64(0)
-    return int(cell_count)
 
 
 @compile_kernel
-def _average_cells(cells: Any, means: Any, holders: Any, counts: Any) -> None:
-    """Add each key's cells in the order of the groups, which is the same in every partition."""
-    for group in range(len(counts)):
-        keys, values = access.load_group(cells, group)
-        counts[group], is_alone = len(keys), cells[3][group] >= 0
-        for i in range(len(keys)):
-            means[keys[i]] += values[i]
-            holders[keys[i], GROUP_COUNT] += 1
-            holders[keys[i], WORKER_COUNT] += is_alone
-    for key in range(len(means)):
-        if holders[key, GROUP_COUNT] > 1:
-            means[key] /= holders[key, GROUP_COUNT]
+def _match_groups(old_labels: Any, labels: Any, is_matched: Any, groups: Any) -> None:
+    for row in range(min(len(old_labels), len(labels))):
+        old, new = old_labels[row], labels[row]
+        if old >= 0 and new >= 0 and groups[old] < 0 and not is_matched[new]:
+            groups[old], is_matched[new] = new, True
+
+
+@compile_inline_helper
+def _move_group(source: Any, target: Any, bounds: Any, group: Any, start: Any, limit: Any) -> None:
+    old_start, size = bounds[_START, group], bounds[_END, group] - bounds[_START, group]
+    access.copy_values(source[0], old_start, target[0], start, size)
+    for term in range(TERM_COUNT):
+        access.copy_values(source[1][term], old_start, target[1][term], start, size)
+    bounds[_START, group], bounds[_END, group], bounds[_LIMIT, group] = start, start + size, limit
 
 
 @compile_kernel
-def _select_cells(cells: Any, is_selected: Any, output: Any) -> None:
-    count, is_imputed = np.uint64(0), not np.isnan(cells[4][4][2])
-    for group in range(len(cells[3])):
-        keys, rows = access.load_sums(cells, group)
-        for i in range(len(keys)):
-            if is_selected[keys[i]]:
-                output[0][count] = keys[i]
-                for column in range(3):
-                    output[1][count, column] = rows[i, column]
-                count += np.uint64(rows[i, SCORE_WEIGHT] + is_imputed * rows[i, NULL_WEIGHT] > 0)
-        output[2][group + 1] = count
+def _move_all_groups(source: Any, target: Any, bounds: Any, limits: Any) -> None:
+    for group in range(len(limits)):
+        _move_group(source, target, bounds, group, limits[group - 1] if group else 0, limits[group])
+
+
+@compile_inline_helper
+def _remove_empty_cells(arrays: Any, bounds: Any, group: Any) -> None:
+    (keys, terms), end = arrays, bounds[_END, group]
+    for cell in range(end - 1, bounds[_START, group] - 1, -1):
+        if terms[SCORE_WEIGHT, cell] == 0 and terms[NULL_WEIGHT, cell] == 0:
+            end -= 1
+            keys[cell] = keys[end]
+            for term in range(TERM_COUNT):
+                terms[term, cell] = terms[term, end]
+    bounds[_END, group] = end
+
+
+@compile_inline_helper
+def _has_room(reader: Any, free_count: Any, size: Any, record_count: Any) -> Any:
+    """Return whether a group of `size` cells can move after each of `record_count` records."""
+    return record_count * (size + record_count * len(reader.keys)) * _GROWTH_FACTOR <= free_count
 
 
 @compile_kernel
-def _label_keys(cells: Any, groups: Any) -> None:
-    """Set `groups` to the last group that holds each key."""
-    for group in range(len(cells[3])):
-        for key in access.load_group(cells, group)[0]:
-            groups[key] = group
+def _add_records(
+    reader: Any, order: Any, scaling: Any, table: Any, scratch: Any
+) -> tuple[int, int, bool]:
+    """Add or subtract records until one may not fit.
+
+    Returns their number, the used space, and whether any has a TOTAL_FRACTION.
+    A key's mark, less `base`, is the index of its cell in the current group, unless it is negative.
+    Consecutive records of a group with the same common keys first add those in `pending`.
+    """
+    (rows, groups), (arrays, bounds, used_count), (marks, indexes, pending) = order, table, scratch
+    (keys, terms), index, base, fraction_bits = arrays, 0, 1, 0
+    while index < len(rows):
+        group, end, has_empty_cell = groups[index], access.find_run_end(groups, index), False
+        start, size = bounds[_START, group], bounds[_END, group] - bounds[_START, group]
+        for i in range(size):
+            marks[keys[np.uint64(start + i)]] = base + i
+        while index < end and _has_room(reader, len(keys) - used_count, size, 1):
+            access.prefetch_records(reader, rows, index, True)
+            count, old_size = access.load_terms(reader, rows[index], scaling[0], scaling[1]), size
+            common_count, is_continued = access.find_common_keys(reader, rows, index, end)
+            is_continued &= _has_room(reader, len(keys) - used_count, size, 2)
+            for term in range(TERM_COUNT):
+                for i in range(common_count):
+                    reader.terms[term, i] = total = reader.terms[term, i] + pending[term, i]
+                    pending[term, i] = total if is_continued else 0
+            unsummed = range(np.uint64(common_count * is_continued), np.uint64(count))
+            for entry in unsummed:
+                mark = marks[reader.keys[entry]]
+                mark, size = base + size if mark < base else mark, size + (mark < base)
+                marks[reader.keys[entry]], indexes[entry] = mark, mark - base
+            if start + size > bounds[_LIMIT, group]:
+                start = start if bounds[_LIMIT, group] == used_count else used_count
+                bounds[_LIMIT, group] = used_count = start + int(size * _GROWTH_FACTOR)
+                if start != bounds[_START, group]:
+                    _move_group(arrays, arrays, bounds, group, start, used_count)
+            for cell in range(np.uint64(start + old_size), np.uint64(start + size)):
+                for term in range(TERM_COUNT):
+                    terms[term, cell] = 0
+            for entry in unsummed:
+                cell = np.uint64(start) + indexes[entry]
+                keys[cell] = reader.keys[entry]
+                for term in range(TERM_COUNT):
+                    terms[term, cell] += reader.terms[term, entry]
+                fraction_bits |= reader.terms[access.TOTAL_FRACTION, entry]
+                has_empty_cell |= terms[SCORE_WEIGHT, cell] | terms[NULL_WEIGHT, cell] == 0
+            bounds[_END, group], index = start + size, index + 1
+        if has_empty_cell:
+            _remove_empty_cells(arrays, bounds, group)
+        if index < end:
+            break
+        base += size
+    return index, used_count, fraction_bits != 0
+
+
+@compile_inline_helper
+def _append_cell(slices: Any, cursors: Any, target: Any, sums: Any) -> None:
+    cell = np.uint64(cursors[np.uint32(target[0])])
+    slices.sums[cell, 0], slices.sums[cell, 1], slices.sums[cell, 2] = sums
+    slices.keys[cell] = target[1]
+    cursors[np.uint32(target[0])] += 1
+
+
+@compile_kernel
+def _copy_cells(cells: Any, targets: Any, cursors: Any, slices: Any) -> None:
+    """`targets` has each key's set or -1, and its index in that set."""
+    reader = cells.entries
+    for group in range(len(cells.rows)):
+        if cells.rows[group] >= 0:
+            access.prefetch_records(reader, cells.rows, group, True)
+            for i in range(access.load_entries(reader, cells.rows[group], 0)):
+                target, sums = targets[reader.keys[i]], access.get_loaded_sums(reader, i)
+                if target[0] >= 0 and sums[SCORE_WEIGHT] + sums[NULL_WEIGHT]:
+                    _append_cell(slices, cursors, target, sums)
+        for cell in range(np.uint64(cells.starts[group]), np.uint64(cells.ends[group])):
+            if targets[cells.keys[cell], 0] >= 0:
+                sums = access.convert_terms(cells.terms, cell, cells.scale)
+                _append_cell(slices, cursors, targets[cells.keys[cell]], sums)
+        for index in range(len(slices.bounds)):
+            slices.bounds[index, group + 1] = cursors[index]

@@ -19,8 +19,7 @@ NO_KEY = np.uint32(2**32 - 1)  # the index of a key of another partition
 class ChunkKeys:
     """The key indexes of a chunk.
 
-    A record's keys from its `first_new_keys` on are *new*: no earlier record holds them. Its other
-    keys are *known*. Records that share evidence usually have equal lists of known keys.
+    A record's keys from its `first_new_keys` on are new: no earlier record holds them.
     """
 
     entry_hashes: Array  # the same in every process

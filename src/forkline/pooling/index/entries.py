@@ -1,163 +1,166 @@
-"""The entries of one metric in one partition, and their sums by test and by record.
+"""The entries of one metric in one partition, which are computed from the log when they are read.
 
-`cell_access.py` defines an entry. Entries are computed from the log when they are read.
+`cell_access.py` defines an entry. Arrays by record are indexed by its row in the `RunIndex`, which
+is the same in every snapshot.
 """
 
 import math
-from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from forkline.compiled.intrinsics import compile_kernel
-from forkline.compiled.kernel_helpers import compile_inline_helper
+from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.pooling.index import cell_access as access
-from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
-from forkline.pooling.index.cell_access import ATTEMPT_COUNT, NULL_WEIGHT, SCORE_WEIGHT, TOTAL
-from forkline.pooling.index.score_index import KEY_COUNT, ScoreLog
-from forkline.pooling.scores.score_queries import RECORD_SUM_SCALE, ScoreSelection
-from forkline.records.record_limits import MAX_REPEATS
+from forkline.pooling.index import score_index
+from forkline.pooling.index.arrays import Array, GrowingArray, allocate_empty
+from forkline.pooling.index.cell_access import EntryReader, FixedPoint, Imputation, LogArrays, Rule
+from forkline.pooling.index.score_index import COMMON_COUNT, COMMON_START, KEY_COUNT, ScoreLog
 
-# Columns of `Entries.sum_by_test`, after the sums of the first four columns of an entry.
-LOWEST_SCORE, HIGHEST_SCORE = 4, 5
-# Columns of `Entries.count_repeats`. The third counts only in lists that have a score.
-SLOT_COUNT, OMITTED_COUNT, SCORED_OMITTED_COUNT, SHORTEST_LIST = range(4)
+NO_KEY_FACTORS = np.empty((0, 2))
+NO_IMPUTATION = Imputation(1.0, 0.0, 0.0, np.empty(0))
+_MIN_MAGNITUDE = 2.0**-960  # the unit of its fixed point must be a normal float
+# The bits of a sum that are reserved for its number of slots. They grow in steps, because a table
+# is rebuilt if they change. With 20, a score is exact unless it is below 2**-31 of the largest.
+_COUNT_BITS = 12, *range(20, 60, 4)
 
 
-@dataclass(frozen=True, eq=False)
-class Entries:
-    """The scores of `log` that count under `selection`."""
+class LatestLog:
+    """The log of an index's newest snapshot. Older ones need it to subtract records they lack."""
 
-    log: ScoreLog
-    selection: ScoreSelection
-    records: Array  # by position; `cell_access.py` names the columns of this and of `key_factors`
-    # Of each attempt of a record with a TIES_START: the attempts that count in its slot, or 0 if it
-    # is not one of them.
-    tie_counts: Array
-    key_factors: Array  # empty if all are 0
-    max_key_count: int  # of a record
+    def update_log(self, log: ScoreLog) -> None:
+        self.arrays = LogArrays(*(getattr(log, name) for name in LogArrays._fields))
+        self.key_count, self.max_key_count = len(log.test_ids), log.max_key_count
+
+
+class MetricRows(NamedTuple):
+    """What each row has of one metric, over all partitions."""
+
+    segments: Array  # see `EntryReader`
+    has_metric: Array
+    list_lengths: Array  # of its longest list of repeats
+    ranges: Array  # the lowest and the highest score; inf and -inf without a score
 
     @property
     def nbytes(self) -> int:
-        return self.records.nbytes + self.key_factors.nbytes
+        return sum(array.nbytes for array in self)
 
-    def get_arguments(self, min_buffer_size: int = 0) -> tuple[Any, ...]:
-        """Return the `entries` argument of kernels, with new buffers."""
-        selection, size = self.selection, max(min_buffer_size, self.max_key_count) + 1
-        scores = selection.null_score, selection.imputed_score
-        rule = (
-            float(selection.repeat_limit),
-            *(math.nan if score is None else float(score) for score in scores),
-            float(not selection.is_indicator),
+    @classmethod
+    def from_log(cls, log: ScoreLog, metric: str, test_segments: Array) -> "MetricRows":
+        count = len(test_segments)
+        arrays = np.zeros(count, np.bool_), np.ones(count, np.int16), np.empty((2, count))
+        rows = cls(test_segments.copy(), *arrays)
+        rows.ranges[0], rows.ranges[1] = np.inf, -np.inf
+        segments = np.flatnonzero(log.subjects == log.find_subject(metric))
+        _describe_rows(segments, log.rows, log.summaries, rows)
+        return rows
+
+
+class EntryState(NamedTuple):
+    """With a `Rule` and the index's append-only arrays, these determine every entry."""
+
+    segments: Array
+    codes: Array
+    key_factors: Array
+
+
+class Entries(NamedTuple):
+    """The scores of one snapshot that count under one `ScoreSelection`. See `EntryReader`."""
+
+    log: LatestLog
+    rows: MetricRows
+    state: EntryState
+    tie_counts: GrowingArray
+    rule: Rule
+    imputation: Imputation = NO_IMPUTATION
+
+    @property
+    def nbytes(self) -> int:
+        return self.state.codes.nbytes + 2 * self.state.key_factors.nbytes
+
+    def get_reader(self, min_buffer_size: int = 0) -> EntryReader:
+        """Return the argument of one kernel call."""
+        record_size = self.log.max_key_count
+        size = max(min_buffer_size, record_size) + 1
+        return EntryReader(
+            self.log.arrays,
+            self.state.segments,
+            self.state.codes,
+            self.tie_counts.storage,
+            self.state.key_factors,
+            self.rule,
+            self.imputation,
+            np.empty(size, np.uint32),
+            allocate_empty((access.COLUMN_COUNT, size), float),
+            np.empty((access.TERM_COUNT, record_size), np.int64),
         )
-        rows = np.empty((self.max_key_count, access.ENTRY_SIZE))
-        buffers = np.empty(size, np.uint32), rows, *allocate_empty((2, size), float)
-        return self.log.arrays, self.records, self.tie_counts, self.key_factors, rule, buffers
 
-    def count_entries(self, positions: Array) -> int:
-        """Return the number of entries of the records at `positions`."""
-        return int(self.log.segments[self.records[positions, access.SEGMENT], KEY_COUNT].sum())
+    def choose_scale(self, rows: Array) -> FixedPoint:
+        """Return a fixed point for sums over `rows`. It is the same in every partition."""
+        magnitude, slot_count = _measure_rows(self.rows, rows, self.rule.min_list_length)
+        magnitude = max(_MIN_MAGNITUDE, max(magnitude, abs(self.rule.null_score)) or 1.0)
+        count_bits = next(bits for bits in _COUNT_BITS if slot_count < 2**bits)
+        exponent = math.frexp(math.nextafter(magnitude, 0))[1]
+        return FixedPoint(2.0 ** (62 - count_bits), 2.0**exponent)
 
-    def sum_by_test(self, positions: Array) -> Array:
-        """Return each key's sum of entries, and its extreme scores, in the given records."""
-        sums = allocate_zeros((len(self.log.key_words), HIGHEST_SCORE + 1), float)
-        _sum_by_test(self.get_arguments(), positions.astype(np.int32), sums)
+    def sum_key_values(self, rows: Array, values: Array, needs_value: bool = True) -> Array:
+        """Return, for each of `rows`, the sum of the non-negative integer `values` of its keys.
+
+        With `needs_value`, only the keys count on which it has a score or an imputed one.
+        """
+        sums = np.zeros(len(rows), np.int64)
+        if values.any():
+            _sum_key_values(self.get_reader(), rows, values.astype(np.int64), needs_value, sums)
         return sums
 
-    def sum_key_values(self, positions: Array, values: Array) -> Array:
-        """Return each record's sum of the integer `values` of the keys on which it has a score."""
-        sums, order = np.zeros(len(self.records), np.int64), self.sort_by_segment(positions)
-        _sum_key_values(self.get_arguments(), order, values, sums)
-        return sums
 
-    def sum_scores(self, lowest: float, unit: float) -> Array:
-        """Return this partition's answer to a `RecordSumsQuery`."""
-        sums = np.zeros((4, len(self.records)), np.int64)
-        _sum_scores(self.get_arguments(), float(lowest), float(unit), sums)
-        return sums
-
-    def count_repeats(self) -> Array:
-        """Describe each key's lists of repeats in the reported records, without a repeat limit."""
-        counts = allocate_zeros((len(self.log.key_words), SHORTEST_LIST + 1), float)
-        counts[:, SHORTEST_LIST] = MAX_REPEATS
-        _count_repeats(self.get_arguments(), counts)
-        return counts
-
-    def sort_by_segment(self, positions: Array) -> Array:
-        """Return `positions` in the order of the log, which is fastest to read."""
-        order: Array = positions[np.argsort(self.records[positions, access.SEGMENT])]
-        return order
-
-
-@compile_inline_helper
-def _add_score(test: Any, score: float, total: float, weight: float) -> None:
-    is_first = test[SCORE_WEIGHT] == 0
-    test[LOWEST_SCORE] = score if is_first else min(score, test[LOWEST_SCORE])
-    test[HIGHEST_SCORE] = score if is_first else max(score, test[HIGHEST_SCORE])
-    test[TOTAL], test[SCORE_WEIGHT] = test[TOTAL] + total, test[SCORE_WEIGHT] + weight
+def sort_rows(rows: Array, labels: Array) -> tuple[Array, Array]:
+    """Return `rows` ordered by their `labels`, and those labels."""
+    pairs = labels.astype(np.int64) << 32 | rows
+    pairs.sort()
+    return pairs & (2**32 - 1), pairs >> 32
 
 
 @compile_kernel
-def _sum_by_test(entries: Any, positions: Any, sums: Any) -> None:
-    for index in range(len(positions)):
-        access.prefetch_records(entries, positions, index)
-        if access.is_plain(entries, positions[index]):
-            keys, scores = access.load_plain_scores(entries, positions[index])
-            for i in range(len(keys)):
-                sums[keys[i], ATTEMPT_COUNT] += 1
-                if np.isnan(scores[i]):
-                    sums[keys[i], NULL_WEIGHT] += 1
-                else:
-                    _add_score(sums[keys[i]], scores[i], scores[i], 1.0)
-            continue
-        keys, rows = access.load_entries(entries, positions[index])
-        for i in range(len(keys)):
-            test, total, weight = sums[keys[i]], rows[i, TOTAL], rows[i, SCORE_WEIGHT]
-            test[NULL_WEIGHT] += rows[i, NULL_WEIGHT]
-            test[ATTEMPT_COUNT] += rows[i, ATTEMPT_COUNT]
-            if weight:
-                _add_score(test, total / weight, total, weight)
+def _describe_rows(segments: Any, segment_rows: Any, summaries: Any, rows: Any) -> None:
+    for index, segment in enumerate(segments):
+        later_start = segments[min(index + 16, len(segments) - 1)] * summaries.shape[1]
+        prefetch(summaries, later_start + score_index.MAX_REPEAT_COUNT)
+        prefetch(summaries, later_start + score_index.HIGHEST)
+        row, summary = segment_rows[segment], summaries[segment]
+        rows.segments[row], rows.has_metric[row] = segment, True
+        rows.list_lengths[row] = summary[score_index.MAX_REPEAT_COUNT]
+        rows.ranges[0, row] = summary[score_index.LOWEST]
+        rows.ranges[1, row] = summary[score_index.HIGHEST]
 
 
 @compile_kernel
-def _sum_key_values(entries: Any, positions: Any, values: Any, sums: Any) -> None:
-    for position in positions:
-        total = 0
-        for key in access.load_scores(entries, position)[0]:
-            total += values[key]
-        sums[position] = total
+def _measure_rows(metric_rows: Any, rows: Any, min_length: int) -> tuple[float, int]:
+    """Return the largest magnitude of a score of `rows`, and the most slots of a test."""
+    magnitude, slot_count = 0.0, 0
+    for row in rows:
+        magnitude = max(magnitude, max(-metric_rows.ranges[0, row], metric_rows.ranges[1, row]))
+        slot_count += max(min_length, metric_rows.list_lengths[row])
+    return magnitude, slot_count
 
 
 @compile_kernel
-def _sum_scores(entries: Any, lowest: float, unit: float, sums: Any) -> None:
-    for record in range(sums.shape[1]):
-        keys, rows = access.load_entries(entries, record)
-        for row in rows[: len(keys)]:
-            sums[0, record] += row[SCORE_WEIGHT] + row[NULL_WEIGHT] > 0
-            if row[SCORE_WEIGHT]:
-                residual = (row[TOTAL] / row[SCORE_WEIGHT] - lowest) / unit
-                sums[1, record] += 1
-                sums[2, record] += round(residual * RECORD_SUM_SCALE)
-                sums[3, record] += round(residual * residual * RECORD_SUM_SCALE)
-
-
-@compile_kernel
-def _count_repeats(entries: Any, counts: Any) -> None:
-    records = entries[1]
-    for record in range(len(records)):
-        keys, start = access.load_keys(entries, record), 0
-        for i in range(len(keys) if records[record, access.KIND] < access.PLACEHOLDER else 0):
-            count, row = access.get_repeat_count(entries, record, i), counts[keys[i]]
-            for attempt in range(start, start + count):
-                row[SLOT_COUNT] += access.get_attempt_weight(entries, record, attempt)
-            weight = access.get_attempt_weight(entries, record, start)
-            length = max(count, records[record, access.MIN_COUNT])
-            row[SLOT_COUNT] += weight * (length - count)
-            omitted = weight * (records[record, access.EXPECTED_COUNT] - length)
-            row[OMITTED_COUNT] += omitted
-            row[SCORED_OMITTED_COUNT] += omitted * access.has_any_score(
-                entries, record, start, count
-            )
-            if weight and access.has_any_score(entries, record, start, 1):
-                row[SHORTEST_LIST] = min(row[SHORTEST_LIST], count)
-            start += count
+def _sum_key_values(reader: Any, rows: Any, values: Any, needs_value: bool, sums: Any) -> None:
+    """Reads a record's scores only if they matter, and a repeated list of common keys once."""
+    log, common_start, common_sum = reader.log, -1, 0
+    has_null_values = reader.rule.has_null_score or reader.imputation.null_factor > 0
+    for index, row in enumerate(rows):
+        access.prefetch_records(reader, rows, index, False)
+        segment, code = log.segments[reader.segments[row]], reader.codes[row]
+        if segment[COMMON_START] != common_start:
+            common_start, common_sum = segment[COMMON_START], 0
+            for i in range(segment[COMMON_COUNT]):
+                common_sum += values[log.keys[np.uint64(common_start + i)]]
+        total = common_sum
+        for i in range(segment[KEY_COUNT] - segment[COMMON_COUNT]):
+            total += values[log.keys[np.uint64(segment[score_index.RARE_START] + i)]]
+        flags = code & (2**access.TIES_SHIFT - 1)
+        if total and needs_value and not (has_null_values and flags <= access.PLACEHOLDER < code):
+            total, first = 0, 0 if common_sum else segment[COMMON_COUNT]
+            for i in range(access.load_scores(reader, row, first)):
+                total += values[reader.keys[i]] * (reader.columns[access.WEIGHT, i] > 0)
+        sums[index] = total

@@ -7,89 +7,74 @@ import numpy as np
 
 from forkline.pooling.index import moment_kernels as kernels
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
-from forkline.pooling.index.cell_access import WORKER_COUNT
-from forkline.pooling.index.sample_cells import CellSource, SampleCells
+from forkline.pooling.index.grouped_scores import get_table
+from forkline.pooling.index.sample_cells import SampleCells
 from forkline.pooling.queries import KeyedSums
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.score_queries import Sample
 
 _EXPONENT_COUNT = 2048
-_NO_WEIGHTS = np.empty(0)
 
 
-def answer_sample_query(source: CellSource, query: queries.SampleQuery) -> Any:
-    """Return the answer of the partition `source` to `query`."""
+def answer_sample_query(subset: SampleCells, query: queries.SampleQuery) -> Any:
+    """Return this partition's answer to `query`, whose sample is `subset`."""
     match query:
         case queries.TotalsQuery():
-            return _compute_totals(source, query.sample)
+            return _compute_totals(subset, query.sample.cluster_tags)
         case queries.CellRangeQuery():
-            limits = np.array([math.inf, -math.inf])
-            kernels.widen_cell_range(source.get_cells(query.sample).cells.get_arguments(), limits)
-            return limits * [1, -1]
+            _, lowest, highest = subset.measure_cells(subset.table.bound_values())
+            return np.array([lowest, -highest])
         case queries.WeightSurveyQuery():
-            return _survey_weights(source, query.sample)
+            return _survey_weights(subset, query.sample)
         case queries.TestMomentsQuery():
-            return _sum_tests(source, query)
+            return _sum_tests(subset, query)
         case queries.TagSumsQuery():
-            return _sum_tag_values(source, query)
+            return _sum_tag_values(subset, query)
         case queries.BranchMomentsQuery():
-            return _sum_branches(source, query)
+            return _sum_branches(subset, query)
         case queries.FactorMomentsQuery():
-            return _sum_parts(source, query)
+            return _sum_parts(subset, query)
         case queries.JointWeightsQuery():
-            return _sum_joint_weights(source, query)
+            return _sum_joint_weights(subset, query)
         case queries.RecordSharesQuery():
-            holders = source.get_cells(query.sample).table.holders
-            worker_counts = np.maximum(1, holders[:, WORKER_COUNT], dtype=np.int64)
-            return source.sum_by_record(query.sample, queries.TEST_SHARE_SCALE // worker_counts)
+            shares, keys = np.zeros(subset.scores.key_count, np.int64), subset.list_keys()
+            shares[keys] = queries.TEST_SHARE_SCALE // subset.table.worker_counts[keys].astype(
+                np.int64
+            )
+            return subset.table.sum_by_record(shares)
         case queries.BranchPairsQuery():
-            return _count_values(source.list_sole_group_pairs(query.sample))
+            return _count_branch_pairs(subset)
     raise TypeError(f"query must be a query about a sample, got {type(query).__name__}")
 
 
-def _compute_totals(source: CellSource, sample: Sample) -> queries.Totals:
-    subset = source.get_cells(sample)
-    is_selected, cells, table = subset.is_selected, subset.cells, subset.table
-    values, limits = subset.values, np.array([[math.inf, -math.inf]] * 2)
-    bins = np.zeros((2, _EXPONENT_COUNT, 2), np.int64)
-    test_values, holders = subset.take_rows(values), subset.take_rows(table.holders)
-    counts = kernels.sum_tests(is_selected, test_values, holders, bins[0], limits[0])
-    if sample.other_grouping:
-        own_means = subset.take_rows(table.means)
-        kernels.sum_tests(is_selected, own_means, holders, bins[1], limits[0].copy())
-    cell_counts = cells.count_by_group()
-    kernels.widen_cell_range(cells.get_arguments(), limits[1])
-    cluster_sizes = []
-    for tag in sample.cluster_tags:
-        column = source.get_tag(sample, tag)
-        sizes = np.bincount(
-            subset.take_rows(column.codes)[is_selected], minlength=len(column.hashes) + 1
-        )[:-1]
-        cluster_sizes.append(KeyedSums(column.hashes[sizes > 0], sizes[sizes > 0, None]))
-    lowest, highest, lowest_cell, highest_cell = limits.ravel().tolist()
+def _compute_totals(subset: SampleCells, cluster_tags: list[str]) -> queries.Totals:
+    is_selected, worker_counts = subset.is_selected, subset.worker_counts
+    limits, bins = np.array([math.inf, -math.inf]), np.zeros((2, _EXPONENT_COUNT, 2), np.int64)
+    counts = kernels.sum_tests(is_selected, subset.values, worker_counts, bins[0], limits)
+    if subset.other_table:
+        kernels.sum_tests(is_selected, subset.means, worker_counts, bins[1], limits.copy())
+    cell_counts, lowest_cell, highest_cell = subset.cell_extent
     return queries.Totals(
         *counts,
         _list_used_bins(bins[0]),
-        _list_used_bins(bins[1]),
-        lowest,
-        highest,
+        _list_used_bins(bins[1, : _EXPONENT_COUNT * bool(subset.other_table)]),
+        float(limits[0]),
+        float(limits[1]),
         lowest_cell,
         highest_cell,
         cell_counts,
-        cluster_sizes,
+        list(map(subset.count_tag_values, cluster_tags)),
     )
 
 
-def _survey_weights(source: CellSource, sample: Sample) -> queries.WeightSurvey:
+def _survey_weights(subset: SampleCells, sample: Sample) -> queries.WeightSurvey:
     assert sample.weights
-    subset, strata, untagged_counts = source.get_cells(sample), {}, [0, 0]
+    strata, untagged_counts = {}, [0, 0]
     invalid_values, weights = list[str](), np.ones(1)
     for index, name in enumerate((sample.weights.stratify_by, sample.weights.weight_by)):
         if name is None:
             continue
-        column = source.get_tag(sample, name)
-        codes = subset.take_rows(column.codes)[subset.is_selected]
-        counts = np.bincount(codes, minlength=len(column.hashes) + 1)
+        column, counts = subset.get_tag(name), subset.count_tag_codes(name)
         untagged_counts[index], is_used = int(counts[-1]), counts[:-1] > 0
         if index == 0:
             values = column.decode_values(is_used, queries.MAX_STRATUM_COUNT + 1)
@@ -104,22 +89,21 @@ def _survey_weights(source: CellSource, sample: Sample) -> queries.WeightSurvey:
 
 
 def weigh_tests(
-    source: CellSource, sample: Sample, centering: queries.Centering
-) -> tuple[SampleCells, Array, Array]:
-    """Return the cells, and of each key the value without its stratum's offset, and the weight."""
-    subset = source.get_cells(sample)
+    subset: SampleCells, sample: Sample, centering: queries.Centering
+) -> tuple[Array, Array]:
+    """Return each key's value without its stratum's offset, and its weight."""
     if not sample.weights:
-        return subset, subset.values, _NO_WEIGHTS
+        return subset.values, subset.weights
     factors, means = centering.stratum_factors, centering.stratum_means
     strata = np.zeros(len(subset.values), np.int32)
     if name := sample.weights.stratify_by:
-        strata = _label_keys(source, sample, queries.TagValues(name, centering.stratum_hashes))
-    weights = factors.take(strata, mode="clip")  # A key outside the sample may have any label.
+        strata = subset.label_keys(queries.TagValues(name, centering.stratum_hashes))
+    weights = factors.take(strata, mode="clip") * subset.is_selected
     if name := sample.weights.weight_by:
-        column = source.get_tag(sample, name)
+        column = subset.get_tag(name)
         numbers = np.nan_to_num(column.numbers).clip(0, queries.MAX_TEST_WEIGHT)
-        weights *= np.append(numbers, 0)[column.codes]
-    return subset, subset.values - (means - centering.mean).take(strata, mode="clip"), weights
+        weights *= np.append(numbers, 0)[subset.take_rows(column.codes)]
+    return subset.values - (means - centering.mean).take(strata, mode="clip"), weights
 
 
 def _get_kernel_arguments(centering: queries.Centering) -> tuple[float, ...]:
@@ -127,105 +111,97 @@ def _get_kernel_arguments(centering: queries.Centering) -> tuple[float, ...]:
     return tuple(map(float, values))
 
 
-def _take_weights(subset: SampleCells, weights: Array) -> Array:
-    return subset.take_rows(weights) if len(weights) else weights
-
-
-def _sum_tests(source: CellSource, query: queries.TestMomentsQuery) -> queries.TestMoments:
-    subset, values, weights = weigh_tests(source, query.sample, query.centering)
-    values, weights = subset.take_rows(values), _take_weights(subset, weights)
+def _sum_tests(subset: SampleCells, query: queries.TestMomentsQuery) -> queries.TestMoments:
+    values, weights = weigh_tests(subset, query.sample, query.centering)
     sums, is_selected = np.zeros(queries.TEST_SUM_COUNT, np.int64), subset.is_selected
-    columns = values, weights, subset.take_rows(subset.table.holders)
+    columns = values, weights, subset.worker_counts
     kernels.sum_residuals(is_selected, columns, _get_kernel_arguments(query.centering), sums)
     counts = np.zeros(2 * queries.HISTOGRAM_MIDDLE + 1, np.int64)
     if query.score_range:
         scales = *map(float, query.score_range), float(query.centering.scale)
         kernels.fill_histogram(is_selected, values, scales, np.empty(1), counts)
     points = np.flatnonzero(counts != 0)
-    max_weight = float(weights[is_selected].max(initial=0)) if query.sample.weights else 1.0
+    max_weight = float(weights.max(initial=0)) if query.sample.weights else 1.0
     return queries.TestMoments(sums, max_weight, KeyedSums(points, counts[points, None]))
 
 
-def _sum_tag_values(source: CellSource, query: queries.TagSumsQuery) -> Array:
-    subset, values, weights = weigh_tests(source, query.sample, query.centering)
-    labels = _label_keys(source, query.sample, query.tag)
-    values, own_values, labels = map(subset.take_rows, (values, subset.table.means, labels))
-    columns = values, _take_weights(subset, weights), own_values, labels
+def _sum_tag_values(subset: SampleCells, query: queries.TagSumsQuery) -> Array:
+    values, weights = weigh_tests(subset, query.sample, query.centering)
+    columns = values, weights, subset.means, *subset.label_codes(query.tag)
     sums = np.zeros((queries.TAG_SUM_COUNT, len(query.tag.hashes) + 2), np.int64)
     kernels.sum_by_label(subset.is_selected, columns, _get_kernel_arguments(query.centering), sums)
     return sums
 
 
-def _sum_branches(source: CellSource, query: queries.BranchMomentsQuery) -> queries.GroupMoments:
-    subset, values, weights = weigh_tests(source, query.sample, query.centering)
+def _sum_branches(subset: SampleCells, query: queries.BranchMomentsQuery) -> queries.GroupMoments:
+    columns = *weigh_tests(subset, query.sample, query.centering), subset.means, subset.group_counts
     max_copy_counts = np.ones(query.sample.grouping.group_count, np.int64)
     if query.max_copy_counts is not None:
         max_copy_counts[:] = query.max_copy_counts
     sums = np.zeros((queries.GROUP_SUM_COUNT, len(max_copy_counts)), np.int64)
-    totals = kernels.sum_branches(
-        subset.cells.get_arguments(),
-        (values, weights, subset.table.means, subset.table.holders),
-        max_copy_counts,
-        _get_kernel_arguments(query.centering),
-        sums,
-    )
+    centering = _get_kernel_arguments(query.centering)
+    with subset.open_cells(subset.table) as cells:
+        totals = kernels.sum_branches(cells, columns, max_copy_counts, centering, sums)
     return queries.GroupMoments(sums, *totals)
 
 
-def _sum_parts(source: CellSource, query: queries.FactorMomentsQuery) -> queries.GroupMoments:
-    subset, values, weights = weigh_tests(source, query.sample, query.centering)
-    cells, groups = source.get_cells(query.sample.regroup(query.parts)).cells, query.part_groups
-    columns = values, weights, subset.table.means, subset.table.holders
-    centering, counts = _get_kernel_arguments(query.centering), cells.count_by_group()
-    totals = allocate_zeros((len(values), 2), float)
-    cell_weights = allocate_empty((0 if groups is None else int(counts.sum()),), float)
-    sums, branches = np.zeros((queries.TAG_SUM_COUNT, len(counts)), np.int64), query.part_branches
-    kernels.sum_parts(
-        cells.get_arguments(), branches.copy(), columns, centering, (totals, cell_weights), sums
+def _sum_parts(subset: SampleCells, query: queries.FactorMomentsQuery) -> queries.GroupMoments:
+    values, weights = weigh_tests(subset, query.sample, query.centering)
+    table = get_table(
+        subset.scores, query.sample.metric, query.sample.regroup(query.parts).grouping
     )
+    centering, groups = _get_kernel_arguments(query.centering), query.part_groups
+    columns = weights / np.maximum(1, subset.group_counts), subset.means - values + centering[0]
+    sums = np.zeros((queries.TAG_SUM_COUNT, query.parts.group_count), np.int64)
+    size = 0 if groups is None else int(subset.take_rows(table.max_cell_counts).sum()) + 1
+    cell_starts = np.zeros(query.parts.group_count + 1, np.int64)
+    cells = cell_starts, allocate_empty((size,), np.uint32), allocate_empty((size, 2), float)
+    output = sums, allocate_zeros((len(values),), float), cells
+    sources = subset.open_cells(subset.table), subset.open_cells(table)
+    with sources[0] as branches, sources[1] as parts:
+        kernels.sum_parts(branches, parts, query.part_branches.copy(), columns, centering, output)
     if groups is None:
         return queries.GroupMoments(sums, 0, 0, 0.0)
-    parts, totals[:] = np.argsort(groups, kind="stable"), 0
-    order = parts, groups[parts], (np.cumsum(counts) - counts)[parts]
-    scratch = totals, cell_weights, allocate_empty((len(values) + 1,), np.uint32)
-    noise = kernels.sum_part_noise(cells.get_arguments(), order, columns, centering, scratch)
+    order = np.argsort(groups, kind="stable")
+    scratch = allocate_zeros((len(values), 2), float), allocate_empty((len(values) + 1,), np.uint32)
+    noise = kernels.sum_part_noise(cells, (order, groups[order]), values, centering, scratch)
     return queries.GroupMoments(sums, *noise)
 
 
-def _sum_joint_weights(source: CellSource, query: queries.JointWeightsQuery) -> KeyedSums | None:
-    subset, _, weights = weigh_tests(source, query.sample, query.centering)
-    labels, scale = _label_keys(source, query.sample, query.columns), float(query.centering.scale)
+def _sum_joint_weights(subset: SampleCells, query: queries.JointWeightsQuery) -> KeyedSums | None:
+    weights = subset.weights  # It needs no pass over the cells.
+    if query.sample.weights:
+        _, weights = weigh_tests(subset, query.sample, query.centering)
+    labels, scale = subset.label_keys(query.columns), float(query.centering.scale)
     if query.rows:
-        row_labels = _label_keys(source, query.sample, query.rows).astype(np.int64)
-        keys = subset.take_rows(np.arange(len(labels)))[subset.is_selected]
-        keys = keys[np.minimum(labels, row_labels)[keys] >= 0]
-        weights = (weights[keys] if len(weights) else np.ones(len(keys))) * scale
+        row_labels = subset.label_keys(query.rows).astype(np.int64)
+        keys = np.flatnonzero(np.minimum(labels, row_labels) >= 0)
         pairs = row_labels[keys] * len(query.columns.hashes) + labels[keys]
-        return query.merge_answers([KeyedSums.from_rows(pairs, weights.astype(np.int64)[:, None])])
-    rows, columns = (
-        np.empty((query.max_count, 2), np.int64),
-        (weights, subset.table.holders, labels),
-    )
-    last_rows = np.zeros(len(query.columns.hashes), np.int64)
-    count = kernels.sum_joint_weights(subset.cells.get_arguments(), columns, scale, last_rows, rows)
-    return KeyedSums.from_rows(rows[:count, 0], rows[:count, 1:]) if count >= 0 else None
+        sums = KeyedSums.from_rows(pairs, (weights[keys] * scale).astype(np.int64)[:, None])
+        return query.merge_answers([sums])
+    rows = np.empty((query.max_count, 2), np.int64)
+
+    def sum_weights(weights: Array, scale: float) -> int:
+        last_rows = np.zeros(len(query.columns.hashes), np.int64)
+        with subset.open_cells(subset.table) as cells:
+            return kernels.sum_joint_weights(cells, (weights, labels), scale, last_rows, rows)
+
+    pair_count = query.sample.grouping.group_count * len(query.columns.hashes)
+    if pair_count > query.max_count and sum_weights(weights, 0.0) < 0:
+        return None
+    count = sum_weights(weights / np.maximum(1, subset.group_counts), scale)
+    return KeyedSums.from_rows(rows[:count, 0], rows[:count, 1:])
 
 
-def _label_keys(source: CellSource, sample: Sample, tag: queries.TagValues) -> Array:
-    """Return the index in `tag.hashes` of the value of each key of `sample`, or -1."""
-    if not len(tag.hashes):
-        return np.full(len(source.get_cells(sample).values), -1, np.int32)
-    column = source.get_tag(sample, tag.name)
-    numbers = np.append(np.searchsorted(tag.hashes, column.hashes), -1)
-    labels: Array = numbers.astype(np.int32)[column.codes]
-    return labels
+def _count_branch_pairs(subset: SampleCells) -> KeyedSums:
+    table, other, keys = subset.table, subset.other_table, subset.list_keys()
+    assert other
+    (_, counts, groups, _), (_, other_counts, other_groups, _) = table.averages, other.averages
+    other_keys = subset.scores.other_keys[keys]
+    pairs = groups[keys].astype(np.int64) * other.request.label_count + other_groups[other_keys]
+    return KeyedSums.count_keys(pairs[(counts[keys] == 1) & (other_counts[other_keys] == 1)])
 
 
 def _list_used_bins(bins: Array) -> KeyedSums:
-    exponents = np.flatnonzero(bins[:, 0] | bins[:, 1])
+    exponents = (bins[:, 0] | bins[:, 1] != 0).nonzero()[0]
     return KeyedSums(exponents, bins[exponents])
-
-
-def _count_values(values: Array) -> KeyedSums:
-    distinct, counts = np.unique(values, return_counts=True)
-    return KeyedSums(distinct, counts[:, None])

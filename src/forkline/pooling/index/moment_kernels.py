@@ -1,54 +1,58 @@
-"""The passes over a partition's cells that answer `moment_queries`."""
+"""The passes over a partition's cells that answer `moment_queries`.
+
+Arrays by key are those of a `SampleCells`. A key outside the sample has the weight 0. The inner
+loops have no branches, and compare floats as integers, so that LLVM vectorizes them.
+"""
 
 from typing import Any
 
 import numpy as np
 
-from forkline.compiled import intrinsics
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index.cell_access import (
-    GROUP_COUNT,
-    WORKER_COUNT,
+    VALUE,
+    WEIGHT,
     find_run_end,
     is_at_mean,
     load_group,
-    load_weights,
+    order_float,
+    restore_float,
 )
 from forkline.pooling.scores import moment_queries as queries
 
-_CELL_PREFETCH_DISTANCE = np.uint64(48)
+_MAX_INTEGER = 2**63 - 1
 
 
 @compile_inline_helper
-def _get_later_key(keys: Any, cell: Any) -> Any:
-    return np.int64(keys[min(cell + _CELL_PREFETCH_DISTANCE, np.uint64(len(keys) - 1))])
-
-
-@compile_inline_helper
-def _widen_range(values: Any, limits: Any) -> None:
-    """Widen `limits`, a lowest and a highest value. Floats are compared as integers, in vectors."""
-    bits, limit_bits = values.view(np.int64), limits.view(np.int64)
-    lowest, highest = _flip_negative(limit_bits[0]), _flip_negative(limit_bits[1])
-    for i in range(len(bits)):
-        lowest, highest = (
-            min(lowest, _flip_negative(bits[i])),
-            max(highest, _flip_negative(bits[i])),
-        )
-    limit_bits[0], limit_bits[1] = _flip_negative(lowest), _flip_negative(highest)
-
-
-@compile_inline_helper
-def _flip_negative(bits: Any) -> Any:
-    """Map the bits of floats to integers in the same order, and back."""
-    return bits ^ ((bits >> 63) & (2**63 - 1))
+def _mask(value: float, is_kept: bool) -> float:
+    """Unlike a product, this also gives 0 for a `value` that is not finite."""
+    return value if is_kept else 0.0
 
 
 @compile_kernel
-def widen_cell_range(cells: Any, limits: Any) -> None:
-    """Widen `limits`, a lowest and a highest value, to the range of the cells."""
-    for group in range(len(cells[3])):
-        _widen_range(load_group(cells, group)[1], limits)
+def measure_cells(cells: Any, weights: Any, bounds: Any, counts: Any) -> tuple[float, float]:
+    """Count each group's cells, and return the lowest and the highest value.
+
+    Unless empty, `bounds` limits each group's values. A group that cannot widen the range is then
+    neither read nor counted.
+    """
+    keys, columns, lowest, highest = cells.entries.keys, cells.entries.columns, np.inf, -np.inf
+    for group in range(len(counts)):
+        floor, ceiling = (bounds[group, 0], bounds[group, 1]) if len(bounds) else (-np.inf, np.inf)
+        if lowest <= floor and ceiling <= highest:
+            continue
+        low, high, count = _MAX_INTEGER, -_MAX_INTEGER, 0
+        for i in range(load_group(cells, group)):
+            is_cell = (weights[keys[i]] > 0) & (columns[WEIGHT, i] > 0)
+            bits, count = order_float(columns[VALUE, i]), count + is_cell
+            low = min(low, bits if is_cell else _MAX_INTEGER - 1)
+            high = max(high, bits if is_cell else 1 - _MAX_INTEGER)
+        counts[group] = count
+        if count:  # Clipping the rounding errors makes the range independent of what is skipped.
+            lowest = min(lowest, min(ceiling, max(floor, restore_float(low))))
+            highest = max(highest, max(floor, min(ceiling, restore_float(high))))
+    return lowest, highest
 
 
 @compile_inline_helper
@@ -61,7 +65,7 @@ def _split_float(bits: Any) -> Any:
 
 @compile_kernel
 def sum_tests(
-    is_selected: Any, values: Any, holders: Any, mantissa_sums: Any, limits: Any
+    is_selected: Any, values: Any, worker_counts: Any, mantissa_sums: Any, limits: Any
 ) -> tuple[int, int, int, int]:
     """Add the selected values exactly, and widen `limits` to their range.
 
@@ -70,17 +74,17 @@ def sum_tests(
     """
     test_count = shared_count = worker_sum = max_worker_count = 0
     value_bits, limit_bits = values.view(np.int64), limits.view(np.int64)
-    lowest, highest = _flip_negative(limit_bits[0]), _flip_negative(limit_bits[1])
+    lowest, highest = order_float(limits[0]), order_float(limits[1])
     for test in range(len(values)):
-        is_test, ordered = is_selected[test], _flip_negative(value_bits[test])
-        worker_count = holders[test, WORKER_COUNT] * is_test
+        is_test, ordered = is_selected[test], order_float(values[test])
+        worker_count = worker_counts[test] * is_test
         lowest = min(lowest, ordered if is_test else 2**63 - 1)
         highest = max(highest, ordered if is_test else -(2**63 - 1))
         test_count += is_test
         shared_count += worker_count > 1
         worker_sum += worker_count
         max_worker_count = max(max_worker_count, worker_count)
-    limit_bits[0], limit_bits[1] = _flip_negative(lowest), _flip_negative(highest)
+    limits[0], limits[1] = restore_float(lowest), restore_float(highest)
     split, low_mask = queries.MANTISSA_SPLIT_BITS, (1 << queries.MANTISSA_SPLIT_BITS) - 1
     top_row = max(_split_float(limit_bits[0])[1], _split_float(limit_bits[1])[1], split + 1)
     high_sum = low_sum = lower_sum = other_count = 0
@@ -103,23 +107,17 @@ def sum_tests(
     return test_count, shared_count, worker_sum, max_worker_count
 
 
-@compile_inline_helper
-def _get_weight(weights: Any, index: Any) -> Any:
-    """`weights` is empty if all tests have the weight 1."""
-    return weights[index] if len(weights) else 1.0
-
-
 @compile_kernel
 def sum_residuals(is_selected: Any, columns: Any, centering: Any, sums: Any) -> None:
     """Fill `TestMoments.sums`. `centering` is (mean, own mean, inverse unit, scale)."""
-    values, weights, holders = columns
+    values, weights, worker_counts = columns
     mean, _, inverse_unit, scale = centering
     weight_sum = weight_squares = weight_fourths = squares = cubes = fourths = 0
     weighted_total = shared_total = shared_squares = 0
     for test in range(len(values)):  # the sums stay in vector registers
-        weight = _get_weight(weights, test) * is_selected[test]
-        residual = weight * ((values[test] if is_selected[test] else mean) - mean) * inverse_unit
-        square, worker_count = residual * residual, holders[test, WORKER_COUNT]
+        weight = weights[test]
+        residual = weight * _mask(values[test] - mean, is_selected[test]) * inverse_unit
+        square, worker_count = residual * residual, worker_counts[test]
         fixed_residual, fixed_square = int(residual * scale), int(square * scale)
         weight_sum += int(weight * scale)
         weight_squares += int(weight * weight * scale)
@@ -166,19 +164,28 @@ def fill_histogram(is_selected: Any, values: Any, scales: Any, scratch: Any, cou
 
 
 @compile_kernel
+def count_codes(is_selected: Any, codes: Any, counts: Any) -> None:
+    for test in range(len(codes)):
+        counts[np.uint32(codes[test])] += is_selected[test]
+
+
+@compile_kernel
 def sum_by_label(is_selected: Any, columns: Any, centering: Any, sums: Any) -> None:
     """Fill the answer to `TagSumsQuery`. A test without the tag has the label -1."""
-    values, weights, own_values, labels = columns
+    values, weights, own_values, codes, labels = columns
     mean, own_mean, inverse_unit, scale = centering
     for test in range(len(values)):
         if not is_selected[test]:
             continue
-        weight, column = _get_weight(weights, test), labels[test] if labels[test] >= 0 else -2
+        weight, label = weights[test], labels[np.uint32(codes[test])]
         residual = weight * (values[test] - mean) * inverse_unit
         own_residual = weight * (own_values[test] - own_mean) * inverse_unit
         for row, term in enumerate((weight, residual, own_residual)):
-            sums[row, column] += int(term * scale)
-            sums[row, -1] += int(term * term * scale) if column < 0 else 0
+            if label >= 0:
+                sums[row, label] += int(term * scale)
+            else:
+                sums[row, -2] += int(term * scale)
+                sums[row, -1] += int(term * term * scale)
 
 
 @compile_kernel
@@ -189,108 +196,104 @@ def sum_branches(
 
     Deleting a group shifts the mean of a test that others hold too, and removes a private test.
     """
-    values, weights, means, holders = columns
+    values, weights, means, group_counts = columns
     mean, own_mean, inverse_unit, scale = centering
-    cell_squares, noise_squares, max_cell_weight = 0, 0, 0.0
-    for group in range(len(cells[3])):
+    keys, loaded = cells.entries.keys, cells.entries.columns
+    cell_squares = noise_squares = max_weight_bits = 0
+    for group in range(len(max_copy_counts)):
         weight_sum = residual_sum = own_sum = shift_sum = shift_squares = private_weight = 0
-        (keys, cell_values), max_copy_count = load_group(cells, group), max_copy_counts[group]
-        for cell in range(np.uint64(len(keys))):
-            intrinsics.prefetch(holders, _get_later_key(keys, cell) * holders.shape[1])
-            intrinsics.prefetch(values, _get_later_key(keys, cell))
-            key = keys[cell]
-            holder_count, weight = holders[key, GROUP_COUNT], _get_weight(weights, key)
-            residual = (values[key] - mean) * inverse_unit
-            distance = (cell_values[cell] - means[key]) * inverse_unit
-            if holder_count <= max_copy_count and (
-                holder_count == 1 or is_at_mean(cell_values[cell], means[key])
-            ):
-                shift = weight * residual
-                private_weight += int(weight * scale)
-            else:
-                ratio = weight / (np.float64(holder_count) * (holder_count - 1))
-                shift, weight = ratio * holder_count * distance, ratio * (holder_count - 1)
+        max_copy_count = max_copy_counts[group]
+        for i in range(load_group(cells, group)):
+            key, value = keys[i], loaded[VALUE, i]
+            weight, test_mean, count = weights[key], means[key], np.float64(group_counts[key])
+            is_cell = (weight > 0) & (loaded[WEIGHT, i] > 0)
+            weight, residual = (
+                _mask(weight, is_cell),
+                _mask(values[key] - mean, is_cell) * inverse_unit,
+            )
+            distance = _mask(value - test_mean, is_cell) * inverse_unit
+            is_private = (count <= 1) | (count <= max_copy_count) & is_at_mean(value, test_mean)
+            ratio = weight / (count * (count - 1))
+            private_weight += int(_mask(weight, is_private) * scale)
+            shift = weight * residual if is_private else ratio * count * distance
+            weight = weight if is_private else ratio * (count - 1)
             fixed_weight = weight * scale
             weight_sum += int(fixed_weight)
             residual_sum += int(fixed_weight * (residual + distance))
-            own_sum += int(fixed_weight * ((cell_values[cell] - own_mean) * inverse_unit))
+            own_sum += int(fixed_weight * (_mask(value - own_mean, is_cell) * inverse_unit))
             shift_sum += int(shift * scale)
             shift_squares += int(shift * shift * scale)
             cell_squares += int(fixed_weight * weight)
             noise = residual * residual + distance * distance
             noise_squares += int(fixed_weight * weight * noise)
-            max_cell_weight = max(max_cell_weight, weight)
+            max_weight_bits = max(max_weight_bits, int(np.float64(weight).view(np.int64)))
         totals = weight_sum, residual_sum, own_sum, shift_sum, shift_squares, private_weight
         for row, total in enumerate(totals):
             sums[row, group] = total
-    return cell_squares, noise_squares, max_cell_weight
+    return cell_squares, noise_squares, restore_float(max_weight_bits)
 
 
 @compile_kernel
 def sum_parts(
-    cells: Any, part_branches: Any, columns: Any, centering: Any, scratch: Any, sums: Any
+    branches: Any, parts: Any, part_branches: Any, columns: Any, centering: Any, output: Any
 ) -> None:
     """Fill `GroupMoments.sums` for a `FactorMomentsQuery`.
 
-    `scratch` is (slots, cell weights). The first starts with two zeros for each key. The
-    second is empty, or gets the weight w s of each cell in the order of the parts.
+    `columns` has each key's weight in one branch, and the value at which a cell's residual is 0.
+    `factors` is scratch space by key. Unless they are empty, `cell_keys` and `cell_terms` get each
+    cell's key, weight w s and weighted residual, from `cell_starts` of its part.
     """
-    values, weights, means, holders = columns
-    mean, own_mean, inverse_unit, scale = centering
-    (branch_slots, cell_weights), start, cell_count = scratch, 0, 0
-    while start < len(part_branches):
-        end = find_run_end(part_branches, start)
-        is_split = end > start + 1
-        for part in range(start, end if is_split else start):
-            keys, slots = load_group(cells, part)[0], load_weights(cells, part)
-            for cell in range(len(keys)):
-                state = branch_slots[keys[cell]]  # the branch's slots, and its last part
-                state[0], state[1] = slots[cell] + state[0] * (state[1] == end), end
-        for part in range(start, end):
-            (keys, cell_values), slots = load_group(cells, part), load_weights(cells, part)
-            weight_sum = residual_sum = own_sum = 0
-            for cell in range(len(keys)):
-                key = keys[cell]
-                divisor = branch_slots[key, 0] if is_split else slots[cell]
-                divisor *= holders[key, GROUP_COUNT]
-                weight = _get_weight(weights, key) * slots[cell] / divisor
-                residual = (values[key] - mean + (cell_values[cell] - means[key])) * inverse_unit
-                weight_sum += int(weight * scale)
-                residual_sum += int(weight * scale * residual)
-                own_sum += int(weight * scale * ((cell_values[cell] - own_mean) * inverse_unit))
-                if len(cell_weights):
-                    cell_weights[cell_count + cell] = weight
-            cell_count += len(keys)
-            for row, total in enumerate((weight_sum, residual_sum, own_sum)):
-                sums[row, part] = total
-        start = end
+    (weights, offsets), (_, own_mean, inverse_unit, scale) = columns, centering
+    sums, factors, (cell_starts, cell_keys, cell_terms) = output
+    keys, loaded = parts.entries.keys, parts.entries.columns
+    for part in range(len(part_branches)):
+        if part == 0 or part_branches[part] != part_branches[part - 1]:
+            for i in range(load_group(branches, part_branches[part])):
+                key, slot_count = branches.entries.keys[i], branches.entries.columns[WEIGHT, i]
+                factors[key] = _mask(weights[key] / slot_count, slot_count > 0)
+        weight_sum = residual_sum = own_sum = 0
+        count, start = load_group(parts, part), cell_starts[part]
+        for i in range(count):
+            weight, value = factors[keys[i]] * loaded[WEIGHT, i] * scale, loaded[VALUE, i]
+            weight_sum += int(weight)
+            residual_sum += int(
+                weight * (_mask(value - offsets[keys[i]], weight > 0) * inverse_unit)
+            )
+            own_sum += int(weight * (_mask(value - own_mean, weight > 0) * inverse_unit))
+        for row, total in enumerate((weight_sum, residual_sum, own_sum)):
+            sums[row, part] = total
+        for i in range(count if len(cell_keys) else 0):
+            cell, weight = np.uint64(start), factors[keys[i]] * loaded[WEIGHT, i]
+            residual = (loaded[VALUE, i] - offsets[keys[i]]) * inverse_unit
+            cell_terms[cell, 0], cell_terms[cell, 1] = weight, weight * residual
+            cell_keys[cell], start = keys[i], start + (weight > 0)
+        cell_starts[part + 1] = start
 
 
 @compile_kernel
 def sum_part_noise(
-    cells: Any, order: Any, columns: Any, centering: Any, scratch: Any
+    cells: Any, order: Any, values: Any, centering: Any, scratch: Any
 ) -> tuple[int, int, float]:
-    """Merge the cells of each group's parts, and return the last three fields of `GroupMoments`.
+    """Merge the `cells` of `sum_parts` by group. Return the last three fields of `GroupMoments`.
 
-    `order` has the parts sorted by group, their groups, and the index of the first cell of each.
-    `scratch` is (two zeros for each key, the cell weights of `sum_parts`, room for the keys).
+    `order` has the parts sorted by group, and their groups.
+    `scratch` is (two zeros for each key, room for the keys).
     """
-    (parts, groups, cell_starts), (values, _, means, _) = order, columns
-    (mean, _, inverse_unit, scale), (totals, cell_weights, group_keys) = centering, scratch
+    (cell_starts, cell_keys, cell_terms), (parts, groups) = cells, order
+    (mean, _, inverse_unit, scale), (totals, group_keys) = centering, scratch
     cell_squares, noise_squares, max_cell_weight, start = 0, 0, 0.0, 0
     while start < len(parts):
-        end, key_count = find_run_end(groups, start), 0
-        for index in range(start, end):
-            keys, cell_values = load_group(cells, parts[index])
-            for cell in range(len(keys)):
-                key, weight = keys[cell], cell_weights[cell_starts[index] + cell]
-                group_keys[key_count] = key
-                key_count += totals[key, 0] == 0 < weight
-                totals[key, 0] += weight
-                totals[key, 1] += weight * ((cell_values[cell] - means[key]) * inverse_unit)
+        end, key_count = find_run_end(groups, start), np.uint64(0)
+        for part in parts[start:end]:
+            for cell in range(np.uint64(cell_starts[part]), np.uint64(cell_starts[part + 1])):
+                group_keys[key_count] = key = cell_keys[cell]
+                key_count += np.uint64(totals[key, 0] == 0)
+                totals[key, 0] += cell_terms[cell, 0]
+                totals[key, 1] += cell_terms[cell, 1]
         for key in group_keys[:key_count]:
-            weight, distance = totals[key, 0], totals[key, 1]
+            weight = totals[key, 0]
             residual = weight * ((values[key] - mean) * inverse_unit)
+            distance = totals[key, 1] - residual
             cell_squares += int(weight * weight * scale)
             noise_squares += int((residual * residual + distance * distance) * scale)
             max_cell_weight, totals[key, 0], totals[key, 1] = max(max_cell_weight, weight), 0, 0
@@ -302,16 +305,15 @@ def sum_part_noise(
 def sum_joint_weights(cells: Any, columns: Any, scale: float, last_rows: Any, rows: Any) -> int:
     """Write a key and a weight to `rows` for each label of each group, and return their number.
 
-    It returns -1 if they do not fit. `last_rows` has a zero for each label.
+    It returns -1 if they do not fit. `last_rows` has a zero for each label. With a `scale` of 0, it
+    only counts them, which is faster.
     """
-    weights, holders, labels = columns
-    row_count = 0
-    for group in range(len(cells[3])):
+    (weights, labels), keys, row_count = columns, cells.entries.keys, 0
+    for group in range(len(cells.rows)):
         first_row = row_count
-        keys, _ = load_group(cells, group)
-        for key in keys:
-            label = labels[key]
-            if label < 0:
+        for i in range(load_group(cells, group)):
+            label = labels[keys[i]]
+            if label < 0 or cells.entries.columns[WEIGHT, i] == 0:
                 continue
             if last_rows[label] <= first_row:  # one more than the index of the label's last row
                 if row_count == len(rows):
@@ -319,6 +321,7 @@ def sum_joint_weights(cells: Any, columns: Any, scale: float, last_rows: Any, ro
                 rows[row_count, 0], rows[row_count, 1] = group * len(last_rows) + label, 0
                 row_count += 1
                 last_rows[label] = row_count
-            weight = _get_weight(weights, key) / holders[key, GROUP_COUNT]
-            rows[last_rows[label] - 1, 1] += int(weight * scale)
+                if scale == 0 and row_count - first_row == len(last_rows):
+                    break
+            rows[np.uint64(last_rows[label] - 1), 1] += int(weights[keys[i]] * scale)
     return row_count

@@ -11,6 +11,7 @@ from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.chunk_keys import intern_chunk_keys
 from forkline.pooling.index.evidence_index import EvidenceIndex
 from forkline.pooling.index.evidence_snapshot import EvidenceSnapshot
+from forkline.pooling.index.kept_tables import KeptTables
 from forkline.pooling.index.key_table import KeyTable
 from forkline.pooling.index.record_chunk import RETRY, RecordChunk, iterate_chunks
 from forkline.pooling.index.score_index import ScoreIndex
@@ -87,6 +88,7 @@ class RunIndex:
         self.keys = KeyTable()
         self.evidence = EvidenceIndex(fixed_mask)
         self._scores = ScoreIndex(self.keys, fixed_mask)
+        self.kept_tables = KeptTables()  # Reduces fill it, and `size_bytes` does not count it.
         self._partition = partition, partition_count
 
     @property
@@ -196,7 +198,7 @@ class RunIndex:
         A query of scores refers to the rows of `RecordColumns.with_placeholders`, if that is set.
         """
         selection = self._find_positions(order), len(order.rows)
-        scores = SelectedScores(self._scores.get_log(), *selection)
+        scores = SelectedScores(self._scores.get_log(), order.rows, selection[0], self.kept_tables)
         evidence = planned_evidence = EvidenceSnapshot(self.evidence, *selection)
         if (reported := self.omit_placeholders(order)) is not order:
             selection = self._find_positions(reported), len(reported.rows)

@@ -1,8 +1,11 @@
 """The scores, tags and other IDs of a run's scored records, for one hash partition of the IDs.
 
 The index is an append-only log of segments. A segment is one record's list of keys for one
-subject: a metric, the tags, or the context (the IDs of one kind that are not tests). The list has
-two parts, the known keys and then the new ones (see `ChunkKeys`), and equal parts are stored once.
+subject: a metric, the tags, or the context (the IDs of one kind that are not tests). Context keys
+are the indexes of the partition's `KeyTable`. Tests have dense keys of their own.
+
+A list has two parts, and equal parts are stored once. First come the *common* keys: the tests that
+many earlier records have, or the context IDs that any has. The others are *rare*.
 
 A metric's segment lists each test of its record, with at least one attempt. An attempt without
 a score is NaN in `values` and NULL_PASS in `passes`. A placeholder's metric has an empty name.
@@ -19,11 +22,12 @@ from forkline.compiled.intrinsics import (
     compile_subroutine,
     copy_text,
     multiply_fold,
+    prefetch,
 )
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.chunk_keys import NO_KEY, ChunkKeys
-from forkline.pooling.index.key_table import KeyTable, TextTable, intern_text
+from forkline.pooling.index.key_table import KeyTable, TextTable, find_keys, intern_text
 from forkline.pooling.index.record_chunk import (
     HEADER_OFFSET,
     PRESENT_MASKS,
@@ -47,13 +51,13 @@ from forkline.records.record_layout import (
 )
 from forkline.records.record_limits import MAX_REPEATS
 
-# Columns of `segments`. SUBJECT is the text index of a metric's name, TAGS, or CONTEXT minus a
-# kind mask. KEY_COUNT includes KNOWN_COUNT, and TOTAL_COUNT counts the keys of all partitions.
-ROW, SUBJECT, KNOWN_START, KNOWN_COUNT, NEW_START, KEY_COUNT, TOTAL_COUNT = range(7)
+# Columns of `segments`. KEY_COUNT includes COMMON_COUNT, and TOTAL_COUNT counts all partitions.
+COMMON_START, COMMON_COUNT, RARE_START, KEY_COUNT, TOTAL_COUNT = range(5)
 # The scores of a metric start in `passes` or in `values`, and the other start is -1.
-# REPEATS_START is -1 if every test has one attempt. The last two count this partition's attempts.
-PASSES_START, VALUES_START, REPEATS_START, STORED_COUNT, NULL_COUNT = range(7, 12)
+# REPEATS_START is -1 if every test has one attempt.
+PASSES_START, VALUES_START, REPEATS_START = range(5, 8)
 NULL_PASS = 2
+# A subject is the text index of a metric's name, TAGS, or CONTEXT minus a kind mask.
 TAGS = CONTEXT = -1
 # Columns of `summaries`, which describe a metric's segment over all partitions. Only the first
 # three count null scores. FINGERPRINT and the next three are of the tests' means.
@@ -64,11 +68,12 @@ FIRST_SUM, FIRST_SQUARED_DEVIATIONS, FIRST_SPREAD = range(11, 14)
 # LIST_FINGERPRINT hashes every attempt, and is 0 without nulls and repeats.
 LIST_FINGERPRINT, ATTEMPT_COUNT, SCORED_TEST_COUNT = range(14, 17)
 # Indexes of the arrays whose lengths the kernels advance, and of the other sizes of a chunk.
-_SEGMENTS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _NAMES = range(6)
-_LISTED_KEY_COUNT, _METRIC_NAMES_SIZE, _MAX_KEY_COUNT, _MAX_VALUE_COUNT = range(6, 10)
-# Rows of the integer scratch array. The first three have an element for each key of a record: its
-# number of scores, where they start, and the indexes of the keys that a segment lists, in order.
-_COUNTS, _STARTS, _ORDER, _NEW_ORDER, _LIST = range(5)
+_SEGMENTS, _ROWS, _SUBJECTS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _NAMES, _TEST_IDS = range(9)
+_LISTED_KEY_COUNT, _METRIC_NAMES_SIZE, _MAX_KEY_COUNT, _MAX_VALUE_COUNT = range(9, 13)
+# Rows of the integer scratch array. For each ID of a record: its key or -1, whether that is common,
+# its number of scores, and where they start. _ORDER has the IDs that a segment lists.
+_KEYS, _IS_COMMON, _COUNTS, _STARTS, _ORDER, _RARE_ORDER, _LIST = range(7)
+_MAX_RECORDS_PER_COMMON_HOLDER = 128
 _KEY_INDEX_SIZE = 4
 _NO_TAGS, _FIRST_TAGS = -2, -1  # of an entry; any other has the index of its text
 
@@ -78,32 +83,41 @@ class ScoreLog:
     """The contents of a `ScoreIndex` at one time. Later additions change nothing that it uses."""
 
     segments: Array
+    rows: Array  # the record of each segment
+    subjects: Array
     passes: Array
     values: Array
     repeats: Array
     other_tags: Array  # rows of (record row, key index, text index) for tags unlike the first
     names: Array  # MessagePack strings
+    test_ids: Array  # the index of each test in the `KeyTable`
     summaries: Array
     keys: Array  # the key indexes of all segments
     text_bytes: Array
     text_spans: Array
-    name_starts: Array  # of each key; 0 if it has no name
-    is_known: Array  # of each key; if not, only one record's segments list it. It can become true.
-    # Of each key, or of fewer: 0, or one more than the text index of the first tags that arrived.
+    # The next five have an element for each ID of the `KeyTable`.
+    name_starts: Array  # 0 if it has no name
+    is_shared: Array  # several records have it as context. It can become true.
+    test_numbers: Array  # 0, or one more than its key as a test. It can become positive.
+    # May be shorter: 0, or one more than the text index of the first tags that arrived.
     # A TAGS segment lists the keys that have those.
     first_tags: Array
-    key_words: Array
-    key_slots: Array
-
-    @property
-    def arrays(self) -> tuple[Array, Array, Array, Array, Array]:
-        """The `log` argument of kernels."""
-        return self.segments, self.keys, self.passes, self.values, self.repeats
+    id_words: Array
+    id_slots: Array
+    max_key_count: int  # of a segment
 
     def omit_keys(self) -> "ScoreLog":
-        """Return the segments, their summaries and the texts, without a reference to the rest."""
-        kept = "segments", "summaries", "text_bytes", "text_spans"
-        return replace(self, **{f.name: np.empty(0) for f in fields(self) if f.name not in kept})
+        """Return the segments' summaries and the texts, without a reference to the rest."""
+        kept = "rows", "subjects", "summaries", "text_bytes", "text_spans"
+        omitted: dict[str, Any] = {f.name: None for f in fields(self) if f.name not in kept}
+        return replace(self, **omitted)
+
+    def find_tests(self, other: "ScoreLog") -> Array:
+        """Return the key in this log of each test of `other`, or else this log's test count."""
+        words = other.id_words.take(other.test_ids, axis=0)
+        numbers = np.append(self.test_numbers, np.uint32(0))
+        keys = numbers[find_keys(self.id_slots, self.id_words, words)] - np.uint32(1)  # 0 wraps
+        return np.array(np.minimum(keys, len(self.test_ids)), np.int64)
 
     def get_text(self, index: int) -> bytes:
         """Return a metric's name in UTF-8, or a test's tags in MessagePack."""
@@ -112,9 +126,10 @@ class ScoreLog:
 
     def get_test_id(self, key: int) -> str:
         """Return the text of a test's ID."""
-        if not self.name_starts[key]:
-            return str(self.key_words[key].tobytes().hex())
-        start, end = locate_string(self.names, int(self.name_starts[key]))
+        index = self.test_ids[key]
+        if not self.name_starts[index]:
+            return str(self.id_words[index].tobytes().hex())
+        start, end = locate_string(self.names, int(self.name_starts[index]))
         return self.names[start:end].tobytes().decode()
 
     def find_subject(self, metric: str) -> int:
@@ -130,26 +145,31 @@ class ScoreIndex:
         self._keys, self._fixed_mask = keys, fixed_mask
         self._texts, self._key_lists = TextTable(), TextTable()
         self._summaries = GrowingArray(np.float64, SCORED_TEST_COUNT + 1, is_append_only=True)
-        self._key_columns = GrowingArray(np.int64), GrowingArray(np.bool_), GrowingArray(np.int32)
+        self._id_columns = tuple(map(GrowingArray, (np.int64, np.bool_, np.uint32, np.int32)))
+        self._holder_counts, self._max_key_count = GrowingArray(np.uint32), 0  # of each test
         self._arrays = (
-            GrowingArray(np.int64, NULL_COUNT + 1, is_append_only=True),
+            GrowingArray(np.int64, REPEATS_START + 1, is_append_only=True),
+            GrowingArray(np.int32, is_append_only=True),
+            GrowingArray(np.int32, is_append_only=True),
             GrowingArray(np.uint8, is_append_only=True),
             GrowingArray(np.float64, is_append_only=True),
             GrowingArray(np.uint16, is_append_only=True),
             GrowingArray(np.int64, 3, is_append_only=True),
             GrowingArray(np.uint8, is_append_only=True),
+            GrowingArray(np.uint32, is_append_only=True),
         )
         self._arrays[_NAMES].pad_to(1)
 
     @property
     def size_bytes(self) -> int:
-        parts = self._texts, self._key_lists, self._summaries, *self._key_columns, *self._arrays
-        return sum(part.size_bytes for part in parts)
+        arrays = self._summaries, self._holder_counts, *self._id_columns, *self._arrays
+        text_bytes = self._texts.size_bytes + self._key_lists.size_bytes
+        return text_bytes + sum(array.size_bytes for array in arrays)
 
     @property
     def key_arrays(self) -> tuple[GrowingArray, ...]:
         """The arrays that grow with this partition's keys. Every partition repeats the segments."""
-        return self._texts.data, self._key_lists.data, *self._key_columns, *self._arrays[_PASSES:]
+        return self._texts.data, self._key_lists.data, *self._id_columns, *self._arrays[_PASSES:]
 
     @property
     def is_empty(self) -> bool:
@@ -158,14 +178,15 @@ class ScoreIndex:
     def get_log(self) -> ScoreLog:
         """Return the current contents."""
         bounds = self._texts.bounds.values
-        arrays = (
+        arrays: tuple[Any, ...] = (
             *(array.values for array in (*self._arrays, self._summaries)),
             self._key_lists.data.values.view(np.uint32),
             self._texts.data.values,
             np.column_stack([bounds[:-1], bounds[1:]]),
-            *(array.values for array in self._key_columns),
-            self._keys.keys.values[: self._key_columns[0].length],
+            *(array.values for array in self._id_columns),
+            self._keys.keys.values[: self._id_columns[0].length],
             self._keys.slots,
+            self._max_key_count,
         )
         return ScoreLog(*arrays)
 
@@ -178,13 +199,15 @@ class ScoreIndex:
             return
         entry_count = len(keys.entry_indexes)
         tagged_count = entry_count if sizes[_OTHER_TAGS] else 0
-        name_starts, is_known, first_tags = self._key_columns
+        name_starts, is_shared, test_numbers, first_tags = self._id_columns
         columns = (
             name_starts.pad_to(keys.key_count),
             first_tags.pad_to(keys.key_count if tagged_count else first_tags.length),
         )
         text_size = int(chunk.entry_bounds[-1])
-        sizes[_NAMES] = text_size + KEY_SIZE
+        sizes[_NAMES], sizes[_TEST_IDS] = text_size + KEY_SIZE, entry_count
+        sizes[_ROWS] = sizes[_SUBJECTS] = sizes[_SEGMENTS]
+        self._max_key_count = max(self._max_key_count, sizes[_MAX_KEY_COUNT])
         texts = self._texts.reserve(
             tagged_count + sizes[_SEGMENTS],
             text_size * bool(tagged_count) + sizes[_METRIC_NAMES_SIZE],
@@ -198,11 +221,15 @@ class ScoreIndex:
         entry_tags = np.empty(tagged_count, np.int32)
         _append_entries(entries, columns, arrays[_NAMES], lengths, texts, entry_tags)
         scratch = np.empty((_LIST + 1, sizes[_MAX_KEY_COUNT] + 1), np.int32)
-        known = is_known.pad_to(keys.key_count)
+        key_columns = (
+            is_shared.pad_to(keys.key_count),
+            test_numbers.pad_to(keys.key_count),
+            self._holder_counts.reserve(entry_count),
+        )
         _append_records(
             (chunk.data, chunk.records, chunk.references, chunk.masks, entry_tags),
             (keys.reference_indexes, keys.first_new_keys, first_row, self._fixed_mask),
-            (arrays, lengths, lists, known, scratch, scratch[_LIST].view(np.uint8)),
+            (arrays, lengths, lists, key_columns, scratch, scratch[_LIST].view(np.uint8)),
             texts,
             self._summaries.reserve(sizes[_SEGMENTS]),
             np.empty(sizes[_MAX_VALUE_COUNT], np.float64),
@@ -211,6 +238,7 @@ class ScoreIndex:
         for array, length in zip(self._arrays, lengths.tolist(), strict=True):
             array.length = length
         self._summaries.length = self._arrays[_SEGMENTS].length
+        self._holder_counts.length = self._arrays[_TEST_IDS].length
         self._texts.commit()
         self._key_lists.commit()
 
@@ -218,10 +246,18 @@ class ScoreIndex:
 @compile_inline_helper
 def get_key(keys: Any, segment: Any, i: int) -> Any:
     """Return key `i` of the row `segment`."""
-    new_index = i - segment[KNOWN_COUNT]
+    rare_index = i - segment[COMMON_COUNT]
     return keys[
-        np.uint64(segment[KNOWN_START] + i if new_index < 0 else segment[NEW_START] + new_index)
+        np.uint64(segment[COMMON_START] + i if rare_index < 0 else segment[RARE_START] + rare_index)
     ]
+
+
+@compile_inline_helper
+def prefetch_segments(segments: Any, keys: Any, order: Any, index: Any) -> None:
+    """Prefetch the segments after `order[index]`, and their rare keys."""
+    if index + 16 < len(order):
+        prefetch(segments, order[index + 16] * segments.shape[1])
+        prefetch(keys, segments[order[index + 8], RARE_START])
 
 
 @compile_subroutine
@@ -311,13 +347,14 @@ def _append_records(
             all_masks[start:end],
             log[4][_COUNTS][: end - start],
         )
-        holder = first_row + index, keys, first_new_keys[index]
+        row_start = lengths[_SEGMENTS]
+        _assign_keys(log, keys, masks, first_new_keys[index], first_row + index)
         if record[TAGS_SIZE]:
-            _append_tags(log, holder, all_references[start:end], entry_tags)
+            _append_tags(log, first_row + index, all_references[start:end], masks, entry_tags)
         has_null = load_layout(data, record[HEADER_OFFSET]) == NULLABLE_VERSION
         for i in range(len(masks)):
             counts[i] = masks[i] & TEST_CASE_MASK
-        first_segment = segment_index = _append_segment(log, holder, 0)
+        first_segment = segment_index = _append_segment(log, len(keys), 0)
         while offset < record[SCORES_END]:
             name_offset, name_size, is_pass_fail, value_count, next_offset = read_column(
                 data, offset, len(keys)
@@ -327,7 +364,7 @@ def _append_records(
             for column in range(PASSES_START):
                 segment[column] = arrays[_SEGMENTS][first_segment, column]
             name_end = name_offset + name_size * (record[RETRY] != PLACEHOLDER_RETRY)
-            segment[SUBJECT] = intern_text(texts, 0, data, name_offset, name_end)
+            arrays[_SUBJECTS][segment_index] = intern_text(texts, 0, data, name_offset, name_end)
             _count_attempts(counts, values, has_null, summary)
             summary[ATTEMPTED_TEST_COUNT] *= record[RETRY] != PLACEHOLDER_RETRY
             summary[ATTEMPT_COUNT] = value_count
@@ -350,7 +387,32 @@ def _append_records(
             if record[PRESENT_MASKS] >> mask & 1 and mask & ~fixed_mask:
                 for i in range(len(masks)):
                     counts[i] = masks[i] == mask
-                _append_segment(log, holder, CONTEXT - mask)
+                _append_segment(log, len(keys), CONTEXT - mask)
+        for segment_index in range(row_start, lengths[_SEGMENTS]):
+            arrays[_ROWS][segment_index] = first_row + index
+    lengths[_ROWS] = lengths[_SUBJECTS] = lengths[_SEGMENTS]
+
+
+@compile_inline_helper
+def _assign_keys(log: Any, ids: Any, masks: Any, first_new_id: Any, row: Any) -> None:
+    """Fill _KEYS and _IS_COMMON for a record's `ids`, and number its new tests."""
+    arrays, lengths, _, (is_shared, test_numbers, holder_counts), scratch, _ = log
+    keys, is_common = scratch[_KEYS], scratch[_IS_COMMON]
+    min_holder_count = 2 + row // _MAX_RECORDS_PER_COMMON_HOLDER
+    for i in range(len(ids)):
+        if ids[i] == NO_KEY:
+            keys[i] = -1
+        elif masks[i] & TEST_CASE_MASK:
+            if not test_numbers[ids[i]]:
+                count = lengths[_TEST_IDS]
+                arrays[_TEST_IDS][count], holder_counts[count] = ids[i], 0
+                test_numbers[ids[i]] = lengths[_TEST_IDS] = count + 1
+            key = np.uint32(test_numbers[ids[i]] - 1)
+            holder_counts[key] += 1
+            keys[i], is_common[i] = key, holder_counts[key] >= min_holder_count
+        else:
+            keys[i] = ids[i]
+            is_shared[ids[i]] = is_common[i] = ids[i] < first_new_id
 
 
 @compile_inline_helper
@@ -404,34 +466,31 @@ def _drop_nulls(counts: Any, values: Any) -> None:
 
 
 @compile_helper
-def _append_segment(log: Any, holder: Any, subject: int) -> Any:
-    """Add a segment for the keys whose _COUNTS are positive, fill _ORDER, and return its index."""
-    arrays, lengths, lists, is_known, scratch, list_bytes = log
-    row, keys, first_new_key = holder
-    counts, order, new_order = scratch[_COUNTS], scratch[_ORDER], scratch[_NEW_ORDER]
-    known_count = new_count = total_count = 0
-    for i in range(len(keys)):  # branch-free: new keys and partitions are unpredictable
-        key = keys[i] if counts[i] else NO_KEY
-        order[np.uint64(known_count)] = new_order[np.uint64(new_count)] = i
-        known_count += key < first_new_key
-        new_count += (key >= first_new_key) & (key != NO_KEY)
+def _append_segment(log: Any, id_count: int, subject: int) -> Any:
+    """Add a segment for the IDs whose _COUNTS are positive, fill _ORDER, and return its index."""
+    arrays, lengths, lists, _, scratch, list_bytes = log
+    keys, is_common, counts = scratch[_KEYS], scratch[_IS_COMMON], scratch[_COUNTS]
+    order, rare_order = scratch[_ORDER], scratch[_RARE_ORDER]
+    common_count = rare_count = total_count = 0
+    for i in range(id_count):  # branch-free: rare keys and partitions are unpredictable
+        is_listed = (counts[i] != 0) & (keys[i] != -1)
+        order[np.uint64(common_count)] = rare_order[np.uint64(rare_count)] = i
+        common_count += is_listed & (is_common[i] != 0)
+        rare_count += is_listed & (is_common[i] == 0)
         total_count += counts[i] != 0
-    key_count, listed = known_count + new_count, scratch[_LIST]
-    for i in range(new_count):
-        order[known_count + i] = new_order[i]
+    key_count, listed = common_count + rare_count, scratch[_LIST]
+    for i in range(rare_count):
+        order[common_count + i] = rare_order[i]
     for i in range(key_count):
         listed[i] = keys[np.uint32(order[i])]
-    list_count, middle = lists[5][0], known_count * _KEY_INDEX_SIZE
-    known_list = intern_text(lists, 0, list_bytes, 0, middle)
-    for i in range(known_count if known_list == list_count else 0):
-        is_known[np.uint32(listed[i])] = True
-    # With its own prefix, a list of new keys is not taken for a known list that is marked already.
-    new_list = intern_text(lists, 1, list_bytes, middle, key_count * _KEY_INDEX_SIZE)
-    index = lengths[_SEGMENTS]
+    index, middle = lengths[_SEGMENTS], common_count * _KEY_INDEX_SIZE
+    common_list = intern_text(lists, 0, list_bytes, 0, middle)
+    rare_list = intern_text(lists, 0, list_bytes, middle, key_count * _KEY_INDEX_SIZE)
     segment, lengths[_SEGMENTS] = arrays[_SEGMENTS][index], index + 1
-    segment[ROW], segment[SUBJECT], segment[KNOWN_COUNT] = row, subject, known_count
-    segment[KNOWN_START] = lists[2][known_list] // _KEY_INDEX_SIZE
-    segment[NEW_START] = lists[2][new_list] // _KEY_INDEX_SIZE
+    arrays[_SUBJECTS][index], segment[COMMON_COUNT] = subject, common_count
+    # An empty list has the start of the next one, so it gets a start that no other has.
+    segment[COMMON_START] = lists[2][common_list] // _KEY_INDEX_SIZE if common_count else -1
+    segment[RARE_START] = lists[2][rare_list] // _KEY_INDEX_SIZE
     segment[KEY_COUNT], segment[TOTAL_COUNT] = key_count, total_count
     for column in range(PASSES_START, len(segment)):
         segment[column] = 0
@@ -439,16 +498,16 @@ def _append_segment(log: Any, holder: Any, subject: int) -> Any:
 
 
 @compile_inline_helper
-def _append_tags(log: Any, holder: Any, references: Any, entry_tags: Any) -> None:
+def _append_tags(log: Any, row: Any, references: Any, masks: Any, entry_tags: Any) -> None:
     arrays, lengths, counts = log[0], log[1], log[4][_COUNTS]
     for i in range(len(references)):
-        tags = entry_tags[references[i]]
+        tags = entry_tags[references[i]] if masks[i] & TEST_CASE_MASK else _NO_TAGS
         counts[i] = tags == _FIRST_TAGS
         if tags >= 0:
             other = arrays[_OTHER_TAGS][lengths[_OTHER_TAGS]]
-            other[0], other[1], other[2] = holder[0], holder[1][i], tags
+            other[0], other[1], other[2] = row, log[4][_KEYS, i], tags
             lengths[_OTHER_TAGS] += 1
-    _append_segment(log, holder, TAGS)
+    _append_segment(log, len(references), TAGS)
 
 
 @compile_inline_helper
@@ -462,10 +521,10 @@ def _append_scores(log: Any, segment: Any, counts: Any, values: Any, summary: An
     source = values, order, starts, counts
     if summary[IS_PASS_FAIL]:
         segment[PASSES_START] = start = lengths[_PASSES]
-        lengths[_PASSES] += _copy_scores(source, float(NULL_PASS), segment, arrays[_PASSES][start:])
+        lengths[_PASSES] += _copy_scores(source, float(NULL_PASS), arrays[_PASSES][start:])
     else:
         segment[VALUES_START] = start = lengths[_VALUES]
-        lengths[_VALUES] += _copy_scores(source, np.nan, segment, arrays[_VALUES][start:])
+        lengths[_VALUES] += _copy_scores(source, np.nan, arrays[_VALUES][start:])
     if summary[MAX_REPEAT_COUNT] > 1:
         segment[REPEATS_START] = start = lengths[_REPEATS]
         lengths[_REPEATS] += len(order)
@@ -501,17 +560,16 @@ def _summarize_scores(starts: Any, counts: Any, values: Any, summary: Any, roots
 
 
 @compile_inline_helper
-def _copy_scores(source: Any, null: float, segment: Any, stored: Any) -> int:
+def _copy_scores(source: Any, null: float, stored: Any) -> int:
     """Copy the attempts at each key, or one `null` if it has none. Return their number."""
     values, order, starts, counts = source
-    stored_count = null_count = 0
+    stored_count = 0
     for i in range(len(order)):
         start, count = starts[np.uint32(order[i])], counts[np.uint32(order[i])]
         for repeat in range(max(1, count)):
             value = values[np.uint64(start + repeat)] if count else np.nan
             stored[np.uint64(stored_count)] = null if np.isnan(value) else value
-            stored_count, null_count = stored_count + 1, null_count + np.isnan(value)
-    segment[STORED_COUNT], segment[NULL_COUNT] = stored_count, null_count
+            stored_count += 1
     return stored_count
 
 

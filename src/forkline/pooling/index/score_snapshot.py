@@ -1,29 +1,33 @@
 """Selects the tests of a `Sample` in one partition, and routes each query to its answer."""
 
-import threading
-from functools import cached_property
 from typing import Any
 
 import numpy as np
 
 from forkline.pooling.index import cell_access as access
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.index.attempts import Attempts, get_attempts
-from forkline.pooling.index.cell_table import CellTable
+from forkline.pooling.index.arrays import Array, hash_array
+from forkline.pooling.index.attempts import get_attempts
+from forkline.pooling.index.cell_table import SLICED_CELL_BYTES
 from forkline.pooling.index.context_sets import count_holder_sets, rank_context
-from forkline.pooling.index.entries import SHORTEST_LIST, SLOT_COUNT
-from forkline.pooling.index.moment_answers import answer_sample_query, weigh_tests
-from forkline.pooling.index.sample_cells import SampleCells
-from forkline.pooling.index.score_graph import hash_ids, hash_neighbors, list_edges
+from forkline.pooling.index.entry_sums import SHORTEST_LIST, SLOT_COUNT
+from forkline.pooling.index.grouped_scores import GroupedScores, get_table
+from forkline.pooling.index.moment_answers import answer_sample_query
+from forkline.pooling.index.sample_cells import KeySlice, SampleCells
+from forkline.pooling.index.score_graph import hash_neighbors, list_edges
 from forkline.pooling.index.selected_scores import SelectedScores
+from forkline.pooling.index.table_cache import TableCache, cache_attribute
 from forkline.pooling.index.tag_table import TagColumn
 from forkline.pooling.queries import KeyedSums, MergedQuery
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.moment_queries import SampleQuery
-from forkline.pooling.scores.score_queries import Grouping, Sample
+from forkline.pooling.scores.score_queries import Sample
 from forkline.pooling.undeclared import bound_queries as undeclared
 from forkline.pooling.undeclared import copy_answers, retry_answers
 from forkline.records.record_limits import MAX_REPEATS
+
+# With fewer scores, masking the cells outside a slice takes less time than copying those in it.
+MIN_SLICED_SCORE_COUNT = 2**14
+_MIN_SPLIT_VALUE_COUNT = 4  # of a tag whose slices are all copied at once
 
 
 class ScoreSnapshot:
@@ -34,184 +38,139 @@ class ScoreSnapshot:
 
     def __init__(self, selection: SelectedScores) -> None:
         self.selection = selection
-        self._lock = threading.Lock()
-        self._united_tags: dict[str, TagColumn] = {}
+        self._samples = TableCache(selection.sample_cache.max_bytes)
 
     def answer_query(self, query: MergedQuery) -> Any:
         """Return this partition's answer to `query`."""
         scores = self.selection
-        with self._lock:
-            match query:
-                case SampleQuery():
-                    return answer_sample_query(self, query)
-                case queries.SlotCountsQuery():
-                    return scores.get_slots(query.metric, query.selection).counts
-                case queries.RecordSumsQuery():
-                    entries = scores.get_entries(query.metric, query.selection)
-                    return entries.sum_scores(query.lowest, query.unit)
-                case queries.RepeatsQuery():
-                    return self._count_repeats(query.sample)
-                case queries.MissingCountsQuery():
-                    return self._count_missing_scores(query.sample)
-                case queries.AttemptsQuery(sample):
-                    counts = self._get_attempts(sample).counts
-                    return KeyedSums.count_keys(counts[self._select_tests(sample)])
-                case queries.TagSizesQuery():
-                    return self._count_tag_values(query.sample, query.tag)
-                case queries.TagConflictsQuery():
-                    return sum(scores.tags.get_column(name).conflict_count for name in query.names)
-                case queries.SliceAgreementQuery():
-                    return self._count_slice_agreement(query)
-                case queries.SliceSumsQuery():
-                    return self._sum_slices(query)
-                case queries.ChangedTestsQuery():
-                    return self._find_changed_tests(query.sample, query.limit)
-                case queries.HolderSetsQuery():
-                    return count_holder_sets(scores, query)
-                case queries.ContextQuery():
-                    return rank_context(scores, query)
-                case queries.NeighborHashesQuery():
-                    return hash_neighbors(scores, query, self._hash_other_ids(query, []))
-                case queries.ScoreEdgesQuery():
-                    other_hashes = self._hash_other_ids(query.records, query.tag_names)
-                    return list_edges(scores, query, other_hashes)
-                case undeclared.MinHoldersQuery():
-                    return copy_answers.count_min_holders(scores, query)
-                case undeclared.NewScoresQuery():
-                    return copy_answers.count_new_scores(scores, query)
-                case undeclared.RecordPairsQuery():
-                    return retry_answers.compare_records(scores, query)
-                case undeclared.OwnTestsQuery():
-                    return retry_answers.count_own_tests(scores, query)
-                case undeclared.RetrySumsQuery():
-                    tests = np.flatnonzero(self._select_tests(query.sample))
-                    weights = np.empty(0)
-                    if query.sample.weights:
-                        *_, weights = weigh_tests(self, query.sample, query.centering)
-                    return retry_answers.sum_retries(scores, query, tests, weights)
+        match query:
+            case SampleQuery():
+                return answer_sample_query(self.get_cells(query.sample), query)
+            case queries.SlotCountsQuery():
+                return scores.get_slots(query.metric, query.selection).counts
+            case queries.RecordSumsQuery():
+                return scores.sum_by_record(query)
+            case queries.RepeatsQuery():
+                return self._count_repeats(query.sample)
+            case queries.MissingCountsQuery():
+                return self._count_missing_scores(query.sample)
+            case queries.AttemptsQuery(sample):
+                counts = get_attempts(scores, sample.metric, sample.grouping).counts
+                return KeyedSums.count_keys(counts[self.get_cells(sample).list_keys()])
+            case queries.TagSizesQuery():
+                return self.get_cells(query.sample).count_tag_values(query.tag)
+            case queries.TagConflictsQuery():
+                return sum(scores.tags.get_column(name).conflict_count for name in query.names)
+            case queries.SliceAgreementQuery():
+                return self._count_slice_agreement(query)
+            case queries.SliceSumsQuery():
+                return self._sum_slices(query)
+            case queries.ChangedTestsQuery():
+                return self._find_changed_tests(query.sample, query.limit)
+            case queries.HolderSetsQuery():
+                return count_holder_sets(scores, query)
+            case queries.ContextQuery():
+                return rank_context(scores, query)
+            case queries.NeighborHashesQuery():
+                return hash_neighbors(scores, query)
+            case queries.ScoreEdgesQuery():
+                return list_edges(scores, query)
+            case undeclared.MinHoldersQuery():
+                return copy_answers.count_min_holders(scores, query)
+            case undeclared.NewScoresQuery():
+                return copy_answers.count_new_scores(scores, query)
+            case undeclared.RecordPairsQuery():
+                return retry_answers.compare_records(scores, query)
+            case undeclared.OwnTestsQuery():
+                return retry_answers.count_own_tests(scores, query)
+            case undeclared.RetrySumsQuery():
+                return retry_answers.sum_retries(self.get_cells(query.sample), query)
         raise TypeError(f"query must be a query about scores, got {type(query).__name__}")
 
     def get_cells(self, sample: Sample) -> SampleCells:
         """Return the tests and cells of `sample`."""
-        table, is_selected = self._get_table(sample), self._select_tests(sample)
-        test_count, cells, tests = np.count_nonzero(is_selected), table.cells, None
-        if sample.attempt_count:
-            cells, values = cells.select_groups(0, 0), np.zeros(len(is_selected))
-            rule = np.flatnonzero(is_selected), sample.attempt_count, sample.needs_all_attempts
-            values[rule[0]] = self.selection.sample_cache.get_or_build(
-                ("rates", sample.needs_all_attempts, *_get_cache_key(sample)),
-                lambda: self._get_attempts(sample).compute_rates(*rule),
+        key = _identify_tests(sample), *sample.slice_tags.items()
+        if not sample.attempt_count:
+            return self._samples.get_or_build(key, lambda: self._select_tests(sample))
+
+        def rate_tests() -> SampleCells:
+            tests = self._samples.get_or_build(key, lambda: self._select_tests(sample))
+            attempts = get_attempts(self.selection, sample.metric, sample.grouping)
+            is_selected = tests.is_selected & (
+                tests.take_rows(attempts.counts) >= sample.attempt_count
             )
-        else:
-            values = self._get_values(sample)
-            if test_count < np.count_nonzero(table.is_held):
-                key = "cells", *_get_cache_key(sample)
-                cells = self.selection.sample_cache.get_or_build(
-                    key, lambda: table.select_tests(is_selected)
-                )
-        if 2 * test_count < len(is_selected):
-            tests, is_selected = np.flatnonzero(is_selected), np.ones(test_count, np.bool_)
-        return SampleCells(table, tests, is_selected, cells, values)
+            subset = SampleCells(self.selection, (tests.table, None), tests.key_slice, is_selected)
+            profiles, rates = attempts.profile_rates
+            column = min(sample.attempt_count, rates.shape[2] - 1)
+            rates = rates[:, int(sample.needs_all_attempts), column].take(tests.take_rows(profiles))
+            vars(subset).update(values=rates, cell_extent=(np.zeros(0, np.int64), np.inf, -np.inf))
+            return subset
 
-    def get_tag(self, sample: Sample, name: str) -> TagColumn:
-        """Return each key's value of a tag, in either run of a comparison."""
-        column = self.selection.tags.get_column(name)
-        if sample.other_grouping is None:
-            return column
-        if name not in self._united_tags:
-            other_column = self._other.tags.get_column(name)
-            self._united_tags[name] = column.unite(other_column, self.selection.other_keys)
-        return self._united_tags[name]
-
-    def list_sole_group_pairs(self, sample: Sample) -> Array:
-        """Return g * other group count + h for each test that only groups g and h hold."""
-        assert sample.other_grouping
-        groups = self.selection.get_sole_groups(sample.metric, sample.grouping)
-        tests = np.flatnonzero(self._select_tests(sample) & (groups >= 0))
-        other_groups = self._other.get_sole_groups(sample.metric, sample.other_grouping)
-        other_groups = other_groups[self.selection.other_keys[tests]]
-        pairs = groups[tests].astype(np.int64) * sample.other_grouping.group_count + other_groups
-        return np.compress(other_groups >= 0, pairs)
-
-    def sum_by_record(self, sample: Sample, values: Array) -> Array:
-        """Return the sum of the integer `values`, one for each key, over each record's tests."""
-        entries = self._get_table(sample).entries
-        return entries.sum_key_values(
-            sample.grouping.positions, self._select_tests(sample) * values
+        return self._samples.get_or_build(
+            (key, sample.attempt_count, sample.needs_all_attempts), rate_tests
         )
 
-    @cached_property
+    @cache_attribute
     def _other(self) -> SelectedScores:
         assert self.selection.other
         return self.selection.other.pair_with(self.selection)
 
-    def _hash_other_ids(self, query: queries.NeighborHashesQuery, tag_names: list[str]) -> Array:
-        if query.other is None:
-            return np.zeros(1, np.uint64)
-        return self.selection.join_column(hash_ids(self._other, query.other, tag_names)[0], 0)
+    def _get_tables(self, sample: Sample) -> tuple[GroupedScores, GroupedScores | None]:
+        other = sample.other_grouping
+        table = get_table(self.selection, sample.metric, sample.grouping)
+        return table, get_table(self._other, sample.metric, other) if other else None
 
-    def _get_table(self, sample: Sample) -> CellTable:
-        return self.selection.get_table(sample.metric, sample.grouping)
+    def _select_tests(self, sample: Sample) -> SampleCells:
+        scores, tables, masks = self.selection, self._get_tables(sample), self._get_masks(sample)
+        if len(scores.log.passes) + len(scores.log.values) < MIN_SLICED_SCORE_COUNT:
+            return SampleCells(scores, tables, None, masks[1] & self._match_tags(sample))
+        max_cell_count = scores.sample_cache.max_bytes // SLICED_CELL_BYTES
+        if len(sample.slice_tags) == 1:  # The other slices of the tag will follow.
+            [(name, value)] = sample.slice_tags.items()
+            column = scores.get_tag(name, is_united=bool(tables[1]))
+            code, count = column.find_code(value), len(column.hashes)
+            size = tables[0].max_cell_count + count * sample.grouping.group_count
+            is_split = code < count and count >= _MIN_SPLIT_VALUE_COUNT and size <= max_cell_count
+            if is_split and not masks[2][column.list_keys(count)].any():  # see `_match_value`
+                keys = column.list_keys(code)
+                key_slice = KeySlice(keys, code, column.list_key_sets, (column.digest, count))
+                return SampleCells(scores, tables, key_slice, masks[1].take(keys))
+        is_selected = masks[1] & self._match_tags(sample)
+        if 4 * np.count_nonzero(is_selected) < len(is_selected):
+            keys = np.flatnonzero(is_selected)
+            if tables[0].max_cell_counts.take(keys).sum() <= max_cell_count:
+                key_slice = KeySlice(keys, 0, lambda: [keys], hash_array(keys))
+                return SampleCells(scores, tables, key_slice, is_selected[keys])
+        return SampleCells(scores, tables, None, is_selected)
 
-    def _get_other_table(self, sample: Sample) -> CellTable:
-        assert sample.other_grouping
-        return self._other.get_table(sample.metric, sample.other_grouping)
+    def _get_masks(self, sample: Sample) -> Array:
+        """Return three masks of the keys. Both runs of a comparison must agree on `where`.
 
-    def _get_attempts(self, sample: Sample) -> Attempts:
-        return get_attempts(self.selection, sample.metric, sample.grouping)
+        They have the keys that match `where`, those that are in `sample` but for its slice, and
+        those with only imputed scores in a run.
+        """
 
-    def _get_values(self, sample: Sample) -> Array:
-        """Return each key's mean, or its difference to the other run."""
-        means = self._get_table(sample).means
-        if not sample.other_grouping:
-            return means
-
-        def subtract_means() -> Array:
-            other_means = self.selection.join_column(self._get_other_table(sample).means, 0)
-            values: Array = means - other_means
-            values[np.abs(values) <= access.EQUALITY_TOLERANCE * np.abs(other_means)] = 0
-            return values
-
-        key = (
-            "differences",
-            sample.metric,
-            sample.grouping.cache_key,
-            sample.other_grouping.cache_key,
-        )
-        return self.selection.sample_cache.get_or_build(key, subtract_means)
-
-    def _select_tests(self, sample: Sample) -> Array:
-        """Return whether each key is in `sample`."""
-
-        def build_mask() -> Array:
-            is_selected = self._get_table(sample).is_held & self._match_tags(sample)
-            if sample.other_grouping:
-                is_other = self._get_other_table(sample).is_held
-                is_selected &= self.selection.join_column(is_other, False)
+        def build_masks() -> Array:
+            scores, (table, other_table) = self.selection, self._get_tables(sample)
+            masks = _match_where(scores, table, sample.where)
+            if other_table:
+                other_masks = _match_where(self._other, other_table, sample.where)
+                joined = [scores.join_column(mask, False) for mask in other_masks]
+                masks = [masks[0] & joined[0], masks[1] & joined[1], masks[2] | joined[2]]
             if sample.sharing:
-                table = self.selection.get_table(sample.metric, sample.branches or sample.grouping)
-                is_shared = table.holders[:, access.WORKER_COUNT] > 1
-                is_selected &= is_shared == (sample.sharing == "shared")
-            if sample.attempt_count:
-                is_selected &= self._get_attempts(sample).counts >= sample.attempt_count
-            return np.asarray(is_selected)
+                table = get_table(scores, sample.metric, sample.branches or sample.grouping)
+                masks[1] &= (table.worker_counts > 1) == (sample.sharing == "shared")
+            return np.array(masks)
 
-        return self.selection.sample_cache.get_or_build(
-            ("mask", *_get_cache_key(sample)), build_mask
-        )
+        return self._samples.get_or_build(_identify_tests(sample), build_masks)
 
     def _match_tags(self, sample: Sample) -> Array:
-        """Return whether each key has the tags of `sample`. Both runs must agree on `where`."""
-        scores = self.selection
-        if not (sample.where or sample.slice_tags):
-            return np.ones(scores.key_count, np.bool_)
-        is_matching, is_unscored = _match_where(scores, sample, sample.grouping)
-        if sample.other_grouping:
-            masks = _match_where(self._other, sample, sample.other_grouping)
-            is_matching &= scores.join_column(masks[0], False)
-            is_unscored |= scores.join_column(masks[1], False)
+        """Return whether each key has the tags of `sample`, even if it has no score."""
+        masks = self._get_masks(sample)
+        is_matching: Array = masks[0]
         for name, value in sample.slice_tags.items():
-            is_matching &= _match_value(self.get_tag(sample, name), value, is_unscored)
+            column = self.selection.get_tag(name, is_united=bool(sample.other_grouping))
+            is_matching = is_matching & _match_value(column, value, masks[2])
         return is_matching
 
     def _count_repeats(self, sample: Sample) -> KeyedSums:
@@ -220,97 +179,104 @@ class ScoreSnapshot:
         if other := sample.other_grouping:  # Its index may have keys of records outside its set.
             other_counts = self._other.get_repeat_counts(sample.metric, other.selection)
             is_counted &= self.selection.join_column(other_counts[:, SLOT_COUNT] > 0, False)
-        counts = counts[is_counted].astype(np.int64)
-        keys = counts[:, SLOT_COUNT] * (MAX_REPEATS + 1) + counts[:, SHORTEST_LIST]
-        return KeyedSums.count_keys(keys)
+        lengths = counts[is_counted, SHORTEST_LIST].clip(max=MAX_REPEATS).astype(np.int64)
+        slot_counts = counts[is_counted, SLOT_COUNT].astype(np.int64)
+        return KeyedSums.count_keys(slot_counts * (MAX_REPEATS + 1) + lengths)
 
     def _count_missing_scores(self, sample: Sample) -> Array:
-        sums = self.selection.get_test_sums(sample.metric, sample.grouping)
-        sums = sums[(sums[:, access.NULL_WEIGHT] > 0) & self._match_tags(sample)]
+        sums = self._get_tables(sample)[0].key_sums
+        keys = np.flatnonzero((sums[access.NULL_WEIGHT] > 0) & self._match_tags(sample))
         # The root rounds the total up, so only a rounding error may raise a test's count.
-        counts = (sums[:, access.NULL_WEIGHT] * queries.MISSING_COUNT_SCALE + 1e-3).astype(np.int64)
-        return np.array([counts.sum(), np.count_nonzero(sums[:, access.SCORE_WEIGHT] == 0)])
-
-    def _count_tag_values(self, sample: Sample, tag: str) -> KeyedSums:
-        column = self.get_tag(sample, tag)
-        counts = np.bincount(column.codes[self._select_tests(sample)])[: len(column.hashes)]
-        codes = np.flatnonzero(counts)
-        return KeyedSums(column.hashes[codes], counts[codes, None])
+        counts = sums[access.NULL_WEIGHT, keys] * queries.MISSING_COUNT_SCALE + 1e-3
+        unscored_count = np.count_nonzero(sums[access.SCORE_WEIGHT, keys] == 0)
+        return np.array([counts.astype(np.int64).sum(), unscored_count])
 
     def _count_slice_agreement(self, query: queries.SliceAgreementQuery) -> Array:
         own, other = (scores.tags.get_column(query.tag) for scores in (self.selection, self._other))
-        is_own = own.find_keys(query.value)
-        is_other = self.selection.join_column(other.find_keys(query.value), False)
-        masks = (
-            is_own != is_other,
-            own.codes < len(own.hashes),
-            self.selection.join_column(other.codes < len(other.hashes), False),
+
+        def count_code_pairs() -> Array:
+            keys = self.get_cells(query.sample).list_keys()
+            pairs = (
+                own.codes[keys].astype(np.int64) << 32
+                | other.codes[self.selection.other_keys[keys]]
+            )
+            pairs, counts = np.unique(pairs, return_counts=True)
+            return np.array([*np.divmod(pairs, 2**32), counts])
+
+        key = query.tag, _identify_tests(query.sample), *query.sample.slice_tags.items()
+        codes, other_codes, counts = self._samples.get_or_build(key, count_code_pairs)
+        differs = (codes == own.find_code(query.value)) != (
+            other_codes == other.find_code(query.value)
         )
-        is_selected = self._select_tests(query.sample)
-        return np.array([np.count_nonzero(is_selected & mask) for mask in masks])
+        answer: Array = (
+            np.array([differs, codes < len(own.hashes), other_codes < len(other.hashes)]) @ counts
+        )
+        return answer
 
     def _sum_slices(self, query: queries.SliceSumsQuery) -> dict[str, dict[str, list[int]]]:
         sample, scale = query.sample, query.scale
         if not (sample.other_grouping or len(self.selection.log.first_tags)):
             return {}
-        names, is_selected = self.selection.tags.list_names(), self._select_tests(sample)
+        names, subset = self.selection.tags.list_names(), self.get_cells(sample)
         if sample.other_grouping:
             names |= self._other.tags.list_names()
-        values, sums = (self._get_values(sample)[is_selected] * scale).astype(np.int64), {}
+        values, sums = (subset.values[subset.is_selected] * scale).astype(np.int64), {}
         for name in sorted(names)[: queries.MAX_SLICED_TAG_COUNT]:
-            column = self.get_tag(sample, name)
-            codes, totals = column.codes[is_selected], np.zeros(len(column.hashes) + 1, np.int64)
-            np.add.at(totals, codes, values)
-            counts = np.bincount(codes)[: len(column.hashes)]
-            listed = column.decode_values(counts > 0, query.max_value_count + 1)
+            column, counts = subset.get_tag(name), subset.count_tag_codes(name)
+            totals = np.zeros_like(counts)
+            np.add.at(totals, subset.take_rows(column.codes)[subset.is_selected], values)
+            listed = column.decode_values(counts[:-1] > 0, query.max_value_count + 1)
             sums[name] = {value: [int(counts[n]), int(totals[n])] for value, n in listed.items()}
         return sums
 
     def _find_changed_tests(self, sample: Sample, limit: int) -> queries.ChangedTests:
-        differences = self._get_values(sample)
-        tests = np.flatnonzero(self._select_tests(sample) & (differences > 0))
-        count = len(tests)
+        subset, log = self.get_cells(sample), self.selection.log
+        tests, differences = subset.list_keys(), subset.values[subset.is_selected]
+        threshold, count = np.nextafter(0, 1), int(np.count_nonzero(differences > 0))
         if count > limit:
-            tests = tests[differences[tests] >= np.sort(differences[tests])[-limit]]
-        words = self.selection.log.key_words
-        tests = tests[np.lexsort((*words[tests].byteswap().T[::-1], -differences[tests]))[:limit]]
-        means, other_means = self._get_table(sample).means, self._get_other_table(sample).means
+            threshold = np.sort(differences)[-limit] if limit else np.inf
+        indexes = np.flatnonzero(differences >= threshold)
+        if len(indexes) > limit:  # Among the ties at the threshold, only the lowest IDs can count.
+            prefixes = log.id_words[log.test_ids[tests[indexes]], 0].byteswap()
+            prefixes[differences[indexes] > threshold] = 0
+            indexes = indexes[prefixes <= np.sort(prefixes)[limit - 1]]
+        tests, differences = tests[indexes], differences[indexes]
+        assert subset.other_table
+        means = subset.table.averages.means[tests]
+        other_means = subset.other_table.averages.means[self.selection.other_keys[tests]]
+        columns = (array.tolist() for array in (tests, differences, means, other_means))
         rows = [
             (
-                -float(differences[test]),
-                words[test].tobytes(),
-                self.selection.log.get_test_id(test),
-                float(means[test]),
-                float(other_means[self.selection.other_keys[test]]),
+                -difference,
+                log.id_words[log.test_ids[test]].tobytes(),
+                log.get_test_id(test),
+                *scores,
             )
-            for test in tests.tolist()
+            for test, difference, *scores in zip(*columns, strict=True)
         ]
-        return queries.ChangedTests(count, rows)
+        return queries.ChangedTests(count, sorted(rows)[:limit])
 
 
-def _get_cache_key(sample: Sample) -> tuple[object, ...]:
-    """Identify the cells of `sample`."""
-    groupings = sample.grouping, sample.other_grouping, sample.branches
-    tags = frozenset(sample.where.items()), frozenset(sample.slice_tags.items())
-    keys = (grouping and grouping.cache_key for grouping in groupings)
-    return sample.metric, *keys, *tags, sample.sharing, sample.attempt_count
+def _identify_tests(sample: Sample) -> tuple[object, ...]:
+    """Return a cache key for `sample` without its slice and its attempt count."""
+    other, branches = sample.other_grouping, sample.branches
+    keys = sample.grouping.cache_key, other and other.cache_key, branches and branches.cache_key
+    return sample.metric, keys, sample.sharing, *sample.where.items()
 
 
-def _match_where(scores: SelectedScores, sample: Sample, grouping: Grouping) -> tuple[Array, Array]:
-    """Return the keys of one run that match `sample.where`, and those with only imputed scores."""
-    is_matching, is_unscored = (
-        np.ones(scores.key_count, np.bool_),
-        np.zeros(scores.key_count, np.bool_),
-    )
-    if grouping.selection.imputed_score is not None:
-        is_unscored = scores.get_test_sums(sample.metric, grouping)[:, access.SCORE_WEIGHT] == 0
-    for name, value in sample.where.items():
+def _match_where(
+    scores: SelectedScores, table: GroupedScores, where: dict[str, str]
+) -> list[Array]:
+    """Return `ScoreSnapshot._match_keys` for one run."""
+    is_matching = np.ones(scores.key_count, np.bool_)
+    is_unscored = table.key_sums[access.SCORE_WEIGHT] == 0 if table.is_imputed else ~is_matching
+    for name, value in where.items():
         is_matching &= _match_value(scores.tags.get_column(name), value, is_unscored)
-    return is_matching, is_unscored
+    return [is_matching, is_matching & (table.worker_counts > 0), is_unscored]
 
 
 def _match_value(column: TagColumn, value: str, is_unscored: Array) -> Array:
     """An attempt that fails may report no tags, so an unscored test without the tag matches too."""
     is_untagged = column.codes == len(column.hashes)
-    is_matching: Array = column.find_keys(value) | (is_unscored & is_untagged)
+    is_matching: Array = (column.codes == column.find_code(value)) | (is_unscored & is_untagged)
     return is_matching

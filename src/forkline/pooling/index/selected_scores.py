@@ -1,173 +1,309 @@
-"""One partition's scores for a fixed record set, and the tables that are derived from them."""
+"""One partition's scores for a fixed record set, and their entries under each selection."""
 
 import copy
-from dataclasses import replace
-from functools import cached_property, partial
+from collections.abc import Hashable
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
-from msgspec import structs
 
 from forkline.pooling.index import cell_access as access
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.index.cell_table import CellSums, CellTable, sum_cells
-from forkline.pooling.index.entries import OMITTED_COUNT, SCORED_OMITTED_COUNT, SLOT_COUNT, Entries
-from forkline.pooling.index.key_table import find_keys
-from forkline.pooling.index.score_index import HIGHEST, LOWEST, ROW, SCORE_COUNT, SUBJECT, ScoreLog
-from forkline.pooling.index.slots import Slots, select_slots
-from forkline.pooling.index.table_cache import TableCache
-from forkline.pooling.index.tag_table import TagTable
-from forkline.pooling.scores.score_queries import Grouping, ScoreSelection
+from forkline.pooling.index import entry_sums
+from forkline.pooling.index.arrays import Array, GrowingArray, hash_array
+from forkline.pooling.index.cell_access import Imputation, Rule
+from forkline.pooling.index.entries import NO_KEY_FACTORS, Entries, EntryState, MetricRows
+from forkline.pooling.index.entry_sums import OMITTED_COUNT, SLOT_COUNT, KeySums
+from forkline.pooling.index.kept_tables import (
+    KeptTables,
+    SnapshotTables,
+    TableRequest,
+    build_request,
+)
+from forkline.pooling.index.score_index import MAX_REPEAT_COUNT, ScoreLog
+from forkline.pooling.index.slots import (
+    NO_TIES,
+    ExecutionRows,
+    Slots,
+    SlotTable,
+    arrange_executions,
+)
+from forkline.pooling.index.table_cache import TableCache, cache_attribute
+from forkline.pooling.index.tag_table import TagColumn, TagTable
+from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.score_queries import Executions, Grouping, ScoreSelection
 
+# Below this, building a table takes about as long as finding its changes.
+MIN_KEPT_SCORE_COUNT = 2**14
 _MIN_CACHE_BYTES = 2**22
-_CACHE_BYTES_PER_LOG_BYTE = 2
+_CACHE_BYTES_PER_LOG_BYTE, _KEPT_BYTES_PER_CACHE_BYTE = 2, 2
 # The segments of about 8 metrics. Those of more can exceed memory, and do not enlarge the cache.
 _MAX_SEGMENT_BYTES_PER_RECORD = 2**11
-_WEIGHTS = [access.SCORE_WEIGHT, access.NULL_WEIGHT]
 _COUNT_DECIMALS = 6  # sums of the weights of tied attempts are whole numbers up to rounding
+_NO_TIE_COUNTS = GrowingArray(np.int32)
+
+
+class RowGroups(NamedTuple):
+    """A `Grouping` by row."""
+
+    rows: Array  # ascending
+    groups: Array  # by row, or -1
+    workers: Array  # by row, or -1: the lowest row in its group that shares a slot with it
+    worker_digest: bytes
+    sole_rows: Array  # of each group: its only record, or -1
+    summed_groups: Array  # `groups` without the `sole_rows`
+
+    @property
+    def nbytes(self) -> int:
+        return self.rows.nbytes + self.sole_rows.nbytes + 3 * self.groups.nbytes
 
 
 class SelectedScores:
-    """The part of `log` that belongs to a set of records. Thread-safe.
+    """The part of `log` that belongs to the records at `rows`. Thread-safe.
 
     `row_positions` gives each row's position in record ID order, or -1 if it is not in the set.
     """
 
-    def __init__(self, log: ScoreLog, row_positions: Array, record_count: int) -> None:
-        self.log, self._row_positions = log, row_positions
-        self.key_count, self.record_count = len(log.key_words), record_count
+    def __init__(self, log: ScoreLog, rows: Array, row_positions: Array, kept: KeptTables) -> None:
+        self.log, self.rows, self.row_positions = log, rows, row_positions
+        self.key_count, self.record_count = len(log.test_ids), len(rows)
         self.other: SelectedScores | None = None  # the same partition of the compared run
+        self._united_tags: dict[str, TagColumn] = {}
         segment_bytes = log.segments.nbytes + log.summaries.nbytes
-        log_bytes = min(segment_bytes, _MAX_SEGMENT_BYTES_PER_RECORD * record_count)
-        log_bytes += sum(array.nbytes for array in (*log.arrays[1:], log.key_words))
+        log_bytes = min(segment_bytes, _MAX_SEGMENT_BYTES_PER_RECORD * len(rows))
+        log_bytes += sum(x.nbytes for x in (log.keys, log.passes, log.values, log.id_words))
         max_bytes = max(_MIN_CACHE_BYTES, _CACHE_BYTES_PER_LOG_BYTE * log_bytes)
         # The many arrays of slices are used briefly, and must not evict the tables that they need.
         self.cache, self.sample_cache = TableCache(max_bytes), TableCache(max_bytes // 2)
+        if len(log.passes) + len(log.values) < MIN_KEPT_SCORE_COUNT:
+            kept = KeptTables()
+        self.tables = SnapshotTables(kept, _KEPT_BYTES_PER_CACHE_BYTE * max_bytes)
+        self._latest_log = kept.share_log(log)
 
     def pair_with(self, other: "SelectedScores") -> "SelectedScores":
-        """Return these scores as one side of a comparison. The copy shares the cache."""
+        """Return these scores as one side of a comparison. The copy shares the caches."""
         paired = copy.copy(self)
-        paired.other = other
+        paired.other, paired._united_tags = other, {}
         return paired
 
-    @cached_property
-    def positions(self) -> Array:
-        """The record position of each segment."""
-        positions: Array = self._row_positions[self.log.segments[:, ROW]]
-        return positions
-
-    @cached_property
+    @property
     def test_segments(self) -> Array:
-        """A segment of each record that lists its tests."""
-        return self._find_segments(self.log.segments[:, SUBJECT] >= 0)
+        """By row: a segment that lists the record's tests."""
 
-    @cached_property
+        def find_segments() -> Array:
+            selected, segments = (
+                np.flatnonzero(self.log.subjects >= 0),
+                np.full(len(self.row_positions), -1),
+            )
+            segments[self.log.rows.take(selected)] = selected
+            return segments
+
+        return self.cache.get_or_build("test segments", find_segments)
+
+    @cache_attribute
     def tags(self) -> TagTable:
         """The tags that the records give."""
-        return TagTable(self.log, self._row_positions)
+        return self.cache.get_or_build("tags", lambda: TagTable(self.log, self.row_positions))
 
-    @cached_property
+    @cache_attribute
     def other_keys(self) -> Array:
         """The index of each key in the other run, or the other run's key count."""
         assert self.other
-        return find_keys(self.other.log.key_slots, self.other.log.key_words, self.log.key_words)
+        return self.other.log.find_tests(self.log)
 
     def join_column(self, other_column: Array, missing: float) -> Array:
         """Return the other run's value for each key of this run."""
         return np.append(other_column, other_column.dtype.type(missing)).take(self.other_keys)
 
+    def get_tag(self, name: str, is_united: bool) -> TagColumn:
+        """Return each key's value of a tag in this run, or if `is_united` in either run."""
+        if not is_united:
+            return self.tags.get_column(name)
+        if name not in self._united_tags:
+            assert self.other
+            own, other = self.tags.get_column(name), self.other.tags.get_column(name)
+            self._united_tags[name] = own.unite(other, self.other_keys)
+        return self._united_tags[name]
+
+    def get_executions(self, executions: Executions) -> ExecutionRows:
+        """Return `executions` by row."""
+        return self.cache.get_or_build(
+            executions.digest,
+            lambda: arrange_executions(
+                executions, self.row_positions, self.log, self.test_segments
+            ),
+        )
+
+    def get_row_groups(self, grouping: Grouping) -> RowGroups:
+        """Return `grouping` by row."""
+        return self.cache.get_or_build(
+            ("groups", grouping.digest), lambda: self._group_rows(grouping)
+        )
+
     def get_slots(self, metric: str, selection: ScoreSelection) -> Slots:
         """Return the attempts that count in each slot."""
-        selection = ScoreSelection(selection.executions, replaces_nulls=selection.replaces_nulls)
+        key, name = ("slots", selection.replaces_nulls), selection.executions.digest
 
-        def build_slots() -> Slots:
-            segments = self._get_metric_segments(metric)
-            all_segments = np.where(segments >= 0, segments, self.test_segments)
-            return select_slots(self.log, all_segments, segments >= 0, selection)
+        def select_slots() -> Slots:
+            executions, create = (
+                self.get_executions(selection.executions),
+                partial(SlotTable, key[1]),
+            )
+            entries = self._get_unselected_entries(metric, selection.executions)
+            request = TableRequest(
+                metric, key, create, entries, executions.units, 0, name, executions
+            )
+            with self.tables.open_table(request) as table:
+                return table.slots
 
-        return self.cache.get_or_build(("slots", metric, selection), build_slots)
-
-    def get_repeat_counts(self, metric: str, selection: ScoreSelection) -> Array:
-        """Return `Entries.count_repeats`."""
-        entries = self.get_slots(metric, selection).entries
-        key = "repeats", metric, entries.selection
-        return self.cache.get_or_build(key, lambda: entries.count_repeats().round(_COUNT_DECIMALS))
+        return self.cache.get_or_build((metric, key, name), select_slots)
 
     def get_entries(self, metric: str, selection: ScoreSelection) -> Entries:
         """Return the entries of `metric` under `selection`."""
-        summed = _get_summed_selection(selection)
-        key = "entries", metric, summed
-        entries = self.cache.get_or_build(key, lambda: self._build_entries(metric, summed))
-        return replace(entries, selection=selection)
+        key = "entries", metric, identify_entries(selection)
+        entries = self.cache.get_or_build(key, lambda: self._build_entries(metric, selection))
+        if (score := selection.imputed_score) is None:
+            return entries
+        ratios = entries.imputation.unplaced_ratios
+        imputation = Imputation(float(not selection.is_indicator), 1.0, float(score), ratios)
+        return entries._replace(imputation=imputation)
 
-    def get_test_sums(self, metric: str, grouping: Grouping) -> Array:
-        """Return `Entries.sum_by_test` for the records of `grouping`."""
-        selection = _get_summed_selection(grouping.limited_selection)
-        return self.cache.get_or_build(
-            ("tests", metric, grouping.digest, selection),
-            lambda: self.get_entries(metric, selection).sum_by_test(grouping.positions),
+    def sum_by_key(self, metric: str, entries: Entries, workers: Array, name: Hashable) -> KeySums:
+        """Return the sums of the records whose `workers` are not negative; see `TableRequest`."""
+        scale = entries.choose_scale(np.flatnonzero(workers >= 0))
+        request = build_request(entry_sums.KeySumTable, scale, metric, entries, workers, name)
+        with self.tables.open_table(request) as table:
+            return table.convert_sums(entries, self.key_count)
+
+    def sum_by_record(self, query: queries.RecordSumsQuery) -> Array:
+        """Return this partition's answer to `query`."""
+        entries, name = (
+            self.get_entries(query.metric, query.selection),
+            identify_entries(query.selection),
         )
-
-    def get_table(self, metric: str, grouping: Grouping) -> CellTable:
-        """Return the cells of `metric` under `grouping`."""
-        entries = self.get_entries(metric, grouping.limited_selection)
-        get_sums, key = (
-            partial(self._get_cell_sums, metric, grouping),
-            ("means", metric, grouping.cache_key),
+        scaling = float(query.lowest), float(query.unit), float(queries.RECORD_SUM_SCALE)
+        labels = self.row_positions >> 31
+        request = build_request(
+            entry_sums.RecordSumTable, scaling, query.metric, entries, labels, name
         )
-        means = self.cache.get_or_build(key, lambda: get_sums().compute_means(entries))
-        return CellTable(means, entries, get_sums)
+        with self.tables.open_table(request) as table:
+            return table.sums.values.take(self.rows, axis=0).T
 
-    def get_sole_groups(self, metric: str, grouping: Grouping) -> Array:
-        """Return `CellTable.find_sole_groups`."""
-        key = "sole groups", metric, grouping.cache_key
-        return self.cache.get_or_build(key, self.get_table(metric, grouping).find_sole_groups)
+    def get_repeat_counts(self, metric: str, selection: ScoreSelection) -> Array:
+        """Return `RepeatTable.convert_counts`."""
+        name = "repeats", metric, selection.executions.digest, selection.replaces_nulls
 
-    def _get_cell_sums(self, metric: str, grouping: Grouping) -> CellSums:
-        selection = _get_summed_selection(grouping.limited_selection)
+        def count_repeats() -> Array:
+            entries = self._select_attempts(metric, selection)
+            is_placeholder = entries.state.codes & access.KIND_MASK >= access.PLACEHOLDER
+            labels, scale = self.row_positions >> 31, entries.choose_scale(self.rows)
+            labels[is_placeholder] = -1
+            request = build_request(
+                entry_sums.RepeatTable, scale._replace(magnitude=1.0), metric, entries, labels, name
+            )
+            with self.tables.open_table(request) as table:
+                return table.convert_counts(self.key_count).round(_COUNT_DECIMALS)
 
-        def build_sums() -> CellSums:
-            segments = self._get_metric_segments(metric)[grouping.positions]
-            summaries = self.log.summaries
-            segments = segments[(segments >= 0) & (summaries[segments, SCORE_COUNT] > 0)]
-            limits = np.maximum(-summaries[segments, LOWEST], summaries[segments, HIGHEST])
-            magnitude = float(limits.max(initial=abs(selection.null_score or 0)))
-            return sum_cells(self.get_entries(metric, selection), grouping, magnitude)
+        return self.cache.get_or_build(name, count_repeats)
 
-        return self.cache.get_or_build(("sums", metric, grouping.digest, selection), build_sums)
-
-    def _find_segments(self, is_subject: Array) -> Array:
-        """Return one of the segments that `is_subject` selects for each record, or -1."""
-        selected = np.flatnonzero(is_subject & (self.positions >= 0))
-        segments = np.full(self.record_count, -1)
-        segments[self.positions[selected]] = selected
-        return segments
-
-    def _get_metric_segments(self, metric: str) -> Array:
-        subjects = self.log.segments[:, SUBJECT]
-        return self.cache.get_or_build(
-            ("segments", metric),
-            lambda: self._find_segments(subjects == self.log.find_subject(metric)),
+    def _group_rows(self, grouping: Grouping) -> RowGroups:
+        groups, rows = (
+            np.full(len(self.row_positions), -1, np.int32),
+            self.rows.take(grouping.positions),
         )
+        groups[rows], sole_rows = grouping.groups, np.full(grouping.group_count, -1)
+        is_alone, summed_groups = (
+            (np.bincount(grouping.groups) == 1).take(grouping.groups),
+            groups.copy(),
+        )
+        sole_rows[grouping.groups[is_alone]], summed_groups[rows[is_alone]] = rows[is_alone], -1
+        workers = np.arange(len(groups), dtype=np.int32) | groups >> 31
+        units = self.get_executions(grouping.selection.executions).trial_units
+        if len(rows := np.flatnonzero(groups | units >= 0)):
+            rows = rows[(np.bincount(units[rows]) > 1).take(units[rows])]
+            _, firsts, pairs = np.unique(
+                units[rows].astype(np.int64) << 32 | groups[rows], True, True
+            )
+            workers[rows] = rows[firsts[pairs]]
+        rows = np.flatnonzero(groups >= 0)
+        return RowGroups(rows, groups, workers, hash_array(workers), sole_rows, summed_groups)
+
+    def _get_unselected_entries(self, metric: str, executions: Executions) -> Entries:
+        """Return the input of `SlotTable`."""
+
+        def build_entries() -> Entries:
+            rows = MetricRows.from_log(self.log, metric, self.test_segments)
+            codes, is_selected = self.get_executions(executions).codes, self.row_positions >= 0
+            kinds, is_scored = codes.astype(np.uint8) & access.KIND_MASK, rows.ranges[0] < np.inf
+            if len(self.log.repeats):  # A placeholder has its lists in every metric.
+                segments = rows.segments[kinds > 0]
+                rows.list_lengths[kinds > 0] = self.log.summaries[segments, MAX_REPEAT_COUNT]
+            # Unless a roster says how many, a record without a score has as many repeats as others.
+            lengths = rows.list_lengths[is_scored & is_selected]
+            min_length = (
+                int(lengths.min()) if len(lengths) and not (kinds * is_selected).any() else 1
+            )
+            is_padded = ~is_scored & (min_length > 1)
+            is_complex = (
+                is_padded | (rows.list_lengths > 1) | (kinds == access.UNPLACED_PLACEHOLDER)
+            )
+            flags = is_padded * np.uint8(access.IS_PADDED) | is_complex * np.uint8(
+                access.IS_COMPLEX
+            )
+            flags |= (~rows.has_metric & (kinds == 0)) * np.uint8(access.LACKS_METRIC)
+            state = EntryState(rows.segments, codes | flags, NO_KEY_FACTORS)
+            return Entries(
+                self._latest_log,
+                rows,
+                state,
+                _NO_TIE_COUNTS,
+                Rule(0, min_length, False, 0.0, False),
+            )
+
+        return self.cache.get_or_build(("records", metric, executions.digest), build_entries)
+
+    def _select_attempts(self, metric: str, selection: ScoreSelection) -> Entries:
+        entries = self._get_unselected_entries(metric, selection.executions)
+        codes, tie_counts = entries.state.codes & (access.HAS_TIE_LIST - 1), _NO_TIE_COUNTS
+        if self.get_executions(selection.executions).has_units:
+            ties, tie_counts, _ = self.get_slots(metric, selection)
+            codes |= ties[: len(codes)]
+        else:
+            codes |= NO_TIES
+        return entries._replace(state=entries.state._replace(codes=codes), tie_counts=tie_counts)
 
     def _build_entries(self, metric: str, selection: ScoreSelection) -> Entries:
-        entries = replace(self.get_slots(metric, selection).entries, selection=selection)
+        entries, null_score = self._select_attempts(metric, selection), selection.null_score
+        rule = Rule(
+            int(selection.repeat_limit),
+            entries.rule.min_list_length,
+            null_score is not None,
+            float(null_score or 0),
+            selection.imputed_score is not None and selection.max_attempt_count > 0,
+        )
+        entries, codes = entries._replace(rule=rule), entries.state.codes
         if selection.omits_reruns:
-            entries = replace(entries, records=entries.records.copy())
-            entries.records[:, access.IS_OMITTED] = selection.executions.is_rerun
-        is_unplaced = selection.executions.is_unplaced
-        if not (selection.max_attempt_count or is_unplaced.any()):
+            codes[self.get_executions(selection.executions).is_rerun] |= access.IS_OMITTED
+        has_unplaced = selection.executions.is_unplaced.any()
+        if not (selection.max_attempt_count or has_unplaced):
             return entries
-        entries = replace(entries, key_factors=np.zeros((self.key_count, 2)))
+        factors = np.zeros((self.key_count, 2))
         if selection.max_attempt_count:
-            shares = self._compute_missing_shares(metric, selection)
-            entries.key_factors[:, access.OMITTED_SHARE] = shares
-        if is_unplaced.any():
-            unplaced, placed = (
-                entries.sum_by_test(np.flatnonzero(mask))[:, _WEIGHTS].sum(axis=1)
-                for mask in (is_unplaced, ~is_unplaced)
-            )
-            entries.key_factors[:, access.UNPLACED_RATIO] = _divide(unplaced, placed)
-        return entries
+            factors[:, access.OMITTED_SHARE] = self._compute_missing_shares(metric, selection)
+        entries = entries._replace(state=entries.state._replace(key_factors=factors))
+        if not has_unplaced:
+            return entries
+        is_unplaced, weights = codes & access.KIND_MASK == access.UNPLACED_PLACEHOLDER, []
+        for side in True, False:
+            workers = np.arange(len(codes), dtype=np.int32) | self.row_positions >> 31
+            workers[is_unplaced != side] = -1
+            sums, _ = self.sum_by_key(metric, entries, workers, (side, identify_entries(selection)))
+            weights.append(sums[access.SCORE_WEIGHT] + sums[access.NULL_WEIGHT])
+        ratios, factors = _divide(*weights), factors.copy()
+        factors[:, access.IS_PLACED] = weights[1] > 0
+        imputation = entries.imputation._replace(unplaced_ratios=ratios)
+        return entries._replace(
+            state=entries.state._replace(key_factors=factors), imputation=imputation
+        )
 
     def _compute_missing_shares(self, metric: str, selection: ScoreSelection) -> Array:
         """Return the share of each key's omitted repeats that is missing."""
@@ -176,22 +312,24 @@ class SelectedScores:
         if selection.other:
             assert self.other
             other_counts = self.other.get_repeat_counts(metric, selection.other)
-            omitted = _limit_omitted_counts(other_counts, SCORED_OMITTED_COUNT, selection.other)
+            omitted = _limit_omitted_counts(
+                other_counts, entry_sums.SCORED_OMITTED_COUNT, selection.other
+            )
             # The runs may have different numbers of workers, so they are compared by share.
             shares = self.join_column(_divide(omitted, omitted + other_counts[:, SLOT_COUNT]), 0)
             missing_counts -= shares * (missing_counts + counts[:, SLOT_COUNT])
         return _divide(missing_counts.round(_COUNT_DECIMALS).clip(0), counts[:, OMITTED_COUNT])
 
 
-def _get_summed_selection(selection: ScoreSelection) -> ScoreSelection:
+def identify_entries(selection: ScoreSelection) -> Hashable:
     """Return the same value for all selections that have the same entries.
 
     Imputing changes entries only if lists of repeats are unequal, and then alike for any score.
     """
-    has_own_entries = selection.imputed_score is not None and selection.max_attempt_count > 0
-    return structs.replace(
-        selection, imputed_score=0.0 if has_own_entries else None, is_indicator=False
-    )
+    rule = selection.null_score, selection.replaces_nulls, selection.repeat_limit
+    count = selection.max_attempt_count
+    omissions = count and (count, selection.other, selection.imputed_score is None)
+    return selection.executions.digest, rule, selection.omits_reruns, omissions
 
 
 def _limit_omitted_counts(counts: Array, column: int, selection: ScoreSelection) -> Array:

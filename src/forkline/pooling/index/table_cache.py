@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
-from typing import Any, Protocol, TypeVar
+from typing import Any, Generic, Protocol, TypeVar
 
 # What one query uses, such as slots, entries, sums and means, stays whatever its size.
 _MIN_ITEM_COUNT = 6
@@ -16,6 +16,18 @@ class Sized(Protocol):
 
 
 T = TypeVar("T", bound=Sized)
+V = TypeVar("V")
+
+
+class cache_attribute(Generic[V]):  # noqa: N801
+    """Like `cached_property`, which before Python 3.12 holds one lock for all instances."""
+
+    def __init__(self, compute: Callable[[Any], V]) -> None:
+        self._compute = compute
+
+    def __get__(self, instance: object, _: object) -> V:
+        value = vars(instance)[self._compute.__name__] = self._compute(instance)
+        return value
 
 
 @dataclass
@@ -29,14 +41,14 @@ class TableCache:
     """Evicts the least recently used values above `max_bytes`. Thread-safe."""
 
     def __init__(self, max_bytes: int) -> None:
-        self._free_bytes = max_bytes
+        self.max_bytes = self._free_bytes = max_bytes
         self._items: dict[Hashable, _Item] = {}
         self._lock = threading.Lock()
 
     def get_or_build(self, key: Hashable, build: Callable[[], T]) -> T:
         """Return the value of `key`. `build` may get other keys, but must not form a cycle."""
         with self._lock:
-            item = self._items[key] = self._items.pop(key, _Item())
+            item = self._items[key] = self._items.pop(key) if key in self._items else _Item()
         with item.lock:
             if item.value is None:
                 item.value = build()

@@ -2,24 +2,25 @@
 
 import contextlib
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, copy_bytes, multiply_fold
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.index.cell_access import get_known_keys, get_new_keys
+from forkline.pooling.index.arrays import Array, hash_array
 from forkline.pooling.index.key_table import TABLE_SEED
 from forkline.pooling.index.score_index import (
-    KNOWN_START,
-    ROW,
-    SUBJECT,
+    COMMON_COUNT,
+    COMMON_START,
+    KEY_COUNT,
     TAGS,
     ScoreLog,
     compare_texts,
+    get_key,
+    prefetch_segments,
 )
+from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.scores.metric_columns import select_most_common
 from forkline.records.kernels.message_pack import read_container, read_string
@@ -57,7 +58,7 @@ class TagColumn:
         conflict_count = int(np.count_nonzero(has_conflict))
         return cls(hashes, values, value_spans, text_codes.take(texts), conflict_count)
 
-    @cached_property
+    @cache_attribute
     def numbers(self) -> Array:
         """The number that each value spells, or NaN."""
         data, numbers = self.data.tobytes(), np.full(len(self.hashes), np.nan)
@@ -66,11 +67,31 @@ class TagColumn:
                 numbers[code] = float(data[start:end])
         return numbers
 
-    def find_keys(self, value: str) -> Array:
-        """Return whether each key has `value`."""
+    @cache_attribute
+    def sorted_keys(self) -> tuple[Array, Array]:
+        """The keys in the order of their codes, and the start of each code's keys."""
+        counts = np.bincount(self.codes + 1, minlength=len(self.hashes) + 3)
+        codes = self.codes.astype(np.min_scalar_type(len(self.hashes)))  # for a radix sort
+        return np.argsort(codes, kind="stable"), np.cumsum(counts)
+
+    @cache_attribute
+    def digest(self) -> bytes:
+        return hash_array(self.codes)
+
+    def find_code(self, value: str) -> int:
+        """Return the code of `value`, or else one that no key has."""
         data = np.frombuffer(value.encode(), np.uint8).copy()
-        is_equal = self.hashes == _hash_values(data, np.array([[0, len(data)]]))
-        return np.append(is_equal, False).take(self.codes)
+        codes = np.flatnonzero(self.hashes == _hash_values(data, np.array([[0, len(data)]])))
+        return int(codes[0]) if len(codes) else len(self.hashes) + 1
+
+    def list_keys(self, code: int) -> Array:
+        """Return the keys that have `code`, in ascending order."""
+        keys, starts = self.sorted_keys
+        return keys[starts[code] : starts[code + 1]]
+
+    def list_key_sets(self) -> list[Array]:
+        """Return the keys of each value."""
+        return list(map(self.list_keys, range(len(self.hashes))))
 
     def decode_values(self, is_used: Array, max_count: int) -> dict[str, int]:
         """Return the codes of the `max_count` smallest values for which `is_used`, in order."""
@@ -98,17 +119,22 @@ class TagTable:
     """
 
     def __init__(self, log: ScoreLog, row_positions: Array) -> None:
-        has_first_tags = np.zeros(len(log.key_words), np.bool_)
-        is_tags = (log.segments[:, SUBJECT] == TAGS) & (row_positions[log.segments[:, ROW]] >= 0)
-        _mark_keys(log.arrays, np.flatnonzero(is_tags), has_first_tags)
+        has_first_tags = np.zeros(len(log.test_ids), np.bool_)
+        segments = np.flatnonzero(log.subjects == TAGS)
+        segments = segments[row_positions[log.rows[segments]] >= 0]
+        _mark_keys(log.segments, log.keys, segments, has_first_tags)
         self._log, self._row_positions = log, row_positions
         self._first_texts = np.full(len(has_first_tags), -1, np.int32)
-        tagged_count = len(log.first_tags)
-        self._first_texts[:tagged_count] += log.first_tags * has_first_tags[:tagged_count]
+        if len(log.first_tags):
+            self._first_texts += log.first_tags.take(log.test_ids, mode="clip") * has_first_tags
         self._is_used = np.zeros(len(log.text_spans) + 1, np.bool_)
         self._is_used[self._first_texts] = True
         _mark_texts(log.other_tags, row_positions, self._is_used)
         self._columns: dict[str, TagColumn] = {}
+
+    @property
+    def nbytes(self) -> int:
+        return 4 * self._first_texts.nbytes  # with a few columns
 
     def list_names(self) -> set[str]:
         """Return the names of all tags."""
@@ -214,12 +240,13 @@ def _choose_smallest(data: Any, spans: Any, variants: Any, texts: Any, has_confl
 
 
 @compile_kernel
-def _mark_keys(log: Any, segments: Any, is_marked: Any) -> None:
-    """Mark the keys of `segments`. Equal lists of known keys have the same start."""
+def _mark_keys(all_segments: Any, keys: Any, segments: Any, is_marked: Any) -> None:
+    """Mark the keys of `segments`. Equal lists of common keys have the same start."""
     marked_start = -1
-    for segment in segments:
-        if log[0][segment, KNOWN_START] != marked_start:
-            for key in get_known_keys(log, segment):
-                is_marked[key], marked_start = True, log[0][segment, KNOWN_START]
-        for key in get_new_keys(log, segment):
-            is_marked[key] = True
+    for index in range(len(segments)):
+        prefetch_segments(all_segments, keys, segments, index)
+        segment = all_segments[segments[index]]
+        start = segment[COMMON_COUNT] if segment[COMMON_START] == marked_start else 0
+        for i in range(start, segment[KEY_COUNT]):
+            is_marked[get_key(keys, segment, i)] = True
+        marked_start = segment[COMMON_START]

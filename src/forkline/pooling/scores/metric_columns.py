@@ -1,19 +1,16 @@
 """What the root of a reduce knows about each record's scores."""
 
-import bisect
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
-from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.pooling.index import score_index
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.score_index import (
     CONTEXT,
-    ROW,
-    SUBJECT,
     TOTAL_COUNT,
     ScoreLog,
     compare_texts,
@@ -23,7 +20,7 @@ from forkline.records.record_limits import MAX_METRICS_PER_RECORD, MAX_REPEATS
 from forkline.records.score_summary import compute_precision
 
 _MAX_CACHED_COLUMN_BYTES = 2**25
-_BLOCK_ROW_COUNT = 2**12  # the temporary arrays of a block take about 80 bytes a segment
+_PREFETCH_DISTANCE = 32
 
 
 @dataclass(frozen=True)
@@ -138,7 +135,7 @@ class _ColumnsByName(Mapping[str, MetricColumn]):
         segments = np.flatnonzero(self._subjects == log.find_subject(name))
         summaries = np.take(log.summaries, segments, axis=0)
         test_counts = summaries[:, score_index.SCORED_TEST_COUNT].astype(np.int64)
-        positions = self._row_positions[log.segments[:, ROW][segments]]
+        positions = self._row_positions[log.rows[segments]]
         return MetricColumn(positions, test_counts, summaries)
 
     def __iter__(self) -> Iterator[str]:
@@ -188,26 +185,9 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
         np.zeros((2, record_count)),
         np.full(len(log.segments), -1, np.int32),
     )
-    max_context_size, has_repeats = 0, False
-    for block in _iterate_blocks(log):
-        rows, subjects, total_counts = (log.segments[block, i] for i in (ROW, SUBJECT, TOTAL_COUNT))
-        summaries, is_selected = log.summaries[block].T, row_positions[rows] >= 0
-        context_sizes = total_counts[(subjects < CONTEXT) & is_selected]
-        max_context_size = int(context_sizes.max(initial=max_context_size))
-        segments = np.flatnonzero((subjects >= 0) & is_selected)
-        rows, subjects = rows[segments], subjects[segments]
-        positions = row_positions[rows]
-        test_counts[positions] = total_counts[segments]
-        attempted_counts = summaries[score_index.ATTEMPTED_TEST_COUNT][segments]
-        np.add.at(totals, subjects, attempted_counts.astype(np.int64))
-        is_scored = summaries[score_index.SCORED_TEST_COUNT][segments] > 0
-        scored_subjects[block][segments] = np.where(is_scored, subjects, -1)
-        has_repeats |= bool((summaries[score_index.MAX_REPEAT_COUNT][segments] > 1).any())
-        # Each metric of a record has its own weight, so that `passed` and `failed` do not cancel.
-        metric_indexes = np.arange(len(rows)) - np.searchsorted(rows, rows)
-        weights = np.sqrt(1 + np.pi * metric_indexes)
-        for index, column in enumerate((score_index.FINGERPRINT, score_index.LIST_FINGERPRINT)):
-            np.add.at(fingerprints[index], positions, summaries[column][segments] * weights)
+    arrays = log.segments, log.rows, log.subjects, log.summaries
+    output = test_counts, totals, fingerprints, scored_subjects
+    max_context_size, has_repeats = _summarize_records(arrays, row_positions, output)
     listed = np.empty(MAX_METRICS_PER_RECORD + 1, np.int64)
     listed = listed[: select_most_common(log.text_bytes, log.text_spans, totals, listed)]
     counts = {log.get_text(subject).decode(): int(totals[subject]) for subject in listed.tolist()}
@@ -223,13 +203,32 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
     )
 
 
-def _iterate_blocks(log: ScoreLog) -> Iterator[slice]:
-    """Yield the segments of at most _BLOCK_ROW_COUNT records at a time. They are in row order."""
-    rows, start = log.segments[:, ROW], 0
-    while start < len(rows):
-        end = bisect.bisect_left(rows, rows[start] + _BLOCK_ROW_COUNT, start)  # NumPy would copy
-        yield slice(start, end)
-        start = end
+@compile_kernel
+def _summarize_records(log: Any, row_positions: Any, output: Any) -> tuple[int, bool]:
+    """Fill the arrays of `build_metric_columns`, and return the last two of `MetricColumns`."""
+    segments, rows, subjects, summaries = log
+    test_counts, totals, fingerprints, scored_subjects = output
+    max_context_size, has_repeats, metric_index = 0, False, 0
+    for index in range(len(rows)):
+        later = min(index + _PREFETCH_DISTANCE, len(rows) - 1)
+        prefetch(segments, later * segments.shape[1] + TOTAL_COUNT)
+        for column in range(0, summaries.shape[1] * (subjects[later] >= 0), 8):
+            prefetch(summaries, later * summaries.shape[1] + column)
+        position, subject, summary = row_positions[rows[index]], subjects[index], summaries[index]
+        metric_index *= rows[index] == rows[index - 1]
+        if position >= 0 and subject < CONTEXT:
+            max_context_size = max(max_context_size, segments[index, TOTAL_COUNT])
+        elif position >= 0 and subject >= 0:
+            test_counts[position] = segments[index, TOTAL_COUNT]
+            totals[subject] += int(summary[score_index.ATTEMPTED_TEST_COUNT])
+            if summary[score_index.SCORED_TEST_COUNT]:
+                scored_subjects[index] = subject
+            has_repeats |= summary[score_index.MAX_REPEAT_COUNT] > 1
+            # Each metric has its own weight, so that `passed` and `failed` do not cancel.
+            weight, metric_index = np.sqrt(1 + np.pi * metric_index), metric_index + 1
+            fingerprints[0, position] += summary[score_index.FINGERPRINT] * weight
+            fingerprints[1, position] += summary[score_index.LIST_FINGERPRINT] * weight
+    return max_context_size, has_repeats
 
 
 @compile_kernel

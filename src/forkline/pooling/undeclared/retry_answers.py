@@ -9,7 +9,11 @@ from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.cell_access import ATTEMPT_COUNT, NULL_WEIGHT, SCORE_WEIGHT, TOTAL
-from forkline.pooling.index.entries import LOWEST_SCORE
+from forkline.pooling.index.entry_sums import LOWEST_SCORE
+from forkline.pooling.index.grouped_scores import get_table
+from forkline.pooling.index.moment_answers import weigh_tests
+from forkline.pooling.index.sample_cells import SampleCells
+from forkline.pooling.index.score_index import KEY_COUNT
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.queries import KeyedSums
 from forkline.pooling.undeclared import bound_queries as queries
@@ -19,49 +23,62 @@ from forkline.pooling.undeclared.bound_queries import (
     RetrySumsQuery,
 )
 
+_RECENT_ROW_COUNT = 2**12
+
 
 def compare_records(scores: SelectedScores, query: RecordPairsQuery) -> Array:
     """Return this partition's answer to `query`."""
     records = query.records
     entries = scores.get_entries(query.metric, records.selection)
     flags = np.zeros((2, len(records.positions), query.reference_count), np.uint8)
-    size = entries.count_entries(records.positions)
+    sizes = scores.log.segments[entries.state.segments[scores.rows[records.positions]], KEY_COUNT]
     scratch = (
-        allocate_empty((scores.key_count,), np.int32),
-        allocate_empty((min(size, (query.reference_count + 1) * entries.max_key_count),), float),
-        np.empty(query.reference_count + 1, np.int64),
+        allocate_empty((scores.key_count,), np.uint32),
+        allocate_empty((min(sizes.sum(), (query.reference_count + 1) * sizes.max()),), float),
+        np.empty(query.reference_count, np.int64),
     )
     for side, sign in enumerate((1, -1)):
-        positions = records.positions[::sign].copy()
-        order = positions, records.groups[::sign].copy(), sign * query.best_scores[side, positions]
-        _compare_records(entries.get_arguments(), order, float(sign), scratch, flags[side])
+        positions = records.positions[::sign]
+        order = (
+            scores.rows[positions],
+            records.groups[::sign].copy(),
+            sign * query.best_scores[side, positions],
+        )
+        _compare_records(entries.get_reader(), order, float(sign), scratch, flags[side])
     flags[1] = flags[1, ::-1]
     return flags
 
 
-def sum_retries(
-    scores: SelectedScores, query: RetrySumsQuery, tests: Array, weights: Array
-) -> KeyedSums:
-    """Answer `query`, whose sample has the keys `tests`. `weights` is empty if all are 1."""
-    metric, grouping = query.sample.metric, query.sample.grouping
+def sum_retries(subset: SampleCells, query: RetrySumsQuery) -> KeyedSums:
+    """Return this partition's answer to `query`, whose sample is `subset`."""
+    tests, carried = subset.list_keys(), query.carried
     columns = (
-        scores.get_table(metric, grouping).means,
-        weights,
-        scores.get_test_sums(metric, grouping),
-        _get_carried_totals(scores, metric, query.carried) if query.carried else np.empty((0, 2)),
+        subset.table.averages.means,
+        weigh_tests(subset, query.sample, query.centering)[1][subset.is_selected]
+        if query.sample.weights
+        else np.empty(0),
+        subset.table.key_sums,
+        _get_carried_totals(subset.scores, query.sample.metric, carried)
+        if carried
+        else np.empty((0, 2)),
     )
     keys = allocate_empty((len(tests),), np.int64)
     rows = allocate_empty((len(tests), queries.CARRIED_SUM + 2), np.int64)
     scale = tuple(map(float, (query.threshold, query.lowest, query.unit, query.centering.scale)))
-    count = _sum_retries(tests, columns, scale, keys, rows)
+    count = _sum_retries(tests, columns, scale, np.full(_RECENT_ROW_COUNT, -1), (keys, rows))
     return KeyedSums.from_rows(keys[:count], rows[:count])
 
 
 def count_own_tests(scores: SelectedScores, query: queries.OwnTestsQuery) -> Array:
     """Return this partition's answer to `query`."""
-    table = scores.get_table(query.metric, query.records)
-    is_own = table.holders[:, access.GROUP_COUNT] == 1
-    return table.entries.sum_key_values(query.records.positions, is_own.astype(np.int64))
+    table, sizes = get_table(scores, query.metric, query.records), np.bincount(query.records.groups)
+    is_own = table.worker_counts <= sizes.max()
+    if len(sizes) > 1 and (is_undecided := is_own & (table.worker_counts > 1)).any():
+        entries, rows, owners = table.entries, table.groups.rows, np.zeros(len(is_own), np.int32)
+        rows = rows[entries.sum_key_values(rows, is_undecided, needs_value=False) > 0]
+        _find_owners(entries.get_reader(), rows, table.groups.groups, owners)
+        is_own &= owners >= 0
+    return table.sum_by_record(is_own)
 
 
 def _get_carried_totals(scores: SelectedScores, metric: str, carried: CarriedRecords) -> Array:
@@ -71,8 +88,8 @@ def _get_carried_totals(scores: SelectedScores, metric: str, carried: CarriedRec
     def build_totals() -> Array:
         entries = scores.get_entries(metric, records.selection)
         totals, scratch = (allocate_zeros((scores.key_count, size), float) for size in (2, 6))
-        order = np.array(records.positions), np.array(records.groups), np.array(carried.weights)
-        _sum_carried_totals(entries.get_arguments(), order, scratch, totals)
+        order = scores.rows[records.positions], np.array(records.groups), np.array(carried.weights)
+        _sum_carried_totals(entries.get_reader(), order, scratch, totals)
         return totals
 
     key = "carried", metric, records.cache_key, carried.weights.tobytes()
@@ -80,26 +97,37 @@ def _get_carried_totals(scores: SelectedScores, metric: str, carried: CarriedRec
 
 
 @compile_kernel
-def _compare_records(entries: Any, order: Any, sign: float, scratch: Any, flags: Any) -> None:
+def _find_owners(reader: Any, rows: Any, groups: Any, owners: Any) -> None:
+    """Set `owners` to one more than the only group that has a score for each key, or to -1."""
+    for index, row in enumerate(rows):
+        access.prefetch_records(reader, rows, index, True)
+        for i in range(access.load_scores(reader, row, 0)):
+            if reader.columns[access.WEIGHT, i] > 0:
+                key, owner = reader.keys[i], groups[row] + 1
+                owners[key] = owner if owners[key] in (0, owner) else -1
+
+
+@compile_kernel
+def _compare_records(reader: Any, order: Any, sign: float, scratch: Any, flags: Any) -> None:
     """Fill one side of the answer. `matrix` has a row for each reference, and one for a record."""
-    positions, groups, best_scores = order
+    rows, groups, best_scores = order
     key_columns, matrix, best_columns = scratch
-    start = 0
-    while start < len(positions):
-        end, keys = access.find_run_end(groups, start), access.load_keys(entries, positions[start])
-        size = len(keys)
+    start, keys, values = 0, reader.keys, reader.columns[access.VALUE]
+    while start < len(rows):
+        end, size = access.find_run_end(groups, start), access.load_keys(reader, rows[start], 0)
         for i in range(size):
             key_columns[keys[i]] = i
         for index in range(start, end):
             row = min(index - start, flags.shape[1])
-            scores, best_columns[row] = matrix[row * size : (row + 1) * size], 0
-            for i in range(size):
-                scores[i] = np.nan
-            keys, values = access.load_scores(entries, positions[index])
-            for i in range(len(keys)):
-                scores[key_columns[keys[i]]] = sign * values[i]
-                if access.is_at_mean(sign * values[i], best_scores[index]):
-                    best_columns[row] = key_columns[keys[i]]
+            scores = matrix[row * size : (row + 1) * size]
+            access.prefetch_records(reader, rows, index, True)
+            for i in range(access.load_scores(reader, rows[index], 0)):
+                scores[key_columns[keys[i]]] = sign * values[i]  # 0 / 0 without a score
+            if row < flags.shape[1] and index + 1 < end:
+                column = 0
+                for i in range(size):
+                    column = max(column, i * access.is_at_mean(scores[i], best_scores[index]))
+                best_columns[row] = column
             for other in range(row):
                 flags[index, other] = _compare_scores(
                     scores, matrix[other * size :], best_scores[start + other], best_columns[other]
@@ -126,17 +154,17 @@ def _compare_scores(scores: Any, references: Any, best_score: float, first_colum
 
 
 @compile_kernel
-def _sum_carried_totals(entries: Any, order: Any, scratch: Any, totals: Any) -> None:
+def _sum_carried_totals(reader: Any, order: Any, scratch: Any, totals: Any) -> None:
     """A row of `scratch` has the total and the weight of each side's kept records, and of all."""
-    positions, groups, weights = order
-    for index in range(len(positions)):
-        keys, rows = access.load_entries(entries, positions[index])
+    (rows, groups, weights), columns = order, reader.columns
+    for index in range(len(rows)):
+        keys = reader.keys[: access.load_entries(reader, rows[index], 0)]
         for side in range(3):
             weight = 1.0 if side == 2 else weights[side, index]
             for i in range(len(keys) if weight else 0):
-                scratch[keys[i], 2 * side] += weight * rows[i, TOTAL]
-                scratch[keys[i], 2 * side + 1] += weight * rows[i, SCORE_WEIGHT]
-        if index + 1 == len(positions) or groups[index + 1] != groups[index]:
+                scratch[keys[i], 2 * side] += weight * columns[TOTAL, i]
+                scratch[keys[i], 2 * side + 1] += weight * columns[SCORE_WEIGHT, i]
+        if index + 1 == len(rows) or groups[index + 1] != groups[index]:
             for key in keys:
                 sums = scratch[key]
                 for side in range(2):
@@ -148,21 +176,26 @@ def _sum_carried_totals(entries: Any, order: Any, scratch: Any, totals: Any) -> 
 
 
 @compile_kernel
-def _sum_retries(tests: Any, columns: Any, scale: Any, keys: Any, rows: Any) -> int:
-    """Write a row for each run of `tests` with equal keys, and return the number of rows."""
+def _sum_retries(tests: Any, columns: Any, scale: Any, recent_rows: Any, output: Any) -> int:
+    """Add each of `tests` to a row that has its key, and return the number of rows.
+
+    `recent_rows` finds a row by a hash of its key. After a collision, a key gets a further row.
+    """
     values, weights, test_sums, carried_totals = columns
-    threshold, lowest, unit, weight_scale = scale
+    (threshold, lowest, unit, weight_scale), (keys, rows) = scale, output
     count = 0
-    for test in tests:
-        sums, value = test_sums[test], values[test]
-        key = max(1, round(sums[SCORE_WEIGHT] + sums[NULL_WEIGHT])) << 32
-        key += max(1, round(sums[ATTEMPT_COUNT]))
-        if count == 0 or keys[count - 1] != key:
-            keys[count], count = key, count + 1
+    for index, test in enumerate(tests):
+        sums, value = test_sums[:, test], values[test]
+        slot_count = max(1, int(np.rint(sums[SCORE_WEIGHT] + sums[NULL_WEIGHT])))
+        attempt_count = max(1, int(np.rint(sums[ATTEMPT_COUNT])))
+        key = (slot_count << 32) + attempt_count
+        key_hash = (61 * slot_count + attempt_count) & (_RECENT_ROW_COUNT - 1)
+        if recent_rows[key_hash] < 0 or keys[recent_rows[key_hash]] != key:
+            recent_rows[key_hash], keys[count], count = count, key, count + 1
             for column in range(rows.shape[1]):
                 rows[count - 1, column] = 0
-        row, mean = rows[count - 1], sums[TOTAL] / sums[SCORE_WEIGHT]
-        factor = weight_scale * (weights[test] if len(weights) else 1.0)
+        row, mean = rows[recent_rows[key_hash]], sums[TOTAL] / sums[SCORE_WEIGHT]
+        factor = weight_scale * (weights[index] if len(weights) else 1.0)
         row[queries.TEST_COUNT] += 1
         row[queries.WEIGHT_SUM] += int(factor)
         residual = (value - lowest) / unit

@@ -1,0 +1,129 @@
+"""One metric of a snapshot under one grouping: its cells, and what they give for each test."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from forkline.compiled.intrinsics import compile_kernel
+from forkline.pooling.index import cell_access as access
+from forkline.pooling.index.arrays import Array, allocate_zeros
+from forkline.pooling.index.cell_access import CellReader
+from forkline.pooling.index.cell_table import CellTable
+from forkline.pooling.index.kept_tables import build_request
+from forkline.pooling.index.selected_scores import SelectedScores, identify_entries
+from forkline.pooling.index.table_cache import cache_attribute
+from forkline.pooling.scores.score_queries import Grouping
+
+_BYTES_PER_KEY = 24  # of the arrays that a `GroupedScores` may compute
+
+
+class Averages(NamedTuple):
+    """Of the cells that have a value."""
+
+    means: Array
+    group_counts: Array
+    last_groups: Array
+    extent: tuple[Array, float, float]  # their number in each group, the lowest and the highest
+
+
+class GroupedScores:
+    """Its arrays have an element for each key. Thread-safe."""
+
+    def __init__(self, scores: SelectedScores, metric: str, grouping: Grouping) -> None:
+        selection, self._tables = grouping.limited_selection, scores.tables
+        self.entries = entries = scores.get_entries(metric, selection)
+        self.groups = groups = scores.get_row_groups(grouping)
+        self._positions, name = (
+            (scores.row_positions, scores.record_count),
+            identify_entries(selection),
+        )
+        self.key_sums, self._worker_counts = scores.cache.get_or_build(
+            key := ("sums", metric, groups.worker_digest, name),
+            lambda: scores.sum_by_key(metric, entries, groups.workers, key),
+        )
+        self.is_imputed = selection.imputed_score is not None
+        self.worker_counts: Array = self._worker_counts[int(self.is_imputed)]  # with a value
+        scale, name = entries.choose_scale(groups.rows), (metric, grouping.digest, name)
+        request = build_request(CellTable, scale, metric, entries, groups.summed_groups, name)
+        self.request = request._replace(label_count=grouping.group_count)
+
+    @property
+    def nbytes(self) -> int:
+        return _BYTES_PER_KEY * len(self.worker_counts) + self.entries.nbytes
+
+    @contextmanager
+    def open_cells(self) -> Iterator[CellReader]:
+        """Yield the argument of one kernel call. See `SnapshotTables.open_table`."""
+        with self._tables.open_table(self.request) as table:
+            yield table.get_reader(self.entries, self.groups.sole_rows)
+
+    @cache_attribute
+    def max_cell_counts(self) -> Array:
+        counts: Array = np.minimum(self._worker_counts[1], self.request.label_count)
+        return counts
+
+    @cache_attribute
+    def max_cell_count(self) -> int:
+        return int(self.max_cell_counts.sum())
+
+    @cache_attribute
+    def averages(self) -> Averages:
+        means = allocate_zeros(self.worker_counts.shape, float)
+        counts, groups = allocate_zeros((2, len(means)), np.int32)
+        sizes = np.empty(self.request.label_count, np.int64)
+        with self.open_cells() as cells:
+            extent = sizes, *_average_cells(cells, means, counts, groups, sizes)
+        return Averages(means, counts, groups, extent)
+
+    def bound_values(self) -> Array:
+        """Return a lower and an upper bound of each group's values, the same in every partition."""
+        rule, imputation = self.entries.rule, self.entries.imputation
+        scores = [rule.null_score] * rule.has_null_score + [imputation.score] * self.is_imputed
+        scores += [0.0] * (not imputation.score_factor)
+        bounds = np.empty((self.request.label_count, 2))
+        bounds[:] = min(scores, default=np.inf), max(scores, default=-np.inf)
+        _widen_bounds(self.groups.rows, self.groups.groups, self.entries.rows.ranges, bounds)
+        return bounds
+
+    def sum_by_record(self, values: Array) -> Array:
+        """Return `Entries.sum_key_values` by record position."""
+        (row_positions, record_count), rows = self._positions, self.groups.rows
+        sums = np.zeros(record_count, np.int64)
+        sums[row_positions.take(rows)] = self.entries.sum_key_values(rows, values)
+        return sums
+
+
+def get_table(scores: SelectedScores, metric: str, grouping: Grouping) -> GroupedScores:
+    """Return `metric` under `grouping`."""
+    key = "table", metric, grouping.cache_key
+    return scores.cache.get_or_build(key, lambda: GroupedScores(scores, metric, grouping))
+
+
+@compile_kernel
+def _average_cells(
+    cells: Any, means: Any, counts: Any, groups: Any, sizes: Any
+) -> tuple[float, float]:
+    """Add each key's cells in the order of the groups, which is the same in every partition."""
+    keys, columns = cells.entries.keys, cells.entries.columns
+    lowest, highest = access.order_float(np.inf), access.order_float(-np.inf)
+    for group in range(len(cells.rows)):
+        size = 0
+        for i in range(access.load_group(cells, group)):
+            if columns[access.WEIGHT, i] > 0:
+                key, value, size = keys[i], columns[access.VALUE, i], size + 1
+                means[key], counts[key], groups[key] = means[key] + value, counts[key] + 1, group
+                number = access.order_float(value)
+                lowest, highest = min(lowest, number), max(highest, number)
+        sizes[group] = size
+    for test in range(len(means)):
+        means[test] /= max(1, counts[test])
+    return access.restore_float(lowest), access.restore_float(highest)
+
+
+@compile_kernel
+def _widen_bounds(rows: Any, groups: Any, ranges: Any, bounds: Any) -> None:
+    for row in rows:
+        limits = bounds[np.uint32(groups[row])]
+        limits[0], limits[1] = min(limits[0], ranges[0, row]), max(limits[1], ranges[1, row])
