@@ -17,6 +17,7 @@ from forkline.reduce.coordinator.progress_counter import ProgressCounter
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.root import Root
 from forkline.reduce.coordinator.run_rosters import RunRosters
+from forkline.reduce.coordinator.stored_id_lister import StoredIdLister
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.memory.index_cache import IndexCache
@@ -66,7 +67,8 @@ async def run_reducer(
     roots = RootLocator(dispatcher)
     reductions = Reductions(reader, cache, tree, queues, roots, settings.reduce_fan_in)
     rosters = RunRosters(reader, cache, queues, reductions)
-    root = Root(reader, cache, queues, reductions, rosters)
+    stored_ids = StoredIdLister(context, slot, reader, dispatcher, queues)
+    root = Root(reader, stored_ids, cache, queues, reductions, rosters)
     progress = ProgressCounter(reader, cache, queues, settings.max_open_runs, rosters.count_cells)
 
     async def extend_index(request: reducer_messages.ExtendIndex) -> None:
@@ -95,7 +97,7 @@ async def run_reducer(
         reducer_messages.SurveySelection: root.gates.survey_selection,
         reducer_messages.FindMissingWorkers: rosters.find_missing_workers,
         reducer_messages.CountStored: reader.count_stored,
-        reducer_messages.ListStoredIds: reader.list_stored_ids,
+        reducer_messages.ListStoredIds: stored_ids.list_stored_ids,
         reducer_messages.ReadStreamPart: reader.read_part,
         reducer_messages.AnswerRound: tree.answer_round,
         reducer_messages.VerifyFiles: cache.verify_mapped_files,

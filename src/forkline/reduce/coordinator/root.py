@@ -30,6 +30,7 @@ from forkline.reduce.coordinator.finite_documents import require_finite
 from forkline.reduce.coordinator.reductions import Reductions, store_temporarily
 from forkline.reduce.coordinator.run_gates import RunGates
 from forkline.reduce.coordinator.run_rosters import RunRosters
+from forkline.reduce.coordinator.stored_id_lister import StoredIdLister
 from forkline.reduce.local_storage import StreamFiles, split_batches
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
@@ -43,7 +44,6 @@ from forkline.reduce.reducer_messages import (
     CountSelection,
     FindMissing,
     ListRecordIds,
-    ListStoredIds,
     PrepareSeal,
     Reduction,
 )
@@ -52,7 +52,6 @@ from forkline.reduce.scheduling import (
     Purpose,
     ReduceQueues,
 )
-from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
 from forkline.results import Comparison, Explanation, Result
@@ -74,12 +73,14 @@ class Root:
     def __init__(
         self,
         reader: StreamReader,
+        stored_ids: StoredIdLister,
         cache: IndexCache,
         queues: ReduceQueues,
         reductions: Reductions,
         rosters: RunRosters,
     ) -> None:
         self._reader = reader
+        self._stored_ids = stored_ids
         self._cache = cache
         self._reductions = reductions
         self._rosters = rosters
@@ -89,7 +90,6 @@ class Root:
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
         self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
-        self._stored_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self.gates = RunGates(
             self._pool_selections, reductions.read_buffers, reductions.count_stored, queues
         )
@@ -113,7 +113,7 @@ class Root:
         )
         part_counts, part_ids = await asyncio.gather(
             self._part_counts.get(selection.compute_key(), count),
-            asyncio.gather(*map(self._read_stored_ids, selection.parts)),
+            asyncio.gather(*map(self._stored_ids.get_ids, selection.parts)),
         )
         for counts, record_ids in zip(part_counts, part_ids, strict=True):
             self._check_stored(selection, counts, record_ids)
@@ -134,7 +134,10 @@ class Root:
             store_temporarily(
                 self._prepared_selections, stream_id, selection, PREPARATION_EXPIRY_SECONDS
             )
-            await self._get_result(selection, selection.config.get_pooling_options(), "seal")
+            await asyncio.gather(
+                self._stored_ids.get_ids(selection),
+                self._get_result(selection, selection.config.get_pooling_options(), "seal"),
+            )
 
     async def compute_document(self, request: ComputeDocument) -> tuple[bytes, Selection]:
         selection = request.selection
@@ -223,20 +226,13 @@ class Root:
         if not selection.is_archived:
             with contextlib.suppress(StorageFullError):
                 return await self._reductions.read_index(selection, _list_record_ids)
-        return await self._read_stored_ids(selection)
-
-    async def _read_stored_ids(self, selection: Selection) -> bytes:
-        if selection.others:
-            parts = await asyncio.gather(*map(self._read_stored_ids, selection.parts))
-            return await asyncio.to_thread(unite_ids, parts)
-        read = functools.partial(self._reader.list_stored_ids, ListStoredIds(selection))
-        return await self._stored_ids.get(selection.compute_key(), read)
+        return await self._stored_ids.get_ids(selection)
 
     async def _verify_counts(self, selection: Selection, computation: Awaitable[C]) -> C:
         """Return the value of `computation`, after `_check_stored` if it can close a stream."""
         if all(part.stream.state != "fenced" for part in selection.parts):
             return await computation
-        counts, record_ids = await asyncio.gather(computation, self._read_stored_ids(selection))
+        counts, record_ids = await asyncio.gather(computation, self._stored_ids.get_ids(selection))
         self._check_stored(selection, counts, record_ids)
         return counts
 
@@ -247,9 +243,10 @@ class Root:
         stored = len(record_ids) // RECORD_ID_SIZE, hash_sorted_ids(record_ids)
         if (indexed := (counts.record_count, counts.record_set_digest)) != stored:
             self._cache.discard_indexes(selection.stream.stream_id)
-            for memo in (*vars(self).values(), *vars(self._rosters).values()):
-                if isinstance(memo, Memo):
-                    memo.discard_values()
+            for owner in self, self._rosters, self._stored_ids:
+                for memo in vars(owner).values():
+                    if isinstance(memo, Memo):
+                        memo.discard_values()
             message = (
                 f"the index of run {selection.run_id!r} has the count and digest {indexed}, and "
                 f"its stored records {stored}"
@@ -301,7 +298,7 @@ class Root:
             with contextlib.suppress(StorageFullError):
                 return await self._reductions.read_index(selection, _count_records)
         record_ids, worker_ids = await asyncio.gather(
-            self._read_stored_ids(selection), self._reductions.read_stored_worker_ids(selection)
+            self._stored_ids.get_ids(selection), self._reductions.read_stored_worker_ids(selection)
         )
         record_count = len(record_ids) // RECORD_ID_SIZE
         return RecordCounts(record_count, len(worker_ids), hash_sorted_ids(record_ids))
