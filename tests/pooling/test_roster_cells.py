@@ -8,7 +8,9 @@ import pytest
 from forkline import Record, pool
 from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.pool import LocalReduction
+from forkline.pooling.roster_status import RosterTracker
 from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch
+from forkline.records.formats.roster_format import RosterWorkers
 from forkline.records.placeholders import ValidRoster
 
 WORKERS, TRIALS, TESTS = ["w0", "w1", "w2"], ["t0", "t1"], [f"test-{i}" for i in range(12)]
@@ -79,6 +81,25 @@ def test_missing_cells_of_any_subset_follow_the_definition(pack):
             missing = index.table.find_missing_cells(order.rows)
             expected = count_missing_cells(entries, reports[:count])
             assert missing.by_worker_id | missing.by_trial == expected
+
+
+def test_tracker_follows_any_sequence_of_subsets_of_a_growing_index():
+    rng = random.Random(2)
+    for _ in range(100):
+        entries = omit_repeated_workers(generate_entry(rng) for _ in range(rng.randrange(1, 6)))
+        roster, index = ValidRoster(entries), RunIndex(0, has_placeholders=True)
+        placeholder_rows = index.add_records(b"".join(roster.iterate_placeholders()))
+        tracker = RosterTracker(RosterWorkers(roster.worker_ids, roster.planned_worker_ids))
+        reports_by_row = {}
+        for record, counts in (generate_record(rng) for _ in range(8)):
+            reports_by_row[index.add_records(record.to_stored())[0]] = record, counts
+            subset = {row: item for row, item in reports_by_row.items() if rng.random() < 0.7}
+            order = index.sort_records([*subset, *placeholder_rows])
+            work = tracker.match_rows(index.table, order.rows)
+            assert work.missing_cell_count == count_missing_cells(entries, subset.values()).total()
+            reported_ids = {record.worker_id for record, _ in subset.values()}
+            missing_ids = work.find_missing_workers("run", None).missing_worker_ids
+            assert missing_ids == sorted(set(roster.worker_ids) - reported_ids)
 
 
 def test_method_lacks_as_many_scores_as_the_roster_lacks_cells():

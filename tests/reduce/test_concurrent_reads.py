@@ -6,15 +6,25 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from forkline.metadata.model import Run
+from forkline.pooling.index.run_index import RunIndex
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce import dispatch
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.root import Root
+from forkline.reduce.memory import index_cache
 from forkline.service import run_service
 from forkline.service.run_service import RunService
-from tests.reduce.harness import ORIGINS, ReduceCluster, generate_records, wait_until
+from tests.reduce.harness import (
+    ORIGINS,
+    ROOT_NODE,
+    STREAM,
+    ReduceCluster,
+    generate_records,
+    wait_until,
+)
 
 READ_COUNT = 3
 
@@ -88,3 +98,41 @@ def test_reads_during_a_reduce_share_the_next_reduce(tmp_path, monkeypatch, read
     first, _, last = (json.loads(cluster.pool_offline(selection)) for selection in selections)
     assert asyncio.run(read_concurrently()) == [first, last, last]
     assert len(paths.reduces.read_text()) == 2
+
+
+def test_reads_and_the_seal_share_one_record_set_until_after_archiving(tmp_path, monkeypatch):
+    monkeypatch.setattr(index_cache, "SMALL_RECORD_COUNT", 0)
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 60)
+    build_columns, log_path = RunIndex.build_columns, tmp_path / "builds"
+
+    def build_logged_columns(index, order):
+        with log_path.open("a") as file:
+            print(file=file)
+        return build_columns(index, order)
+
+    records = generate_records(score_type="pass-fail")
+    cluster = ReduceCluster(
+        tmp_path, records, lambda _: setattr(RunIndex, "build_columns", build_logged_columns)
+    )
+    selection = cluster.select()
+    options = replace(selection.config.get_pooling_options(), confidence=0.9)
+    expected = json.loads(cluster.pool_offline(selection, confidence=0.9))
+    archive = replace(STREAM, state="archived", record_set_digest=expected["record_set_digest"])
+
+    async def count_records(*_):
+        return len(records)
+
+    monkeypatch.setattr(Reductions, "count_stored", count_records)  # the archive has no file
+
+    async def run():
+        async with cluster.start() as client:
+            result = await client.compute_result(selection, "provisional", options)
+            assert json.loads(result) == expected
+            result = json.loads(await client.compute_result(selection, "sealed"))
+            assert result == json.loads(cluster.pool_offline(selection)) | {"state": "sealed"}
+            result = await client.compute_result(cluster.select({}, archive), "sealed", options)
+            assert json.loads(result) == expected | {"state": "sealed"}
+
+    asyncio.run(run())
+    assert len(log_path.read_text()) == 1
+    assert cluster.replicas[ROOT_NODE].located_batch_count == len(cluster.batches)

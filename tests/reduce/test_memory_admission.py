@@ -15,6 +15,7 @@ from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory import index_cache, reservations
 from forkline.reduce.memory.index_cache import IndexCache
+from forkline.reduce.memory.node_usage import NodeUsage, create_usage_memory
 from forkline.reduce.reducer_messages import Reduction
 from forkline.reduce.scheduling import PollMerger, ReduceQueues
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING
@@ -306,3 +307,44 @@ def test_shared_computation_begins_only_if_any_caller_waits(cluster, is_poll, is
         return {type(outcome) for outcome in await reads}
 
     assert asyncio.run(read_twice()) == {str if is_second_waiting else UnavailableError}
+
+
+def create_sibling_caches(cache, budget_bytes):
+    memory = create_usage_memory(2)
+    usages = NodeUsage(memory, 0), NodeUsage(memory, 1)
+    return [IndexCache(cache._reader, budget_bytes, cache._settings, usage) for usage in usages]
+
+
+def test_reducer_uses_the_memory_that_its_sibling_leaves_and_returns_it(cluster, cache):
+    async def read_run(cache, name):
+        await cache.read_indexes(build_reduction(cluster, name, 200), 0, count_workers)
+        cache.evict_indexes()
+
+    async def run():
+        await read_run(cache, "a")
+        first, second = create_sibling_caches(cache, int(4.5 * cache.size_bytes))
+        for name in "abcd":
+            await read_run(first, name)
+        assert len(first.indexes) == 4
+        assert first.size_bytes > first.budget_bytes / 2
+        for name in "efg":
+            await read_run(second, name)
+        first.evict_indexes()
+        assert len(second.indexes) == 2
+        assert first.size_bytes + second.size_bytes <= first.budget_bytes
+
+    asyncio.run(run())
+
+
+def test_build_waits_for_a_sibling_whose_build_takes_most_of_the_budget(cluster, cache):
+    first, second = create_sibling_caches(cache, 4 * MIB)
+
+    async def run():
+        async with asyncio.timeout(60), first.use_record_sets(build_reduction(cluster, "a", 5000)):
+            reduction = build_reduction(cluster, "b", 5000)
+            read = asyncio.create_task(second.read_indexes(reduction, 0, count_workers))
+            await wait_until(lambda: read.done() or second._admission._waiting_count)
+            assert not read.done()
+        assert await read == [200]
+
+    asyncio.run(run())

@@ -13,6 +13,7 @@ from types import SimpleNamespace
 import pytest
 
 from forkline.batch_sets import add_batch, copy_batches
+from forkline.errors import OverloadedError
 from forkline.pooling import methods
 from forkline.reduce import dispatch, scheduling
 from forkline.reduce.coordinator.root import Root
@@ -93,6 +94,22 @@ def test_waiting_polls_share_the_newest_selection_that_includes_their_own(tmp_pa
         return await asyncio.gather(*map(poll, bounds))
 
     assert asyncio.run(run()) == [[0, 1], [0, 4], [5, 6], [0, 4], [0, 4], [7, 8]]
+
+
+def test_polls_for_different_documents_take_turns_on_one_selection(tmp_path, records):
+    cluster, merger, events = ReduceCluster(tmp_path, records), PollMerger(), []
+
+    async def poll(end):
+        async with merger.acquire_slot(end, cluster.select({ORIGINS[0]: [0, end]})) as selection:
+            events.append(selection.batches[ORIGINS[0]][1])
+            await asyncio.sleep(0)
+            events.append("done")
+
+    async def run():
+        await asyncio.gather(*map(poll, [1, 2, 3, 4]))
+
+    asyncio.run(run())
+    assert events == [1, "done", 4, "done", 4, "done", 4, "done"]
 
 
 def test_concurrent_polls_return_the_result_of_a_superset(tmp_path, records):
@@ -192,6 +209,56 @@ def test_long_operation_continues_under_a_seal_that_never_ends(is_seal_blocked):
             await seal
 
     run_on_executor(run)
+
+
+@pytest.mark.parametrize("purpose", ["seal", "comparison"])
+def test_read_of_the_same_run_gets_no_turn_during_a_decision(monkeypatch, purpose):
+    clock = SimpleNamespace(seconds=1.0)
+    monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    queues, steps = ReduceQueues(), []
+
+    def run_rounds(name, is_finished):
+        while not is_finished():
+            scheduling.pause_for_urgent_work(may_hold_lock=False)
+            time.sleep(0.001)
+            clock.seconds += 0.01
+            steps.append(name)
+
+    async def run_operation(name, is_finished):
+        async with queues.admit(name, "indexed", "run"):
+            await asyncio.to_thread(run_rounds, name, is_finished)
+
+    async def run():
+        read = asyncio.create_task(run_operation("poll", lambda: steps.count(purpose) == 100))
+        await wait_until(lambda: steps)
+        await asyncio.gather(read, run_operation(purpose, lambda: steps.count(purpose) == 100))
+
+    run_on_executor(run)
+    assert steps[steps.index(purpose) :][:100] == [purpose] * 100
+
+
+def test_long_backlog_refuses_reads_and_no_seal(monkeypatch):
+    clock = SimpleNamespace(seconds=1.0)
+    monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+
+    async def run():
+        queues, may_end = ReduceQueues(), asyncio.Event()
+
+        async def hold_slot(purpose):
+            async with queues.admit(purpose, "indexed", "run"):
+                await may_end.wait()
+
+        tasks = [asyncio.create_task(hold_slot(name)) for name in ["poll", "seal"] * 20]
+        await asyncio.sleep(0)
+        clock.seconds += 3
+        tasks.append(asyncio.create_task(hold_slot("seal")))
+        with pytest.raises(OverloadedError, match="16 reads have waited"):
+            await asyncio.wait_for(hold_slot("poll"), 10)
+        may_end.set()
+        await asyncio.gather(*tasks)
+        await hold_slot("poll")
+
+    asyncio.run(run())
 
 
 def test_rebuild_keeps_a_share_of_a_reducer_that_short_reads_saturate(monkeypatch):

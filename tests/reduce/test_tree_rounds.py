@@ -15,6 +15,7 @@ from forkline.reduce import dispatch
 from forkline.reduce.memory import index_cache
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.partitions.tree import TreeNode
+from forkline.results import SharedEvidence
 from forkline.rpc import peer_connection
 from tests.reduce.harness import (
     NODES,
@@ -141,7 +142,20 @@ def test_round_begins_with_the_last_pass_of_the_previous_one(tmp_path, monkeypat
 
 
 def test_reply_above_the_frame_limit_is_computed_in_more_partitions(tmp_path, monkeypatch):
-    monkeypatch.setattr(peer_connection, "MAX_FRAME_BYTES", 64_000)
+    answer_partition, log_path = TreeNode._answer_own_partition, tmp_path / "partition_counts"
+
+    async def answer_with_padding(tree, request):
+        """The size of a reply must not depend on the queries of the current method."""
+        sums, count = await answer_partition(tree, request), request.reduction.partition_count
+        with log_path.open("a") as file:
+            file.write(f"{count}\n")
+        for answer in sums.answers.values():
+            item = SharedEvidence(id="", kinds=[], record_count=0)
+            answer.shared_evidence.append((item, bytes(3 * 2**20 // count)))
+        return sums
+
+    monkeypatch.setattr(TreeNode, "_answer_own_partition", answer_with_padding)
+    monkeypatch.setattr(peer_connection, "MAX_FRAME_BYTES", 2**20)
     cluster = ReduceCluster(tmp_path, generate_clustered_records(0))
     selection = cluster.select(partition_count=2, cluster_by="repo")
 
@@ -150,3 +164,4 @@ def test_reply_above_the_frame_limit_is_computed_in_more_partitions(tmp_path, mo
             return await client.compute_result(selection, "provisional")
 
     assert asyncio.run(read_result()) == cluster.pool_offline(selection)
+    assert set(log_path.read_text().split()) == {"2", "4"}
