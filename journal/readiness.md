@@ -14,7 +14,7 @@ ignore an archive that nobody has, let a stopped cluster start, and cost nothing
 | Use the cluster's health | Not built. One dead node would make all unready |
 | Wait once after the start, and stay ready | Not built. It misses a node that was paused or cut off, vanished files, and a lagging node whose peer dies |
 | Compare with etcd and all peers at every probe | Not built. It is exact, but a probe would wait 1 s for each silent peer, which is Kubernetes' default timeout. Clients probe too |
-| Track the missing streams, and ask in the background who holds them | Chosen: `replication/catch_up.py` |
+| Track the missing streams, and ask in the background who holds them | Chosen: `reconciliation/catch_up.py` |
 
 The rule alone would let a new disk pass while two peers hold its archives, and a rolling replacement would then stop only at the last copy. So
 what a catch-up finds must be copied, and only what the node misses later is judged by its number of holders.
@@ -67,7 +67,7 @@ passed `/readyz` meanwhile, and wiping the remaining holder lost records.
 | Shorter timers | Not built. Any window loses the records of an orchestrator that acts within it |
 | Unready whenever a peer is silent, until the next comparison | Not built. Both survivors would be unready together after every death |
 | Compare once after a peer falls silent | Not built. A peer that is cut off from only this node still acknowledges, and can die later |
-| Each probe asks the peers, and compares only if one is silent or catching up | Chosen: `replication/redundancy_check.py` |
+| Each probe asks the peers, and compares only if one is silent or catching up | Chosen: `reconciliation/redundancy_check.py` |
 
 A healthy cluster pays one small request to each peer. The comparison covers only the streams that a peer reports as changed, and waits 0.2 s for one
 silent peer. Under load, a dying ingress leaves its last appends on one survivor, so the probe pulls them at once instead of failing.

@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 import forkline
+from forkline.archives.archive_producer import describe_archive
 from forkline.cli import sandbox_submit
 from forkline.importers import FileSet, read_records
 from forkline.records.encoding import encode_record
@@ -16,7 +17,6 @@ from forkline.records.formats.archive_description import ArchiveDescription
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
 from forkline.records.record_limits import MAX_METADATA_SIZE
-from forkline.replication.archive_manager import describe_archive
 from forkline.schema import GAP_LABEL, RunConfig
 from tests.cli.test_gate_readings import client, create_run
 from tests.cli.test_gate_rule import BASELINE, BETTER, build_records

@@ -8,18 +8,19 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from forkline.archives.archive_manager import ArchiveManager
+from forkline.archives.archive_producer import ArchiveProducer
 from forkline.batch_sets import unite_batches
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run
 from forkline.metadata.registry import Registry
+from forkline.reconciliation.catch_up import CatchUp
+from forkline.reconciliation.reconciler import Reconciler
 from forkline.reduce.local_storage import LocalStorage
 from forkline.replication import quorum_reader
-from forkline.replication.archive_manager import ArchiveManager
-from forkline.replication.catch_up import CatchUp
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.quorum import Epochs
-from forkline.replication.reconciler import Reconciler
 from forkline.replication.recovery import checkpoints, disk_history, repair, startup
 from forkline.replication.recovery.disk_history import Trust
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
@@ -323,7 +324,7 @@ def place_runs_on_unrecovered_disks() -> Iterator[None]:
 @register_bug
 def never_rebuild_archives() -> Patch:
     return mock.patch.object(
-        ArchiveManager, "_guess_manifest", side_effect=UnavailableError("planted")
+        ArchiveProducer, "_guess_manifest", side_effect=UnavailableError("planted")
     )
 
 
@@ -676,7 +677,7 @@ def start_on_stale_store() -> Patch:
 
 @register_bug
 def hide_removed_nodes() -> Patch:
-    return mock.patch("forkline.replication.reconciler.find_removed_quorum", return_value={})
+    return mock.patch("forkline.reconciliation.reconciler.find_removed_quorum", return_value={})
 
 
 @register_bug

@@ -10,9 +10,11 @@ from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import replace
 from unittest import mock
 
+from forkline.archives import archive_manager, archive_mover, archive_schedule, archive_transfer
 from forkline.metadata import registry
+from forkline.reconciliation import reconciler
 from forkline.reduce import client, local_storage
-from forkline.replication import appender, archive_manager, metadata_poller, reconciler, replica
+from forkline.replication import appender, metadata_poller, replica
 from forkline.replication.recovery import checkpoints, repair, startup
 from forkline.replication.witness import confirmation, handoff, metadata_recovery, run_recall
 from forkline.rpc import liveness
@@ -34,7 +36,7 @@ Scenario = Callable[[Cluster], Awaitable[None]]
 
 # Sizes and delays of background work, reduced so that a run's whole life fits into seconds.
 REDUCED_CONSTANTS = {
-    (archive_manager, "BUILD_TAKEOVER_SECONDS"): 0.3,
+    (archive_schedule, "BUILD_TAKEOVER_SECONDS"): 0.3,
     (batch_store, "COMPACTION_DELAY_SECONDS"): 0.3,
     (batch_store, "IDLE_SEGMENT_SECONDS"): 0.1,
     (client, "ARCHIVE_TIMEOUT_SECONDS"): 1.0,
@@ -54,6 +56,8 @@ CODEC_STUBS = {
 # The protocol's timeouts and intervals. A share of the seeds keeps production's values.
 SHORT_DELAYS = {
     (archive_manager, "CHECK_TIMEOUT_SECONDS"): 0.3,
+    (archive_mover, "CHECK_TIMEOUT_SECONDS"): 0.3,
+    (archive_transfer, "CHECK_TIMEOUT_SECONDS"): 0.3,
     (client, "MAX_EXPORT_SILENCE_SECONDS"): 0.3,
     (handoff, "STEP_TIMEOUT_SECONDS"): 0.3,
     (handoff, "TAKEOVER_SECONDS"): 0.05,
@@ -107,7 +111,7 @@ def run_seed(
     # Small sizes make transfers take several requests, as large runs do.
     page_size = rng.choice((2, 1000))
     constants = {
-        (archive_manager, "COPY_CHUNK_BYTES"): rng.choice((256, 2**22)),
+        (archive_transfer, "COPY_CHUNK_BYTES"): rng.choice((256, 2**22)),
         (registry, "NOTIFICATION_PAGE_SIZE"): page_size,
         (metadata_poller, "NOTIFICATION_PAGE_SIZE"): page_size,
         (log, "PAGE_SIZE"): 64,

@@ -4,14 +4,14 @@ import asyncio
 
 import pytest
 
-from forkline.replication import archive_manager
+from forkline.archives import archive_schedule
 from forkline.storage import log
 from tests.simulator.script import RECORD, run_script
 
 
 @pytest.fixture(autouse=True)
 def congest_every_commit(monkeypatch):
-    monkeypatch.setattr(archive_manager, "MIN_DEFERRED_BYTES", 1)
+    monkeypatch.setattr(archive_schedule, "MIN_DEFERRED_BYTES", 1)
     monkeypatch.setattr(log, "MAX_COMMITTING_FRACTION", -1)
     monkeypatch.setattr(log, "CONGESTION_WINDOW_SECONDS", 0)
     monkeypatch.setattr(log, "CONGESTION_SECONDS", 20)
@@ -37,7 +37,7 @@ def test_stream_is_archived_when_the_congestion_ends():
 
 
 def test_long_congestion_defers_an_archive_for_a_bounded_time(monkeypatch):
-    monkeypatch.setattr(archive_manager, "MAX_DEFERRAL_SECONDS", 10)
+    monkeypatch.setattr(archive_schedule, "MAX_DEFERRAL_SECONDS", 10)
 
     async def steps(script):
         await seal_run(script)

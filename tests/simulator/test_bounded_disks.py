@@ -8,8 +8,9 @@ import logging
 import msgspec
 import pytest
 
-from forkline.replication import reconciler
-from forkline.replication.archive_manager import ArchiveManager
+from forkline.archives import archive_mover
+from forkline.archives.archive_transfer import ArchiveTransfer
+from forkline.reconciliation import reconciler
 from tests.simulator import cluster as simulated_cluster
 from tests.simulator.disk import FileSystem, InjectedDiskError, SimulatedDisk
 from tests.simulator.reducers import SimulatedReducer
@@ -161,17 +162,17 @@ def test_drain_moves_an_archive_to_the_node_that_has_space(full_index):
 @pytest.mark.parametrize("node_count", [4, 5])
 def test_drain_replaces_a_node_that_fills_after_it_was_chosen(monkeypatch, node_count):
     async def steps(cluster):
-        async def fill_disk_and_commit(manager, moved, run):
+        async def fill_disk_and_commit(context, runs, moved, run):
             if not full_machines:
                 name = moved.primary_stream.replicas[-1]
                 full_machines.extend(item for item in cluster.machines if item.host == name)
                 full_machines[0].file_system.free_bytes = RESERVED_BYTES // 10
-            await commit_move(manager, moved, run)
+            await commit_move(context, runs, moved, run)
 
         await create_sealed_run(cluster.machines[0])
         holders = [machine for machine in cluster.machines if list_paths(machine, ".archive")]
-        commit_move, full_machines = ArchiveManager._commit_move, []
-        monkeypatch.setattr(ArchiveManager, "_commit_move", fill_disk_and_commit)
+        commit_move, full_machines = archive_mover.commit_stream_change, []
+        monkeypatch.setattr(archive_mover, "commit_stream_change", fill_disk_and_commit)
         await drain_node(cluster, holders[0])
         await asyncio.sleep(30)
         expected = {*cluster.machines} - {*full_machines, *holders[: node_count - 4]}
@@ -186,16 +187,16 @@ def test_archive_avoids_a_node_on_which_it_has_not_fitted(
     monkeypatch, small_index, has_joined_later
 ):
     async def steps(cluster):
-        async def download_unless_small(manager, peer, stream, path):
-            if manager._replica.name == small.node_name:
+        async def download_unless_small(transfer, peer, stream, path):
+            if transfer._replica.name == small.node_name:
                 raise InjectedDiskError(errno.ENOSPC, f"no space for {path}")
-            return await download(manager, peer, stream, path)
+            return await download(transfer, peer, stream, path)
 
         await create_sealed_run(cluster.machines[0])
         holders = [machine for machine in cluster.machines if list_paths(machine, ".archive")]
         others = [machine for machine in cluster.machines if machine not in holders]
-        small, download = others.pop(small_index), ArchiveManager._download_archive
-        monkeypatch.setattr(ArchiveManager, "_download_archive", download_unless_small)
+        small, download = others.pop(small_index), ArchiveTransfer._download_archive
+        monkeypatch.setattr(ArchiveTransfer, "_download_archive", download_unless_small)
         for is_draining in (True, False) if has_joined_later else ():
             await set_draining(holders[1], small.node_name, is_draining)
             await asyncio.sleep(30)

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from forkline.replication import catch_up
-from forkline.replication.reconciler import Reconciler
+from forkline.reconciliation import catch_up
+from forkline.reconciliation.reconciler import Reconciler
 from forkline.service import roster
 from forkline.service.cluster_service import ClusterService
 from forkline.storage import archive_store

@@ -5,9 +5,9 @@ import errno
 
 import pytest
 
+from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.errors import UnavailableError
-from forkline.replication import reconciler
-from forkline.replication.archive_manager import ArchiveManager
+from forkline.reconciliation import reconciler
 from tests.simulator.disk import InjectedDiskError
 from tests.simulator.test_recovery_faults import list_paths
 from tests.simulator.unchecked_steps import create_sealed_run, set_draining, simulate
@@ -34,27 +34,27 @@ async def move_archive(cluster):
 def test_archive_is_retried_once_if_its_size_does_not_explain_the_failure(
     monkeypatch, partial_bytes, failure_count, expected_attempt_count
 ):
-    async def fail_or_download(manager, peer, stream, path):
-        if is_new_replica := manager._replica.name not in stream.epochs:
+    async def fail_or_download(transfer, peer, stream, path):
+        if is_new_replica := transfer._replica.name not in stream.epochs:
             attempted_paths.append(path)
         if not is_new_replica or len(attempted_paths) > failure_count:
-            return await download(manager, peer, stream, path)
+            return await download(transfer, peer, stream, path)
         if partial_bytes:
-            manager._archives.disk.write(path, 0, [bytes(partial_bytes)])
+            transfer._archives.disk.write(path, 0, [bytes(partial_bytes)])
         raise InjectedDiskError(errno.ENOSPC, f"no space for {path}")
 
     async def steps(cluster):
         assert await move_archive(cluster) == (expected_attempt_count > failure_count)
         assert len(attempted_paths) == expected_attempt_count
 
-    download, attempted_paths = ArchiveManager._download_archive, []
-    monkeypatch.setattr(ArchiveManager, "_download_archive", fail_or_download)
+    download, attempted_paths = ArchiveTransfer._download_archive, []
+    monkeypatch.setattr(ArchiveTransfer, "_download_archive", fail_or_download)
     simulate(steps, node_count=4)
 
 
 @pytest.mark.parametrize(
     ("owner", "method_name", "expected_warning_count"),
-    [(reconciler.Reconciler, "_read_pending_run", 0), (ArchiveManager, "_download_archive", 1)],
+    [(reconciler.Reconciler, "_read_pending_run", 0), (ArchiveTransfer, "_download_archive", 1)],
 )
 def test_archive_is_logged_as_missing_only_after_its_copy_has_failed(
     monkeypatch, owner, method_name, expected_warning_count

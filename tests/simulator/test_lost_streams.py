@@ -6,10 +6,10 @@ from unittest import mock
 import msgspec
 import pytest
 
+from forkline.archives.archive_mover import ArchiveMover
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Stream
 from forkline.reduce.client import ReducerClient
-from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.streams import StreamTable
 from forkline.schema import LossAcceptance, RunConfig
 from forkline.service import lifecycle, roster
@@ -58,7 +58,7 @@ async def remove_archives(script: Script, stream: Stream) -> dict[str, File]:
 async def remove_holders(script: Script, stream: Stream) -> None:
     """Remove the stream's nodes one at a time, before any can hand over its archive."""
     cluster = script.cluster
-    with mock.patch.object(ArchiveManager, "_needs_move", return_value=False):
+    with mock.patch.object(ArchiveMover, "needs_move", return_value=False):
         for name in stream.replicas:
             await progress.stop_machines([cluster.nodes.pop(name)])
             await progress.complete_membership_changes(cluster, [name])

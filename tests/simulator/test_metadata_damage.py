@@ -10,7 +10,7 @@ from forkline.errors import UnavailableError
 from forkline.metadata import registry
 from forkline.metadata.model import Run
 from forkline.metadata.registry import LAYOUT_KEY, RUNS_PREFIX
-from forkline.replication.reconciler import Reconciler
+from forkline.reconciliation.reconciler import Reconciler
 from forkline.schema import RunFilter
 from tests.simulator.store_faults import is_store_accepted
 from tests.simulator.test_recovery_faults import (

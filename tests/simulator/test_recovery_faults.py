@@ -9,11 +9,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from forkline.archives.archive_manager import ArchiveManager
 from forkline.errors import ConflictError, RunSealedError, UnavailableError
 from forkline.metadata.model import Node, encode_value
 from forkline.metadata.registry import CLUSTER_ID_KEY, NODES_PREFIX
 from forkline.metadata.store import Entry
-from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.recovery.checkpoints import HISTORIES_PREFIX
 from forkline.replication.recovery.local_checkpoint import SLOT_PATHS
 from forkline.replication.witness.confirmation import ConfirmedRuns

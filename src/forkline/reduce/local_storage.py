@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from forkline.archives.archive_verifier import check_archive_digest
 from forkline.batch_sets import BatchSet, iterate_ranges
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
@@ -16,7 +17,6 @@ from forkline.records.encoding import Buffer
 from forkline.records.formats.archive import iterate_archive, read_archive_info
 from forkline.records.formats.batch import pack_raw_batch, unpack_batches
 from forkline.reduce.extent_kernel import read_ranges
-from forkline.replication.archive_manager import check_archive_digest
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import (
     CountRecords,

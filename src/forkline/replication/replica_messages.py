@@ -177,7 +177,7 @@ class CopyState(msgspec.Struct, frozen=True):
 
 
 class ReportCopies(PeerRequest, frozen=True):
-    """Reply: `CopyReport`. See `forkline.replication.catch_up`."""
+    """Reply: `CopyReport`. See `forkline.reconciliation.catch_up`."""
 
     streams: dict[str, bool]  # by stream ID: whether the stream is archived
 

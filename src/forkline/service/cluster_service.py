@@ -6,6 +6,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from forkline.archives.archive_placement import get_membership
 from forkline.concurrency import Coalescer
 from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
@@ -15,7 +16,6 @@ from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run, get_replication_factor
 from forkline.metadata.quota import RAISE_QUOTA_ADVICE
-from forkline.replication.archive_placement import get_membership
 from forkline.replication.recovery.blockers import (
     advise_start,
     describe_blocker,
@@ -211,7 +211,7 @@ class ClusterService:
         """Raise `UnavailableError` unless any one other node may be stopped or wiped.
 
         The replica must count toward every quorum, and have caught up as
-        `forkline.replication.catch_up` defines it.
+        `forkline.reconciliation.catch_up` defines it.
         """
         # First, because a replica does not answer while etcd refuses its new epoch.
         if await self._quota_probe.get_value(QUOTA_WAIT_SECONDS):

@@ -101,7 +101,7 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     voted_epoch: int = 0  # even a partial table has the node's votes up to this epoch
     write_count: int = 0  # the local checkpoint repeats it, which shows a table that is rolled back
     # The table has been partial, and the disk has not caught up since: it may lack archives that an
-    # earlier disk of the node held. See `forkline.replication.catch_up`.
+    # earlier disk of the node held. See `forkline.reconciliation.catch_up`.
     may_lack_archives: bool = False
 
     @property

@@ -7,10 +7,10 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from forkline.archives.archive_placement import get_membership, get_replica_rank
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunIncompleteError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
-from forkline.replication.archive_placement import get_membership, get_replica_rank
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import Blocker

@@ -7,13 +7,13 @@ from contextlib import AbstractAsyncContextManager
 
 from msgspec.structs import replace
 
+from forkline.archives.archive_manager import ArchiveManager
 from forkline.concurrency import Jobs, limit_duration, retry_until_available, wait_unless_stopped
 from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
-from forkline.replication.archive_manager import ArchiveManager
+from forkline.reconciliation.reconciler import Reconciler
 from forkline.replication.change_feed import ChangeFeed
-from forkline.replication.reconciler import Reconciler
 from forkline.replication.recovery.checkpoints import Checkpointer
 from forkline.replication.recovery.cluster_restore import detect_cluster_restore
 from forkline.replication.recovery.hosts import Host

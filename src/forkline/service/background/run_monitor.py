@@ -3,9 +3,9 @@
 import functools
 import itertools
 
+from forkline.archives.archive_placement import get_membership
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.metadata.model import Run, Stream
-from forkline.replication.archive_placement import get_membership
 from forkline.replication.lost_streams import set_missing
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.blockers import find_missing_streams

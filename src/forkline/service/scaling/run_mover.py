@@ -5,10 +5,10 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
+from forkline.archives.archive_placement import get_membership
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Names
 from forkline.metadata.model import Run, Stream, format_stream_id
-from forkline.replication.archive_placement import get_membership
 from forkline.replication.replica_messages import GetLoad, ListBatches, Listing, NodeLoad
 from forkline.service.cluster_service import broadcast
 from forkline.service.lifecycle import Lifecycle, require_live

@@ -5,12 +5,12 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from forkline.metadata.model import Node, Stream
-from forkline.replication.archive_placement import (
+from forkline.archives.archive_placement import (
     Membership,
     choose_new_replica,
     list_staying_replicas,
 )
+from forkline.metadata.model import Node, Stream
 
 STREAM_COUNT = 2000
 

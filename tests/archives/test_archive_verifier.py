@@ -3,9 +3,9 @@
 import asyncio
 from types import SimpleNamespace
 
+from forkline.archives.archive_verifier import ArchiveVerifier
 from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream
-from forkline.replication.archive_manager import ArchiveManager
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.disk import LocalDisk
 
@@ -21,14 +21,11 @@ def test_scrub_and_concurrent_report_count_one_damaged_archive_once(tmp_path):
     archives = ArchiveStore(LocalDisk(str(tmp_path)))
     asyncio.run(archives.load())
     archives.sizes[archives.get_path(STREAM.stream_id)] = 1
-    replica = SimpleNamespace(context=None, archives=archives)
-    archiver = ArchiveManager(
-        replica, None, None, SimpleNamespace(verify_archive=fail_verification)
-    )
+    verifier = ArchiveVerifier(archives, SimpleNamespace(verify_archive=fail_verification))
 
     async def verify_twice():
-        await asyncio.gather(archiver.verify_archive(STREAM), archiver.verify_archive(STREAM))
+        await asyncio.gather(verifier.verify_archive(STREAM), verifier.verify_archive(STREAM))
 
     asyncio.run(verify_twice())
-    assert archiver.corruption_count == 1
+    assert verifier.corruption_count == 1
     assert not archives.has_intact_archive(STREAM.stream_id)

@@ -3,8 +3,8 @@
 import itertools
 from collections.abc import Iterable
 
+from forkline.archives.archive_placement import get_membership
 from forkline.metadata.model import Stream
-from forkline.replication.archive_placement import get_membership
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import CopyReport, ReportCopies
 from forkline.rpc.transport import call_replicas

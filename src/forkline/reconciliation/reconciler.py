@@ -12,18 +12,18 @@ from typing import Literal, NoReturn
 
 from msgspec.structs import replace
 
+from forkline.archives.archive_manager import ArchiveManager
+from forkline.archives.archive_placement import get_membership
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.model import Node, Run, Stream, get_run_id
-from forkline.replication.archive_manager import ArchiveManager
-from forkline.replication.archive_placement import get_membership
-from forkline.replication.catch_up import CatchUp
-from forkline.replication.last_copies import LastCopies
+from forkline.reconciliation.catch_up import CatchUp
+from forkline.reconciliation.last_copies import LastCopies
+from forkline.reconciliation.redundancy_check import RedundancyCheck
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.blockers import MAX_NAMED_RUNS, find_removed_quorum
 from forkline.replication.recovery.repair import Repairer
-from forkline.replication.redundancy_check import RedundancyCheck
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import (
     ApplyRun,
@@ -248,7 +248,7 @@ class Reconciler:
         if not replica.archives.has_intact_archive(stream.stream_id):
             if run_id not in self._pending_versions:
                 await self.apply_run(ApplyRun(run_id))
-            self._archiver.note_holder(stream, request.holder)
+            self._archiver.transfer.note_holder(stream, request.holder)
             self._start_reconciling(run_id)
             await self._reconcile_events[run_id].wait()
         replica.archives.require_archive(stream.stream_id)
@@ -256,7 +256,7 @@ class Reconciler:
 
     async def scrub_archive(self, request: ScrubArchive) -> QuorumReply:
         replica, stream = self._replica, request.stream
-        await self._archiver.verify_for_peer(stream)
+        await self._archiver.verifier.verify_for_peer(stream)
         if not replica.archives.has_intact_archive(stream.stream_id):
             self._pending_versions.setdefault(get_run_id(stream.stream_id), 0)
         return await replica.check_archive(CheckArchive(stream))
@@ -324,7 +324,7 @@ class Reconciler:
             log_bytes=sum(segment.size for segment in log.segments.values()),
             free_bytes=log.disk.get_free_bytes(),
             is_storage_full=replica.is_storage_full(),
-            corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
+            corruption_count=log.damaged_batch_count + self._archiver.verifier.corruption_count,
             is_scrubbing=bool(self._requested_sweeps) or self.poller.needs_store_sweep,
             has_metadata_copy=self._witness.has_metadata_copy and not self._has_unrecorded_repair(),
             metadata_error=str(refusal) if refusal else self._witness.other_claim,
@@ -456,7 +456,9 @@ class Reconciler:
         if not run.is_deleted:
             name = self._replica.name
             streams += (s for s in run.streams if s.state == "archived" and name in s.replicas)
-        if run.run_id not in self._orphaned_runs and any(map(self._archiver.lacks_copies, streams)):
+        if run.run_id not in self._orphaned_runs and any(
+            map(self._archiver.mover.lacks_copies, streams)
+        ):
             self._under_replicated_ids[run.run_id] = None
         else:
             self._under_replicated_ids.pop(run.run_id, None)
@@ -514,7 +516,9 @@ class Reconciler:
 
     async def _free_unlisted_streams(self, run_id: str, listed_ids: set[str]) -> None:
         stream_ids = self._inactive_stream_ids.get(run_id, ())
-        await self._archiver.free_unlisted_streams([i for i in stream_ids if i not in listed_ids])
+        await self._archiver.producer.free_unlisted_streams(
+            [i for i in stream_ids if i not in listed_ids]
+        )
 
     async def _reconcile_run(self, run_id: str) -> None:
         run = None
@@ -624,6 +628,6 @@ class Reconciler:
         for stream in () if run.is_deleted else run.streams:
             await self._replica.store.verify_stream(stream.stream_id)
             if stream.is_final:
-                await self._archiver.verify_archive(stream)
-                await self._archiver.add_description(run, stream)
+                await self._archiver.verifier.verify_archive(stream)
+                await self._archiver.producer.add_description(run, stream)
         self._mark_if_pending(run)

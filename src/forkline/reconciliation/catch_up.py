@@ -18,7 +18,7 @@ majority without this node has stored it, and a stopped cluster must be able to 
 time. A replaced disk does wait, because the peer that is down may have the only remaining copy.
 
 `is_caught_up` takes constant time, and a replica that lacks nothing sends no request. Its verdicts
-can be seconds old, so a readiness probe also needs `forkline.replication.redundancy_check`.
+can be seconds old, so a readiness probe also needs `forkline.reconciliation.redundancy_check`.
 journal/readiness.md has the alternatives.
 """
 
@@ -33,6 +33,7 @@ from typing import Literal, NoReturn
 
 import msgspec
 
+from forkline.archives.archive_manager import ArchiveManager
 from forkline.batch_sets import (
     BatchSet,
     omit_unfinished_transactions,
@@ -43,7 +44,6 @@ from forkline.concurrency import Jobs
 from forkline.errors import StorageFullError
 from forkline.metadata.group_layout import Names
 from forkline.metadata.model import Run, Stream
-from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.repair import Repairer
 from forkline.replication.replica import Replica
@@ -193,7 +193,7 @@ class CatchUp:
                     self._set_verdict(stream.stream_id, copy, is_blocking=True)
             if now >= self._next_inspection_at or (self._phase == "copying" and not self._blocking):
                 jobs.start("inspection of copies", self._inspect_copies)
-            self._archiver.is_urgent = bool(self._blocking)
+            self._archiver.schedule.is_urgent = bool(self._blocking)
             await asyncio.sleep(TICK_SECONDS)
 
     def _has_stalled(self) -> bool:

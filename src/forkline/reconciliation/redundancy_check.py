@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection
 from forkline.batch_sets import unite_batches
 from forkline.concurrency import Coalescer
 from forkline.errors import UnavailableError
-from forkline.replication.catch_up import (
+from forkline.reconciliation.catch_up import (
     INSPECTION_PAGE_SIZE,
     INSPECTION_TIMEOUT_SECONDS,
     CatchUp,

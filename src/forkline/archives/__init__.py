@@ -1,0 +1,1 @@
+"""The archives of closed streams: building, copying, verifying and placing them."""

@@ -1,0 +1,84 @@
+"""Checking archive files against their checksums and their stream's digest."""
+
+import asyncio
+import logging
+
+from forkline.errors import CorruptDataError
+from forkline.metadata.model import Stream
+from forkline.replication.reducers import Reducers
+from forkline.storage.archive_store import ArchiveStore
+
+VERIFICATION_REUSE_SECONDS = 120.0
+
+logger = logging.getLogger(__name__)
+
+
+class ArchiveVerifier:
+    """Has the node's archiver process read files, and marks the installed ones that are damaged."""
+
+    def __init__(self, archives: ArchiveStore, reducers: Reducers) -> None:
+        self.corruption_count = 0
+        self._archives = archives
+        self._reducers = reducers
+        self._reverified_ids: set[str] = set()  # streams whose damaged file has had a second check
+        # A second check of a damaged file would count it again, and could mark its replacement.
+        self._verification_lock = asyncio.Lock()
+        self._recent_verifications: dict[str, asyncio.Task[None]] = {}  # by stream ID
+
+    def has_unverified_file(self, stream_id: str) -> bool:
+        """Whether the stream has a file that has not failed a second check."""
+        return self._archives.has_file(stream_id) and stream_id not in self._reverified_ids
+
+    async def verify_archive(self, stream: Stream) -> None:
+        """Check the installed archive, and set or clear its mark as damaged."""
+        stream_id = stream.stream_id
+        async with self._verification_lock:
+            if not self._archives.has_file(stream_id):
+                return
+            was_intact = self._archives.has_intact_archive(stream_id)
+            try:
+                await self.verify_file(stream, self._archives.get_path(stream_id))
+            except CorruptDataError as error:
+                if was_intact:
+                    logger.error("the archive of %s is damaged: %s", stream_id, error)
+                    self.corruption_count += 1
+                    await self._archives.mark_damaged(stream_id)
+            else:
+                if not was_intact:
+                    await self._archives.mark_intact(stream_id)
+
+    async def verify_for_peer(self, stream: Stream) -> None:
+        """Like `verify_archive`, but a peer's retry after a timeout gets the first outcome."""
+        stream_id, tasks = stream.stream_id, self._recent_verifications
+
+        def schedule_expiry(task: asyncio.Task[None]) -> None:
+            has_failed = task.cancelled() or task.exception()
+            delay_seconds = 0 if has_failed else VERIFICATION_REUSE_SECONDS
+            task.get_loop().call_later(delay_seconds, tasks.pop, stream_id)
+
+        if stream_id not in tasks:
+            self._archives.require_archive(stream_id)
+            tasks[stream_id] = asyncio.create_task(self.verify_archive(stream))
+            tasks[stream_id].add_done_callback(schedule_expiry)
+        await asyncio.shield(tasks[stream_id])
+
+    async def reverify_archive(self, stream: Stream) -> None:
+        """A mark outlives its process, but a read error can end, and a file can be put back."""
+        stream_id, archives = stream.stream_id, self._archives
+        if archives.has_intact_archive(stream_id):
+            self._reverified_ids.discard(stream_id)
+        elif archives.has_file(stream_id) and stream_id not in self._reverified_ids:
+            await self.verify_archive(stream)
+            self._reverified_ids.add(stream_id)
+
+    async def verify_file(self, stream: Stream, path: str) -> None:
+        absolute_path = self._archives.disk.get_absolute_path(path)
+        check_archive_digest(stream, await self._reducers.verify_archive(absolute_path))
+
+
+def check_archive_digest(stream: Stream, digest: str) -> None:
+    if digest != stream.record_set_digest:
+        raise CorruptDataError(
+            f"the archive of {stream.stream_id!r} has record set digest {digest}, "
+            f"expected {stream.record_set_digest}"
+        )

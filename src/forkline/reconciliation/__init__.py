@@ -1,0 +1,1 @@
+"""The loops that keep a replica's disk in line with the metadata, and its readiness."""
