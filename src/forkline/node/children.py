@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from forkline.errors import ConfigurationError, SupersededError
 from forkline.metadata.model import NodeRestartError
 from forkline.node.linux import exit_with_parent, set_process_name
+from forkline.node.throttle import STARVATION_SIGNAL, Throttle
 from forkline.restart_memory import RestartMemory
 
 TERMINATION_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
@@ -34,6 +35,7 @@ class Child:
     listener: socket.socket
     run: Callable[[], None]  # raises ConfigurationError if a restart cannot help
     memory: RestartMemory  # emptied when all children restart
+    is_background: bool = False  # see `forkline.node.throttle`
     pid: int | None = None
     start_time: float = 0.0  # monotonic; in the future while a restart is pending
     restart_delay_seconds: float = MIN_RESTART_DELAY_SECONDS
@@ -45,23 +47,32 @@ class ChildGroup:
     def __init__(self, children: Sequence[Child], on_change: Callable[[], None]) -> None:
         self._children = children
         self._on_change = on_change
+        self._throttle = Throttle()
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # an inherited SIG_IGN discards statuses
         signal.pthread_sigmask(
-            signal.SIG_BLOCK, {*TERMINATION_SIGNALS, STOP_SIGNAL, signal.SIGCHLD}
+            signal.SIG_BLOCK, {*TERMINATION_SIGNALS, STOP_SIGNAL, STARVATION_SIGNAL, signal.SIGCHLD}
         )
 
     def run_until_terminated(self) -> None:
         """Keep every child running until SIGTERM or SIGINT arrives."""
+        has_changed = False
         while True:
             for child in self._children:
                 if child.pid is None and child.start_time <= time.monotonic():
                     self._start_child(child)
-            self._on_change()
-            start_times = [child.start_time for child in self._children if child.pid is None]
-            deadline = min(start_times, default=time.monotonic() + 3600)
-            if _wait_for_signal({*TERMINATION_SIGNALS, signal.SIGCHLD}, deadline):
+                    has_changed = True
+            if has_changed:
+                self._on_change()
+            deadlines = [child.start_time for child in self._children if child.pid is None]
+            deadlines += [self._throttle.end_time, time.monotonic() + 3600]
+            signals = {*TERMINATION_SIGNALS, signal.SIGCHLD, STARVATION_SIGNAL}
+            received = _wait_for_signal(signals, min(deadlines))
+            if received in TERMINATION_SIGNALS:
                 return
-            for child, exit_code in self._reap_children():
+            pids = [child.pid for child in self._children if child.pid and child.is_background]
+            self._throttle.update_policy(pids, received == STARVATION_SIGNAL)
+            has_changed = bool(exits := self._reap_children())
+            for child, exit_code in exits:
                 if exit_code in (RESTART_ALL_EXIT_CODE, SUPERSEDED_EXIT_CODE):
                     self._kill_children()
                 _schedule_restart(child, exit_code)
@@ -142,10 +153,10 @@ def _kill_child(child: Child) -> None:
     child.pid = None
 
 
-def _wait_for_signal(signals: set[signal.Signals], deadline: float) -> bool:
-    """Wait until `deadline` for one of `signals`; return whether it asks for termination."""
+def _wait_for_signal(signals: set[signal.Signals], deadline: float) -> int | None:
+    """Return the first of `signals` that arrives, or None at `deadline`."""
     received = signal.sigtimedwait(signals, max(0.0, deadline - time.monotonic()))
-    return received is not None and received.si_signo in TERMINATION_SIGNALS
+    return received.si_signo if received else None
 
 
 def _schedule_restart(child: Child, exit_code: int) -> None:

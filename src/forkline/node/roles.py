@@ -19,6 +19,7 @@ from forkline.metadata.model import NodeRestartError
 from forkline.node.children import STOP_SIGNAL, Child
 from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
+from forkline.node.throttle import STARVATION_SIGNAL
 from forkline.reduce.memory.node_usage import create_usage_memory
 from forkline.reduce.reducer_process import run_archiver, run_reducer
 from forkline.replication.witness.witness_store import WitnessFormatError
@@ -59,11 +60,12 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
     }
     http_listeners = open_shared_listeners(settings.host, settings.port, settings.ingress_count)
     metrics_fd = create_counter_file()
+    on_starvation = partial(os.kill, os.getpid(), STARVATION_SIGNAL)
 
     def create_child(role: str, listener: socket.socket, main: Main) -> Child:
         memory = RestartMemory()
         run = partial(_run_role, settings, role, addresses, listener, memory, main)
-        return Child(role, listener, run, memory)
+        return Child(role, listener, run, memory, is_background=role in background_mains)
 
     replica_main = partial(
         run_replica, addresses=addresses, host=LinuxHost(settings.data_directory)
@@ -75,7 +77,7 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
             create_child(
                 f"{INGRESS_ROLE_PREFIX}{slot}",
                 listener,
-                partial(run_ingress, metrics_fd=metrics_fd, slot=slot),
+                partial(run_ingress, metrics_fd=metrics_fd, slot=slot, on_starvation=on_starvation),
             )
             for slot, listener in enumerate(http_listeners)
         ],

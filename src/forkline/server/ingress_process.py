@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+from collections.abc import Callable
 from functools import partial
 
 from forkline.concurrency import BackgroundTasks
@@ -23,7 +24,12 @@ from forkline.tls import create_server_context
 
 
 async def run_ingress(
-    context: NodeContext, listener: socket.socket, metrics_fd: int, slot: int, stop: asyncio.Event
+    context: NodeContext,
+    listener: socket.socket,
+    metrics_fd: int,
+    slot: int,
+    on_starvation: Callable[[], None],
+    stop: asyncio.Event,
 ) -> None:
     """Serve the HTTP API until `stop` is set, then finish the requests in progress.
 
@@ -32,6 +38,7 @@ async def run_ingress(
         listener: A bound socket on the HTTP port.
         metrics_fd: The node's counter file, from `create_counter_file`.
         slot: This process's index among the node's ingress processes.
+        on_starvation: Called while requests queue and other processes take this one's CPU.
         stop: Set to shut down.
     """
     settings = context.settings
@@ -50,7 +57,7 @@ async def run_ingress(
     tls = None
     if settings.tls is not None:
         tls = KeyExchangeSelector(partial(_create_tls_context, settings.tls)).select_context
-    server = HttpServer(application, derive_limits(settings), metrics, listener, tls)
+    server = HttpServer(application, derive_limits(settings), metrics, listener, tls, on_starvation)
     tasks = BackgroundTasks()
     if slot == 0:
         tasks.start(notify_when_ready(cluster))

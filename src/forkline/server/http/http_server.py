@@ -2,11 +2,13 @@
 
 import asyncio
 import socket
+from collections.abc import Callable
 from email.utils import formatdate
 
 from forkline.server.http.http_context import HttpApplication, HttpMetrics, ServerContext
 from forkline.server.http.http_limits import ConnectionLimits
 from forkline.server.http.poller import SocketPoller
+from forkline.server.http.starvation import StarvationDetector
 from forkline.server.http.transports import ContextSelector
 
 _PRESSURE_FRACTION = 0.9
@@ -23,9 +25,10 @@ class HttpServer(ServerContext):
         metrics: HttpMetrics,
         listener: socket.socket,
         tls: ContextSelector | None,
+        on_starvation: Callable[[], None] = lambda: None,
     ) -> None:
         super().__init__(application, limits, metrics)
-        self._poller = SocketPoller(self, listener, tls)
+        self._poller = SocketPoller(self, listener, tls, StarvationDetector(on_starvation))
 
     async def serve_requests(self, stop: asyncio.Event, drain_timeout_seconds: float) -> None:
         """Serve until `stop` is set, then finish the requests in progress."""

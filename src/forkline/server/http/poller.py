@@ -29,6 +29,7 @@ from forkline.server.http.kernels.poll_state import (
     RECEIVING,
 )
 from forkline.server.http.server_connection import HttpConnection
+from forkline.server.http.starvation import StarvationDetector
 from forkline.server.http.transports import (
     ContextSelector,
     PlainTransport,
@@ -56,7 +57,11 @@ class SocketPoller:
     """
 
     def __init__(
-        self, server: ServerContext, listener: socket.socket, tls: ContextSelector | None
+        self,
+        server: ServerContext,
+        listener: socket.socket,
+        tls: ContextSelector | None,
+        starvation: StarvationDetector,
     ) -> None:
         self.states, self.state = server.poll_states, server.poll_state
         # Queued handshakes must not use up the limit, past which a handshake only earns a 429.
@@ -66,6 +71,7 @@ class SocketPoller:
         self.read_buffer = memoryview(bytearray(READ_BYTES))
         self._callbacks = KernelCallbacks(self.state, self.transport)
         self._server = server
+        self._starvation = starvation
         self._loop = server.loop
         self._listener = listener
         self._epoll = select.epoll()
@@ -214,6 +220,7 @@ class SocketPoller:
         has_backlog, is_paced = True, False
         try:
             has_backlog, is_paced = self._poll_sockets()
+            self._starvation.record_poll(has_backlog)
         finally:
             if has_backlog or self._ready_channels or self.state["queue_length"]:
                 self._defer_poll(_ITERATIONS_BETWEEN_POLLS if has_backlog else 1)

@@ -1,0 +1,59 @@
+"""Confines background processes to spare CPU time while they starve an ingress process.
+
+Niceness is not enough. Linux often leaves a whole core to a reducer, and makes the ingress and the
+replica share another. It treats a core that runs only SCHED_IDLE threads as free. As a permanent
+policy that would stop all seals on a busy machine. journal/failure-at-peak.md has the measurements.
+"""
+
+import logging
+import math
+import os
+import signal
+import time
+from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+STARVATION_SIGNAL = signal.SIGUSR2  # from an ingress process to the supervisor
+# Shorter than the silence after which a reducer's callers turn to another one.
+THROTTLE_SECONDS = 0.2
+MIN_UNTHROTTLED_SECONDS = 0.05  # so that background work ends under any load
+
+logger = logging.getLogger(__name__)
+
+
+class Throttle:
+    """The supervisor's switch between the two scheduling policies. Times are monotonic."""
+
+    def __init__(self) -> None:
+        self.end_time = math.inf  # infinite unless the processes are throttled
+        self._next_start_time = -math.inf
+        with ThreadPoolExecutor(1) as executor:  # The thread may be left with SCHED_IDLE.
+            if executor.submit(_enter_and_leave_idle_policy).exception():
+                logger.info("reducers can delay submissions: the node may not raise priorities")
+                self._next_start_time = math.inf
+
+    def update_policy(self, pids: Collection[int], is_starved: bool) -> None:
+        """Throttle the processes `pids` if `is_starved`, or end that at `end_time`."""
+        now = time.monotonic()
+        if now >= self.end_time:
+            self.end_time = math.inf
+            for _ in range(2):  # A thread that starts during the first pass inherits SCHED_IDLE.
+                _set_policy(pids, os.SCHED_OTHER)
+            self._next_start_time = now + MIN_UNTHROTTLED_SECONDS
+        elif is_starved and now >= self._next_start_time:
+            self.end_time, self._next_start_time = now + THROTTLE_SECONDS, math.inf
+            _set_policy(pids, os.SCHED_IDLE)
+
+
+def _enter_and_leave_idle_policy() -> None:
+    """Raises `PermissionError` without CAP_SYS_NICE or a sufficient RLIMIT_NICE."""
+    for policy in os.SCHED_IDLE, os.SCHED_OTHER:
+        os.sched_setscheduler(0, policy, os.sched_param(0))
+
+
+def _set_policy(pids: Collection[int], policy: int) -> None:
+    for pid in pids:
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with suppress(ProcessLookupError):
+                os.sched_setscheduler(int(thread_id), policy, os.sched_param(0))
