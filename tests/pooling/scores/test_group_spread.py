@@ -4,7 +4,11 @@ import numpy as np
 import pytest
 from scipy import optimize
 
-from forkline.pooling.scores.group_spread import GroupSpread, design_for_effects, design_for_noise
+from forkline.pooling.scores.group_spread import (
+    design_for_effects,
+    design_for_noise,
+    minimize_variance,
+)
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -22,7 +26,9 @@ def test_min_variance_is_that_of_the_best_reduction(seed, sign):
         tol=1e-12,
     ).fun
 
-    variance = GroupSpread(weights, deviations, coefficients).compute_min_variance(sign, reduction)
+    variance = minimize_variance(
+        np.array([weights, deviations, coefficients]), 0, 6, sign, reduction
+    )
     assert variance == pytest.approx(expected, abs=1e-8)
 
 
@@ -32,7 +38,7 @@ def test_variance_is_unbiased_under_its_working_model(design):
     variances = 1 / weights if design is design_for_noise else np.ones(8)
     centering = np.eye(8) - weights
 
-    coefficients, degrees_of_freedom = design(weights, np.ones(8))
+    degrees_of_freedom = design(weights, np.ones(8), coefficients := np.empty(8))
 
     form = np.diag(coefficients) @ centering @ np.diag(variances) @ centering.T
     assert np.trace(form) == pytest.approx(np.square(weights) @ variances)

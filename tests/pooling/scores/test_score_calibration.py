@@ -12,7 +12,7 @@ from calibration.repeated_looks import LOOK_DESIGNS, measure_looks
 from calibration.score_scenarios import SCORE_SCENARIOS
 from calibration.scores import is_within_bounds, measure_design
 from forkline import explain, plan
-from forkline.pooling.scores.margins import Bound
+from forkline.pooling.scores import margins, score_fit
 from tests.pooling.test_skewed_effects import draw_passes
 
 TRIAL_COUNT = 150
@@ -68,7 +68,8 @@ def test_plan_does_not_depend_on_the_allowance_for_skewness(monkeypatch):
         return plan(explain(records, cluster_by="repo"), 0.02).sizes[0].test_count
 
     test_counts = np.array(list(map(plan_test_count, range(20))))
-    monkeypatch.setattr(Bound, "_compute_skew_allowance", lambda *_: 0.0)
+    monkeypatch.setattr(score_fit, "compute_margins", score_fit.compute_margins.py_func)
+    monkeypatch.setattr(margins, "_compute_skew_allowance", lambda *_: 0.0)
     assert np.median(test_counts / list(map(plan_test_count, range(20)))) < 1.25
 
 

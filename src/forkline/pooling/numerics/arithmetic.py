@@ -5,7 +5,6 @@ Distribution functions depend on the platform's math library in their last bits,
 evaluated on scalars and rounded to fewer bits.
 """
 
-import functools
 import math
 
 import numpy as np
@@ -13,7 +12,9 @@ from numpy.typing import NDArray
 from scipy import special
 
 from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.kernel_helpers import compile_helper
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.numerics import special_functions
 from forkline.pooling.queries import Floats, Integers
 
 SCORE_STEP = 1 / 60  # discrete scores are multiples of this
@@ -54,6 +55,12 @@ def compute_mean(weights: Floats, values: Floats) -> float:
     """Return the weighted mean, centered on the heaviest value so that equal values stay exact."""
     center = float(values[np.argmax(weights)])
     return center + sum_ordered(weights * (values - center)) / sum_ordered(weights)
+
+
+def compute_median(values: Floats) -> float:
+    """Return `np.median(values)`, without its overhead of 30 us."""
+    ordered = np.sort(values)
+    return float(ordered[len(values) // 2] + ordered[(len(values) - 1) // 2]) / 2
 
 
 def are_discrete(estimates: Floats, sample_counts: Array) -> NDArray[np.bool_]:
@@ -123,33 +130,35 @@ def compute_fixed_point_scale(bound: float) -> float:
     return math.ldexp(1.0, 61 - math.frexp(bound)[1])
 
 
+@compile_helper
 def round_quantile(value: float) -> float:
     """Round `value` up to `_QUANTILE_BITS` significant bits."""
     mantissa, exponent = math.frexp(value)
-    return math.ldexp(math.ceil(math.ldexp(mantissa, _QUANTILE_BITS)), exponent - _QUANTILE_BITS)
+    return math.ldexp(float(math.ceil(mantissa * 2**_QUANTILE_BITS)), exponent - _QUANTILE_BITS)
 
 
-@functools.lru_cache(maxsize=1024)
+@compile_helper
 def compute_critical_value(confidence: float, degrees_of_freedom: float = math.inf) -> float:
     """Return the two-sided critical value of Student's t, or of the normal distribution."""
     tail = (1 - confidence) / 2
     if degrees_of_freedom > _MAX_DEGREES_OF_FREEDOM:
-        return round_quantile(abs(float(special.ndtri(tail))))
-    return round_quantile(abs(float(special.stdtrit(degrees_of_freedom, tail))))
+        return round_quantile(abs(special_functions.ndtri(tail)))
+    return round_quantile(abs(special_functions.stdtrit(degrees_of_freedom, tail)))
 
 
-@functools.lru_cache(maxsize=64)
+@compile_helper
 def compute_normal_quantile(probability: float) -> float:
     """Return the probit of `probability`. It is finite at 0 and 1."""
-    return round_quantile(float(special.ndtri(min(max(probability, 2**-53), 1 - 2**-53))))
+    return round_quantile(special_functions.ndtri(min(max(probability, 2.0**-53), 1 - 2.0**-53)))
 
 
+@compile_helper
 def compute_normal_probability(quantile: float) -> float:
     """Return the normal distribution function at `quantile`."""
-    return round_quantile(float(special.ndtr(quantile)))
+    return round_quantile(special_functions.ndtr(quantile))
 
 
-@functools.lru_cache(maxsize=64)
+@compile_helper
 def compute_unseen_share(confidence: float, count: float) -> float:
     """Return the upper bound on the probability of an event that none of `count` draws showed."""
     return round_quantile(-math.expm1(math.log((1 - confidence) / 2) / count))

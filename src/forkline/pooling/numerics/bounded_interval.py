@@ -3,10 +3,12 @@
 import math
 
 import numpy as np
-from scipy import special
 
+from forkline.compiled.kernel_helpers import compile_helper
+from forkline.pooling.numerics import special_functions
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
+    compute_median,
     compute_normal_probability,
     compute_normal_quantile,
     compute_unseen_share,
@@ -44,6 +46,7 @@ def compute_bounded_interval(
     return min(lower, mean), max(upper, mean)
 
 
+@compile_helper
 def compute_effect_offset(rate: float, group_count: float, confidence: float) -> float:
     """Return how far the mean can be below `rate` if `group_count` groups all reach that rate."""
     share = compute_unseen_share(confidence, group_count)
@@ -58,9 +61,9 @@ def has_outlying_rate(rates: Floats, counts: Floats) -> bool:
     A branch must exceed their limit by three standard errors of as many pass/fail tests, and by
     three tests.
     """
-    median_count = float(np.median(counts))
+    median_count = compute_median(counts)
     center = compute_normal_quantile(
-        (float(np.median(rates)) * median_count + 1) / (median_count + 2)
+        (compute_median(rates) * median_count + 1) / (median_count + 2)
     )
     # The median of n normal effects has pi / (2 n) of the variance of one.
     distance = MAX_EFFECT_STDDEV * math.sqrt(1 + math.pi / (2 * len(rates)))
@@ -73,6 +76,7 @@ def has_outlying_rate(rates: Floats, counts: Floats) -> bool:
     return False
 
 
+@compile_helper
 def compute_lower_bound(mean: float, variance: float, count: float, tail: float) -> float:
     """Return the lower bound of `compute_bounded_interval` that misses with the rate `tail`."""
     # Of one score. The second term is the largest variance that scores with this mean can have.
@@ -85,6 +89,6 @@ def compute_lower_bound(mean: float, variance: float, count: float, tail: float)
         return 0.0
     beta_complement = (count * (1 - mean) + 1) / (count + 1)
     size = beta_mean * beta_complement / beta_variance - 1
-    quantile = float(special.betaincinv(beta_mean * size, beta_complement * size, tail))
+    quantile = special_functions.betaincinv(beta_mean * size, beta_complement * size, tail)
     # The distance is rounded, not the bound, so that a narrow interval keeps its significant bits.
     return max(0.0, mean - round_quantile(mean - quantile)) if quantile > 0 else 0.0

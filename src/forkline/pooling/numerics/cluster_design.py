@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.kernel_helpers import compile_helper
 from forkline.pooling.numerics.arithmetic import sum_ordered
 from forkline.pooling.queries import Floats
 
@@ -20,27 +22,37 @@ def compute_cluster_design(weights: Floats, counts: Floats | None = None) -> tup
         counts: The number of clusters with each weight, by default 1. `counts * weights` sums to 1.
     """
     counts = np.ones(len(weights)) if counts is None else counts
-    cluster_count = sum_ordered(counts)
-    if cluster_count <= 1:
+    if not (degrees_of_freedom := _count_degrees_of_freedom(np.array(weights), counts * 1.0)):
         return np.ones(len(weights)), 0.0
-    squares = np.square(weights)
-    square_sum = sum_ordered(counts * squares)
-    divisors = 1 - 2 * weights + square_sum
-    heaviest = int(np.argmax(weights))
-    if weights[heaviest] >= DOMINANT_WEIGHT:
-        if counts[heaviest] == 1:
-            complement = sum_ordered(np.delete(counts * weights, heaviest))
-            other_squares = sum_ordered(np.delete(counts * squares, heaviest))
-            divisors[heaviest] = complement * complement + other_squares
-        return divisors, 1.0
+    squares, heaviest = counts * np.square(weights), int(np.argmax(weights))
+    divisors = 1 - 2 * weights + sum_ordered(squares)
+    if weights[heaviest] >= DOMINANT_WEIGHT and counts[heaviest] == 1:
+        complement = sum_ordered(np.delete(counts * weights, heaviest))
+        divisors[heaviest] = complement * complement + sum_ordered(np.delete(squares, heaviest))
+    return divisors, degrees_of_freedom
+
+
+@compile_helper
+def count_degrees_of_freedom(weights: Floats, counts: Floats) -> float:
+    """Return the second value of `compute_cluster_design`."""
+    cluster_count = square_sum = max_weight = 0.0
+    for i in range(len(weights)):
+        cluster_count, max_weight = cluster_count + counts[i], max(max_weight, weights[i])
+        square_sum += counts[i] * (weights[i] * weights[i])
+    if cluster_count <= 1 or max_weight >= DOMINANT_WEIGHT:
+        return 1.0 if cluster_count > 1 else 0.0
     # The sum over pairs of h_g h_k (delta_gk - W_g - W_k + sum W^2)^2, expanded to linear time.
-    leverages, offsets = squares / divisors, square_sum / 2 - weights
-    totals = counts * leverages
-    first_moment = sum_ordered(totals * offsets)
-    trace = (
-        2 * sum_ordered(totals) * sum_ordered(totals * np.square(offsets))
-        + 2 * first_moment * first_moment
-        + sum_ordered(totals * leverages * (1 + 4 * offsets))
-    )
-    degrees_of_freedom = square_sum * square_sum / trace if trace > 0 else 1.0
-    return divisors, max(1.0, min(cluster_count - 1, degrees_of_freedom))
+    total = first_moment = second_moment = diagonal = 0.0
+    for i in range(len(weights)):
+        leverage = weights[i] * weights[i] / (1 - 2 * weights[i] + square_sum)
+        part, offset = counts[i] * leverage, square_sum / 2 - weights[i]
+        total, first_moment = total + part, first_moment + part * offset
+        second_moment += part * (offset * offset)
+        diagonal += part * leverage * (1 + 4 * offset)
+    trace = 2 * total * second_moment + 2 * first_moment * first_moment + diagonal
+    return max(1.0, min(cluster_count - 1, square_sum * square_sum / trace if trace > 0 else 1.0))
+
+
+@compile_kernel
+def _count_degrees_of_freedom(weights: Floats, counts: Floats) -> float:
+    return count_degrees_of_freedom(weights, counts)

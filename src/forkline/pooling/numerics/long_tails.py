@@ -1,5 +1,8 @@
 """The upper margin of costs, whose sample may have missed a long tail."""
 
+import math
+
+from forkline.compiled.kernel_helpers import compile_helper
 from forkline.pooling.numerics.arithmetic import compute_critical_value
 
 # These are fitted, so that the upper bound of ten or more log-normal costs with a shape of up to 2
@@ -9,11 +12,13 @@ _MIN_TAIL_VARIATION, _MAX_SMALL_COST_COUNT, _SMALL_COST_COUNT_RAMP = 0.2, 50, 20
 AMPLE_COST_COUNT = 100  # below it, the limits of the extension grow in inverse proportion
 
 
+@compile_helper
 def estimate_skewness_deficit(count: float) -> float:
     """Return about how much `count` costs can understate their skewness. It is 0 from 50 on."""
     return max(0.0, (_MAX_SMALL_COST_COUNT - count) / _SMALL_COST_COUNT_RAMP)
 
 
+@compile_helper
 def compute_long_tail_extension(
     margin: float, mean: float, variation: float, count: float, confidence: float, weight: float
 ) -> float:
@@ -23,7 +28,8 @@ def compute_long_tail_extension(
     coefficient of `variation`. It starts at a `variation` of 0.5, and earlier for a small `count`,
     which understates it.
     """
-    if not (value := compute_critical_value(confidence)):
+    value = compute_critical_value(confidence, math.inf)
+    if not value:
         return 0.0
     share = min(estimate_skewness_deficit(count), variation / _MIN_TAIL_VARIATION - 1)
     weight *= _COST_TAIL_FACTOR * min(1.0, max(0.0, share, 2 * variation - 1))

@@ -19,7 +19,7 @@ from forkline.pooling.numerics.bounded_interval import has_outlying_rate
 from forkline.pooling.queries import Floats, Integers
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factors import Factor
-from forkline.pooling.scores.group_spread import design_for_effects
+from forkline.pooling.scores.group_spread import GROUP_ROW_COUNT, measure_spread
 from forkline.pooling.scores.sample_sums import SampleSums, has_branch_term
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.structure.branch_sizes import is_size_informative
@@ -70,8 +70,11 @@ def estimate_branch_effects(sums: SampleSums) -> BranchEffects:
     squares = squares[active] * (sums.centerings[0].scale / total_weight)
     noises = np.square(leverages) * squares * remaining_shares
     noise_variances[active] = noises / (1 - shares)
-    weights = normalize_weights(shares)
-    coefficients, degrees_of_freedom = design_for_effects(weights, np.ones(len(weights)))
+    groups = np.empty((GROUP_ROW_COUNT, len(active)))
+    degrees_of_freedom = measure_spread(np.array([shares] * 3), np.empty(0), 1, False, groups, 0)[2]
+    if not degrees_of_freedom:
+        return effects
+    weights, _, coefficients = groups[:3]
     coefficients /= sum_ordered(np.square(weights))
     residuals = deviations[active] - sum_ordered(weights * deviations[active])
     return replace(

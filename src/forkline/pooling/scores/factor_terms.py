@@ -1,37 +1,32 @@
 """Turns the sums of a sample into the terms of `margins.py`."""
 
 import math
-from dataclasses import dataclass, replace
-from functools import cached_property
+import operator
+from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 
 from forkline.pooling.numerics.arithmetic import (
-    normalize_weights,
     sum_by_group,
     sum_ordered,
 )
 from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.scores import group_spread
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factors import Factor, FactorParts
 from forkline.pooling.scores.group_spread import (
-    GroupSpread,
     compute_relevance,
-    design_for_effects,
-    design_for_noise,
-    design_size_trend,
 )
 from forkline.pooling.scores.margins import FactorTerm, TermKind, TestTerm
 from forkline.pooling.scores.sample_sums import FactorKey, SampleSums, has_branch_term
-from forkline.pooling.scores.sibling_weights import compute_sibling_multipliers
 
 # If the strata's means absorb more of a factor's degrees of freedom, the rest cannot measure its
 # effects, and the differences between the strata count as such.
 _MAX_ABSORBED_SHARE, _MIN_STRATIFIED_DEGREES_OF_FREEDOM = 0.6, 3.9
 
 
-@dataclass(frozen=True)
-class Weighting:
+class Weighting(NamedTuple):
     """The terms of one estimate that the interval covers."""
 
     terms: list[FactorTerm]
@@ -44,19 +39,27 @@ class TermBuilder:
 
     def __init__(self, sums: SampleSums) -> None:
         self._sums, self._scale = sums, sums.centerings[0].scale
-        self.total_weight = float(sums.tests.sums[queries.TEST_WEIGHT]) / self._scale
+        self._test_sums: list[int] = sums.tests.sums.tolist()
+        self.total_weight: float = self._test_sums[queries.TEST_WEIGHT] / self._scale
+        self._weight_powers = [*accumulate([self.total_weight] * 4, operator.mul, initial=1.0)]
+        self._column_count = capacity = len(sums.tests.histogram.keys)
+        capacity += sum(answer.shape[1] for answer in sums.tags.values())
+        # The lineages add a second term for the branches.
+        capacity += sum(
+            len(self._get_factor(key).labels) * (1 if key[1] else 2) for key in sums.groups
+        )
+        self.groups = np.empty((group_spread.GROUP_ROW_COUNT, capacity))
+        self.test_term, self.factor_terms = self._build_test_term(), self._build_factor_terms()
 
     def get_test_sum(self, index: int, power: int) -> float:
         """Return an element of `TestMoments.sums` that has the weights to this `power`."""
-        total = float(self._sums.tests.sums[index]) / self._scale
-        return total / math.prod([self.total_weight] * power)
+        return self._test_sums[index] / self._scale / self._weight_powers[power]
 
     def convert_sums(self, sums: Integers) -> Floats:
         """Return fixed-point `sums` that are linear in the weights."""
         return sums / (self._scale * self.total_weight)
 
-    @cached_property
-    def test_term(self) -> TestTerm:
+    def _build_test_term(self) -> TestTerm:
         sums, square_sum = self._sums, self.get_test_sum(queries.WEIGHT_SQUARES, 2)
         degrees_of_freedom, leverage = sums.totals[0].test_count - 1.0, square_sum
         if strata := sums.strata:
@@ -67,23 +70,24 @@ class TermBuilder:
             count = square_sum * square_sum / self.get_test_sum(queries.WEIGHT_FOURTH_POWERS, 4)
             degrees_of_freedom = min(degrees_of_freedom, count * (1 - leverage))
         return TestTerm(
-            count=self.total_weight / sums.tests.max_weight,
+            test_count=self.total_weight / sums.tests.max_weight,
             effective_count=1 / square_sum,
             degrees_of_freedom=max(1.0, degrees_of_freedom),
             variance=self.get_test_sum(queries.SQUARES, 2) / max(1e-9, 1 - leverage),
             third_moment=self.get_test_sum(queries.CUBES, 3),
             fourth_power_sum=self.get_test_sum(queries.FOURTH_POWERS, 4),
-            histogram=self._build_histogram(),
+            histogram_size=self._build_histogram(),
         )
 
-    @cached_property
-    def factor_terms(self) -> dict[FactorKey, FactorTerm]:
-        """The terms of the factors that have several groups, the coarsest first."""
+    def _build_factor_terms(self) -> dict[FactorKey, FactorTerm]:
+        """Return the terms of the factors that have several groups, the coarsest first."""
         terms: dict[FactorKey, FactorTerm | None] = {
             name: self._build_cluster_term(name) for name in self._sums.tags
         }
         terms |= {key: self._build_record_term(key) for key in self._sums.groups}
         ordered = [(key, term) for key, term in terms.items() if term and term.relevance]
+        if len(ordered) < 2:
+            return dict(ordered)
         ordered.sort(key=lambda item: self._rank_term(*item))
         result = dict[FactorKey, FactorTerm]()
         for key, term in ordered:
@@ -92,7 +96,7 @@ class TermBuilder:
                 nested_share = self._sum_joint_squares(key, coarse_key) / term.square_sum
                 share = (min(1.0, nested_share) - coarse.square_sum) / (1 - coarse.square_sum)
                 covered_share = max(covered_share, share * coarse.relevance * coarse.relevance)
-            result[key] = replace(term, uncovered_share=1 - covered_share)
+            result[key] = term._replace(uncovered_share=1 - covered_share)
         return result
 
     def list_weightings(self) -> list[Weighting]:
@@ -109,7 +113,7 @@ class TermBuilder:
         if len(self._sums.runs) == 1:
             return (group_count,)
         rest = () if isinstance(key, str) else (key[1], self._sums.centerings[key[0]].own_mean)
-        return group_count, -float(np.float32(term.spread.variance)), *rest
+        return group_count, -float(np.float32(term.variance)), *rest
 
     def _get_factor(self, key: tuple[int, int]) -> Factor:
         return self._sums.runs[key[0]].factors[key[1]]
@@ -117,38 +121,30 @@ class TermBuilder:
     def _get_parts(self, key: tuple[int, int]) -> FactorParts:
         return self._get_factor((key[0], 0)).split_groups(self._get_factor(key))
 
-    def _build_histogram(self) -> GroupSpread | None:
+    def _build_histogram(self) -> int:
         histogram, bounds = self._sums.tests.histogram, self._sums.runs[0].scale.bounds
         if not (bounds and len(histogram.keys)):
-            return None
+            return 0
         weights = self.convert_sums(histogram.sums[:, 0])
         points = queries.list_histogram_points(histogram.keys)
         points -= sum_ordered(weights * points)
         points *= (bounds[1] - bounds[0]) / self._sums.centerings[0].unit
-        return GroupSpread(weights, points, weights / self.total_weight)
+        self.groups[:3, : len(points)] = weights, points, weights / self.total_weight
+        return len(points)
 
     def _build_cluster_term(self, name: str) -> FactorTerm | None:
         """Each test without the tag is a cluster of its own. One column stands for all of them."""
-        sums, totals = self.convert_sums(self._sums.tags[name]), self._sums.totals[0]
-        sizes = totals.cluster_sizes[self._sums.sample.cluster_tags.index(name)]
-        counts = np.ones(len(sizes.keys) + 1)
-        counts[-1] = max(1, totals.test_count - int(sizes.sums.sum()))
-        tests, answer = self._sums.tests, self._sums.tags[name]
-        weight_squares, squares = tests.sums[[queries.WEIGHT_SQUARES, queries.SQUARES]].tolist()
-        # That column lacks the spread among its tests, so the noise must lack it too.
-        untagged_sum, untagged_squares = answer[queries.RESIDUAL_SUM, -2:].tolist()
-        squares -= untagged_squares - untagged_sum * untagged_sum // int(counts[-1] * self._scale)
-        moments = queries.GroupMoments(answer, weight_squares, squares, tests.max_weight)
-        if not (term := self._build_term("clusters", name, sums[:, :-1], moments, counts)):
-            return None
-        spread, counts = term.spread, counts[sums[queries.WEIGHT, :-1] > 0]
-        trend = design_size_trend(spread.weights / counts, counts)
-        return replace(
-            term,
-            relevance=compute_relevance(float((spread.weights / counts).max()), term.group_count),
-            size_trend=sum_ordered(trend * spread.deviations),
-            size_trend_slope=float((-trend / spread.weights).max()),
-            size_trend_noise_ratio=sum_ordered(np.square(trend) / spread.weights),
+        answer, totals = self._sums.tags[name], self._sums.totals[0]
+        squares, count = self._test_sums[queries.SQUARES], 1
+        if answer[queries.WEIGHT, -2]:
+            sizes = totals.cluster_sizes[self._sums.sample.cluster_tags.index(name)]
+            count = totals.test_count - int(sizes.sums.sum())
+            # That column lacks the spread among its tests, so the noise must lack it too.
+            untagged_sum, untagged_squares = answer[queries.RESIDUAL_SUM, -2:].tolist()
+            squares -= untagged_squares - untagged_sum * untagged_sum // int(count * self._scale)
+        noise = self._test_sums[queries.WEIGHT_SQUARES], squares, self._sums.tests.max_weight
+        return self._build_term(
+            TermKind.clusters, name, self.convert_sums(answer[:, :-1]), noise, count
         )
 
     def _build_record_term(
@@ -167,8 +163,8 @@ class TermBuilder:
         exposures = sums[queries.WEIGHT] * (factor.labels > 0 if key[1] else 1)
         if factor.kind == "fork" and np.count_nonzero(exposures) > 1:
             sums = sums * (exposures > 0)  # They must not dilute the spread of several forks.
-        term = self._build_term(factor.kind, key, sums, moments, np.ones(len(exposures)))
-        if not term:
+        noise = moments.cell_squares, moments.noise_squares, moments.max_cell_weight
+        if not (term := self._build_term(TermKind[factor.kind], key, sums, noise)):
             return None
         # A possible copy counts in each branch that has it, so their weights may exceed 1. The
         # effects of the other branches sum to minus a branch's own, so their copies cancel a part.
@@ -176,59 +172,60 @@ class TermBuilder:
         retained_share = 1 - min(0.5, max(0.0, total - 1) / (term.group_count - 1))
         ratio = math.sqrt(sum_ordered(np.square(exposures)) / term.square_sum) / retained_share
         if ratio > 1:
-            spread = replace(term.spread, deviations=term.spread.deviations * ratio)
-            return replace(term, spread=spread, relevance=factor.relevance)
-        return replace(term, relevance=factor.relevance * ratio, weight_ratio=1 / min(1.0, total))
+            self.groups[group_spread.DEVIATION, term.start : term.end] *= ratio
+            variance = self._compute_variance(term.start, term.end)
+            return term._replace(variance=variance, relevance=factor.relevance)
+        return term._replace(relevance=factor.relevance * ratio, weight_ratio=1 / min(1.0, total))
 
     def _build_term(
         self,
         kind: TermKind,
         key: FactorKey,
         sums: Floats,
-        moments: queries.GroupMoments,
-        counts: Floats,
+        noise: tuple[int, int, float],
+        count: int = 1,
     ) -> FactorTerm | None:
-        """`sums` has the first three rows of `moments` for each `counts` of the factor's groups."""
-        if len(active := np.flatnonzero(sums[queries.WEIGHT] > 0)) < 2:
-            return None
-        totals, counts = sums[queries.WEIGHT, active], counts[active]
-        weights, is_paired = normalize_weights(totals), len(self._sums.runs) > 1
-        if (square_sum := sum_ordered(np.square(weights) / counts)) >= 1 - 1e-12:
-            return None
-        means, own_means = sums[queries.RESIDUAL_SUM : queries.TAG_SUM_COUNT, active] / totals
+        """`sums` and `noise` are as in `GroupMoments`. The last column is `count` groups."""
+        (offsets, retained_share), start = self._project_on_strata(key, sums[0]), self._column_count
+        side, is_paired = 0 if isinstance(key, str) else key[0], len(self._sums.runs) > 1
+        if side:
+            sums = sums * [[1], [-1], [1]]
         # Pairing cancels most of a cluster's effect, so the noise of its tests dominates.
-        design = design_for_noise if is_paired and kind == "clusters" else design_for_effects
-        coefficients, degrees_of_freedom = design(weights / counts, counts)
-
-        def build_spread(values: Floats) -> GroupSpread:
-            return GroupSpread(weights, values - sum_ordered(weights * values), coefficients)
-
-        offsets, retained_share = self._project_on_strata(key, sums[queries.WEIGHT])
-        side, offsets = 0 if isinstance(key, str) else key[0], offsets[active]
-        run_variances = {side: build_spread(own_means).variance if is_paired else math.inf}
-        if is_paired and kind == "clusters":
-            run_variances[1] = build_spread(own_means - means - offsets).variance
-        min_share = _MIN_STRATIFIED_DEGREES_OF_FREEDOM / degrees_of_freedom
-        if retained_share >= max(1 - _MAX_ABSORBED_SHARE, min(0.9, min_share)):
-            coefficients = coefficients / retained_share
-            degrees_of_freedom = max(1.0, degrees_of_freedom * retained_share)
-        else:
-            means = means - offsets if side else means + offsets
-        divisor = self._scale * self.total_weight * self.total_weight
-        noise = moments.noise_squares / divisor - square_sum * self.get_test_sum(queries.SQUARES, 2)
-        noise_share = (1 - square_sum) * max(0.5, 1 - 1 / self._sums.totals[0].test_count)
-        slope = 2 * (moments.max_cell_weight + square_sum) / self.total_weight
-        return FactorTerm(
-            kind=kind,
-            spread=build_spread(-means if side else means),
-            group_count=int(counts.sum()),
-            degrees_of_freedom=degrees_of_freedom,
-            square_sum=square_sum,
-            cell_square_sum=max(1, moments.cell_squares) / divisor,
-            noise_variance=max(0.0, noise) / noise_share,
-            noise_slope=slope / noise_share,
-            run_variances=run_variances,
+        is_noise = is_paired and kind == TermKind.clusters
+        end, group_count, freedom, square_sum, max_weight, variance, own, other = (
+            group_spread.measure_spread(sums, offsets, count, is_noise, self.groups, start)
         )
+        if end == start:
+            return None
+        self._column_count = end
+        if len(offsets):
+            weights, deviations, coefficients = self.groups[:3, start:end]
+            min_share = _MIN_STRATIFIED_DEGREES_OF_FREEDOM / freedom
+            if retained_share >= max(1 - _MAX_ABSORBED_SHARE, min(0.9, min_share)):
+                coefficients /= retained_share
+                freedom = max(1.0, freedom * retained_share)
+            else:
+                deviations += offsets[sums[queries.WEIGHT] > 0]
+                deviations -= sum_ordered(weights * deviations)
+            variance = self._compute_variance(start, end)
+        own, other = own if is_paired else math.inf, other if is_noise else -1.0
+        relevance, trend = 1.0, (0.0, 0.0, 0.0)
+        if kind == TermKind.clusters:
+            relevance = compute_relevance(max_weight, int(group_count))
+            trend = group_spread.measure_size_trend(self.groups, start, end, group_count)
+        divisor = self._scale * self.total_weight * self.total_weight
+        cell_squares, noise_squares, max_cell_weight = noise
+        excess = noise_squares / divisor - square_sum * self.get_test_sum(queries.SQUARES, 2)
+        noise_share = (1 - square_sum) * max(0.5, 1 - 1 / self._sums.totals[0].test_count)
+        slope = 2 * (max_cell_weight + square_sum) / self.total_weight
+        spread = kind, start, end, group_count, freedom, square_sum, variance
+        cells = max(1, cell_squares) / divisor, max(0.0, excess) / noise_share, slope / noise_share
+        run_variances = (other, own) if side else (own, other)
+        return FactorTerm._make((*spread, *cells, run_variances, 1.0, relevance, 1.0, *trend))
+
+    def _compute_variance(self, start: int, end: int) -> float:
+        _, deviations, coefficients = self.groups[:3, start:end]
+        return sum_ordered(coefficients * np.square(deviations))
 
     def _list_joint_weights(
         self, key: FactorKey, tag: str, value_count: int
@@ -247,12 +244,13 @@ class TermBuilder:
         """Return what the strata's means take from each group's, and the variance share they leave.
 
         The share is 1 if the groups cross the strata, and 0 if each group is a stratum.
+        Without strata, there are no offsets.
         """
         strata = self._sums.strata
         if not (strata and strata.tag):
-            return np.zeros(len(weights)), 1.0
+            return weights[:0], 1.0
         if not (joint := self._list_joint_weights(key, strata.tag.name, len(strata.weights))):
-            return np.zeros(len(weights)), 1.0
+            return weights[:0], 1.0
         groups, values, pair_weights = joint
         weights = np.maximum(sum_by_group(groups, pair_weights, len(weights)), 1e-100)
         offsets = (
@@ -284,20 +282,15 @@ class TermBuilder:
         if other[1]:  # A part's weight is split among its records by their test counts.
             parts, factor = self._get_parts(key).record_parts, self._get_factor(other)
             sizes = np.maximum(1.0, factor.records.test_counts)
-            keys = self._get_factor(key).record_groups * len(factor.labels) + factor.record_groups
             weights = sizes * (weights / sum_by_group(parts, sizes))[parts]
-            weights = sum_by_group(np.unique(keys, return_inverse=True)[1], weights)
+            weights = sum_by_group(self._get_factor(key).split_groups(factor).record_parts, weights)
         return sum_ordered(np.square(weights))
 
     def _equalize_siblings(self, side: int, index: int) -> list[Weighting]:
-        branches, lineages = self._get_factor((side, 0)), self._get_factor((side, index))
-        sums, parts = (
-            self.convert_sums(self._sums.groups[side, index].sums),
-            self._get_parts((side, index)),
-        )
-        multipliers = compute_sibling_multipliers(
-            branches.records.columns, branches.labels, lineages.labels[parts.groups], sums[0]
-        )
+        sums = self.convert_sums(self._sums.groups[side, index].sums)
+        parts = self._get_parts((side, index))
+        assert parts.siblings
+        multipliers = parts.siblings.compute_multipliers(sums[queries.WEIGHT])
         if multipliers is None:
             return []
         ratio = 1 / float(multipliers[sums[queries.WEIGHT] > 0].min())
@@ -306,7 +299,7 @@ class TermBuilder:
         terms = []
         for key, term in self.factor_terms.items():
             if key == (side, 0) and (equal_term := self._build_record_term((side, 0), sums)):
-                terms.append(replace(equal_term, uncovered_share=term.uncovered_share))
+                terms.append(equal_term._replace(uncovered_share=term.uncovered_share))
             else:
-                terms.append(replace(term, weight_ratio=term.weight_ratio * ratio))
+                terms.append(term._replace(weight_ratio=term.weight_ratio * ratio))
         return [Weighting(terms, shift, ratio)]

@@ -16,7 +16,7 @@ from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
 from forkline.pooling.scores.score_queries import Executions, Grouping, ScoreSelection
-from forkline.pooling.scores.sibling_weights import compute_sibling_multipliers
+from forkline.pooling.scores.sibling_weights import SiblingTree
 from forkline.pooling.structure.branches import find_branch_nodes
 from forkline.pooling.structure.key_groups import (
     find_first_rows,
@@ -171,7 +171,10 @@ class Factor:
             if len(keys) > len(self.labels):
                 grouping = self.records.build_grouping(record_parts)
             branches, groups = (x.astype(np.int32) for x in np.divmod(keys, len(factor.labels)))
-            parts = FactorParts(grouping, record_parts, branches, groups)
+            siblings = None
+            if factor.kind == "lineages":
+                siblings = SiblingTree(self.records.columns, self.labels, factor.labels[groups])
+            parts = FactorParts(grouping, record_parts, branches, groups, siblings)
             factor._parts[self.grouping.digest] = parts
         return factor._parts[self.grouping.digest]
 
@@ -184,6 +187,7 @@ class FactorParts:
     record_parts: Integers
     branches: Array  # of each part
     groups: Array
+    siblings: SiblingTree | None  # of the parts, if the other factor is that of the lineages
 
 
 def rate_minority(labels: Integers, test_counts: Array) -> float:
@@ -213,7 +217,7 @@ def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fa
     labels = np.maximum(parents[workers], branches.labels[branches.record_groups])
     sizes = sum_by_group(labels[rows], records.test_counts[rows].astype(np.float64))
     nodes = np.flatnonzero(sizes > 0)
-    if compute_sibling_multipliers(columns, branches.labels, nodes, sizes[nodes]) is None:
+    if SiblingTree(columns, branches.labels, nodes).compute_multipliers(sizes[nodes]) is None:
         return []
     return [records.build_factor("lineages", labels)]
 

@@ -15,6 +15,7 @@ from forkline.pooling.scores.branch_effects import (
     has_outlying_branch,
 )
 from forkline.pooling.scores.factor_terms import Weighting
+from forkline.pooling.scores.margins import TermKind, has_few_groups
 from forkline.pooling.scores.sample_sums import sum_record_shares
 from forkline.pooling.scores.score_fit import FitDetails, ScoreFit
 from forkline.pooling.scores.score_scale import are_equal
@@ -89,7 +90,7 @@ def compute_statistics(fit: ScoreFit) -> FitStatistics:
 def is_widened_by_workers(fit: ScoreFit) -> bool:
     """Return whether workers without a lineage make the interval over a quarter wider."""
     details = fit.details
-    terms = [term for term in details.weightings[0].terms if term.kind != "workers"]
+    terms = [term for term in details.weightings[0].terms if term.kind != TermKind.workers]
     if len(terms) == len(details.weightings[0].terms):
         return False
     max_width = _MAX_SILENT_WIDTH_RATIO * _compute_width(details, [Weighting(terms)])
@@ -135,7 +136,7 @@ def list_group_counts(fit: ScoreFit) -> list[float]:
 
 def compute_max_weight_ratio(fit: ScoreFit) -> float:
     """Return the weight of the heaviest test, over that of the average one."""
-    return max(1.0, fit.test_count / fit.details.terms.test_term.count)
+    return max(1.0, fit.test_count / fit.details.terms.test_term.test_count)
 
 
 def sum_record_weights(fit: ScoreFit) -> Rounds[Floats]:
@@ -150,22 +151,24 @@ def sum_record_weights(fit: ScoreFit) -> Rounds[Floats]:
     branch_parts = shares / np.maximum(1.0, np.bincount(groups, shares))[groups]
     weights = np.zeros(len(factor.records.columns.estimates))
     weights[factor.records.positions] = np.maximum(
-        shares / (queries.TEST_SHARE_SCALE * fit.details.terms.test_term.count),
+        shares / (queries.TEST_SHARE_SCALE * fit.details.terms.test_term.test_count),
         branch_parts * effects.weights[groups],
     )
     return weights
 
 
 def _compute_width(details: FitDetails, weightings: list[Weighting]) -> float:
-    confidence = details.bounds[0].confidence
-    point = Interval(lower=details.estimate, upper=details.estimate, confidence=confidence)
+    point = Interval(lower=details.estimate, upper=details.estimate, confidence=0.0)
     interval = details.widen_interval(point, weightings)
     return interval.upper - interval.lower
 
 
 def _compute_context_share(details: FitDetails) -> float:
     terms = details.weightings[0].terms
-    parts = [[term for term in terms if term.kind == kind] for kind in ("clusters", "context")]
+    parts = [
+        [term for term in terms if term.kind == kind]
+        for kind in (TermKind.clusters, TermKind.context)
+    ]
     if not all(parts):
         return 0.0 if parts[0] else 1.0
     widths = np.array([_compute_width(details, [Weighting(part)]) for part in ([], *parts)])
@@ -200,7 +203,7 @@ def _compute_variance_shares(fit: ScoreFit) -> VarianceShares:
 
 def _name_fork_cause(details: FitDetails, effects: BranchEffects) -> LimitingFactor:
     has_top_fork = any(
-        term.kind == "fork" and term.has_few_groups for term in details.weightings[0].terms
+        term.kind == TermKind.fork and has_few_groups(term) for term in details.weightings[0].terms
     )
     if has_top_fork or 0 < effects.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
         return "few_branches"
@@ -229,7 +232,7 @@ def _sum_shared_residuals(fit: ScoreFit) -> tuple[float, float, float]:
 def _do_shared_tests_differ(fit: ScoreFit) -> bool:
     """Apply the t test, with the larger of the pooled and Welch's variance."""
     test_count, shared_count = fit.test_count, fit.totals.shared_count
-    private_count, test_variance = test_count - shared_count, fit.details.bounds[0].tests.variance
+    private_count, test_variance = test_count - shared_count, fit.details.tests.variance
     if min(shared_count, private_count) < 2 or are_equal(fit.totals.lowest, fit.totals.highest):
         return False
     total, shared_squares, squares = _sum_shared_residuals(fit)  # the private ones sum to -total
@@ -241,9 +244,9 @@ def _do_shared_tests_differ(fit: ScoreFit) -> bool:
         shared_squares / (shared_count * (shared_count - 1))
         + private_squares / (private_count * (private_count - 1)),
     )
-    terms = [term for term in fit.details.weightings[0].terms if term.kind == "clusters"]
+    terms = [term for term in fit.details.weightings[0].terms if term.kind == TermKind.clusters]
     if terms and test_variance:
-        variance *= max(1.0, *(term.spread.variance / test_variance for term in terms))
+        variance *= max(1.0, *(term.variance / test_variance for term in terms))
     degrees_of_freedom = min(shared_count, private_count) - 1
     critical_value = compute_critical_value(_SHARING_TEST_CONFIDENCE, degrees_of_freedom)
     return abs(total) * size_factor > critical_value * math.sqrt(max(0, variance))

@@ -2,13 +2,21 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import replace
 from enum import IntEnum
+
+import numpy as np
 
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
 from forkline.pooling.queries import Rounds, gather_rounds
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
-from forkline.pooling.scores.margins import Bound, FactorTerm, TestTerm
+from forkline.pooling.scores.margins import (
+    BOUND_DTYPE,
+    Bound,
+    FactorTerm,
+    Position,
+    TermKind,
+    TestTerm,
+)
 from forkline.pooling.scores.sample_sums import FittedRun, SampleSums, sum_sample
 from forkline.pooling.scores.score_fit import FitDetails, ScoreFit
 from forkline.pooling.scores.score_queries import Sample
@@ -62,48 +70,46 @@ def _fit_sums(
         weightings = _transfer_effects(effect_source, tests, sums, weightings[0].terms)
     totals, min_margin = sums.totals[0], 0.0
     if not scale.bounds and (are_equal(totals.lowest, totals.highest) or not tests.variance):
-        tests, min_margin = replace(tests, variance=0.0), _allow_for_unseen_test(sums, confidence)
+        tests, min_margin = tests._replace(variance=0.0), _allow_for_unseen_test(sums, confidence)
     estimate = scale.clip(min(max(sums.centerings[0].mean, totals.lowest), totals.highest))
-    bounds = [_build_bound(sign, sums, scale, tests, confidence) for sign in (1.0, -1.0)]
-    details = FitDetails(sums, builder, scale, estimate, bounds, weightings)
+    rows = (_build_bound(sign, sums, scale, confidence) for sign in (1.0, -1.0))
+    bounds = np.array([(*row, *tests, 0, 0, 0, 0, 0, 0) for row in rows], BOUND_DTYPE)
+    details = FitDetails(sums, builder, scale, estimate, tests, bounds, weightings)
     # A width below the spacing of floating-point numbers is rounded outward.
     lower, upper = (scale.clip(math.nextafter(estimate, end)) for end in (-math.inf, math.inf))
     lower, upper = min(lower, estimate - min_margin), max(upper, estimate + min_margin)
     narrowest = Interval(lower=lower, upper=upper, confidence=confidence)
     terms = weightings[0].terms
-    evidence_terms = [term for term in terms if term.kind in ("clusters", "context")]
+    evidence_terms = [term for term in terms if term.kind <= TermKind.context]
     floor = details.widen_interval(narrowest, [Weighting([])])
     evidence = details.widen_interval(floor, [Weighting(evidence_terms)] if evidence_terms else [])
     interval = details.widen_interval(evidence, weightings[len(evidence_terms) == len(terms) :])
     distribution_free = None
     if scale.bounds and detail >= Detail.DISTRIBUTION_FREE_INTERVAL:
-        covered, compute_margin = (
-            weightings if terms else [],
-            Bound.compute_distribution_free_margin,
-        )
-        distribution_free = details.widen_interval(interval, covered, compute_margin)
+        distribution_free = details.widen_interval(interval, weightings if terms else [], True)
     return ScoreFit(
         sums.sample, scale, totals, estimate, floor, evidence, interval, distribution_free, details
     )
 
 
-def _build_bound(
-    sign: float, sums: SampleSums, scale: ScoreScale, tests: TestTerm, confidence: float
-) -> Bound:
+def _build_bound(sign: float, sums: SampleSums, scale: ScoreScale, confidence: float) -> Bound:
     totals, mean, unit = sums.totals[0], sums.centerings[0].mean, sums.centerings[0].unit
     position = scale.locate_mean(sign, mean, (totals.lowest, totals.highest), unit)
     side, cost_mean = int(sign > 0), 0.0  # High scores of run B lower a difference.
     if side < len(sums.runs) and sums.runs[side].scale.unseen_low == 0:
         cost_mean = max(0.0, sums.centerings[side].own_mean / unit)
-    if len(sums.runs) == 1:
-        return Bound(sign, confidence, bool(scale.bounds), position, [position], tests, cost_mean)
-    run_positions = [
-        run.scale.locate_mean(run_sign, own.own_mean, (item.lowest_cell, item.highest_cell), unit)
-        for run, run_sign, own, item in zip(
-            sums.runs, (sign, -sign), sums.centerings, sums.totals, strict=True
+    a, b, is_difference = position, Position(), len(sums.runs) > 1
+    if is_difference:
+        a, b = (
+            run.scale.locate_mean(
+                run_sign, own.own_mean, (item.lowest_cell, item.highest_cell), unit
+            )
+            for run, run_sign, own, item in zip(
+                sums.runs, (sign, -sign), sums.centerings, sums.totals, strict=True
+            )
         )
-    ]
-    return Bound(sign, confidence, bool(scale.bounds), position, run_positions, tests, cost_mean)
+    runs = (a.rate, b.rate), (a.width, b.width)
+    return Bound(sign, confidence, bool(scale.bounds), is_difference, *position, *runs, cost_mean)
 
 
 def _allow_for_unseen_test(sums: SampleSums, confidence: float) -> float:
@@ -130,12 +136,13 @@ def _transfer_effects(
         ratio = source.unit / sums.centerings[0].unit
 
     def scale_term(term: FactorTerm) -> FactorTerm:
-        spread = replace(term.spread, deviations=term.spread.deviations * ratio)
-        return replace(term, spread=spread, noise_variance=term.noise_variance * ratio * ratio)
+        variance, noise = term.variance * ratio * ratio, term.noise_variance * ratio * ratio
+        return term._replace(start=0, end=0, variance=variance, noise_variance=noise)
 
     return [
         Weighting(
-            cluster_terms + [scale_term(term) for term in item.terms if term.kind != "clusters"],
+            cluster_terms
+            + [scale_term(term) for term in item.terms if term.kind != TermKind.clusters],
             item.shift * ratio,
         )
         for item in source.weightings

@@ -1,20 +1,17 @@
-"""The variance of a weighted mean of independent groups, such as clusters or branches."""
+"""The variance of a weighted mean of independent groups, such as clusters or branches.
+
+It has the form sum(coefficients * deviations**2). Every sum is in the order of the groups.
+"""
 
 import math
-from dataclasses import dataclass
-from functools import cached_property
-
-import numpy as np
+from typing import Any
 
 from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.kernel_helpers import compile_helper
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
-    compute_mean,
-    normalize_weights,
-    sum_ordered,
 )
-from forkline.pooling.numerics.cluster_design import compute_cluster_design
-from forkline.pooling.queries import Floats
+from forkline.pooling.numerics.cluster_design import count_degrees_of_freedom
 
 # Beyond this, more degrees of freedom narrow a 95% interval by less than 4%.
 _AMPLE_DEGREES_OF_FREEDOM = 30
@@ -24,40 +21,25 @@ _STRAY_SHARE, _REPLICATE_SHARE = 1 / 30, 1 / 10
 MIN_REPLICATE_COUNT = 3
 _MAX_TREND_SIZE = 3  # relative to the average; a larger group has no more weight in the size trend
 _TIE_RATIO = 1 + 1e-9  # weights within this ratio may differ by rounding only
+# Rows of a table with a column for each group. Weights are positive and sum to 1, deviations are
+# from the weighted mean, and coefficients are positive. A column stands for _COUNT equal groups.
+GROUP_ROW_COUNT = 7
+WEIGHT, DEVIATION, COEFFICIENT, _COUNT, _UNIT_WEIGHT, _OWN_MEAN, _OTHER_MEAN = range(
+    GROUP_ROW_COUNT
+)
 
 
-@dataclass(frozen=True)
-class GroupSpread:
-    """A variance of the form sum(coefficients * deviations**2)."""
+@compile_helper
+def minimize_variance(groups: Any, start: int, end: int, sign: float, reduction: float) -> float:
+    """Return the least variance after lowering groups so that the mean falls by `reduction`.
 
-    weights: Floats  # positive, with the sum 1
-    deviations: Floats  # of the groups' means from their weighted mean
-    coefficients: Floats  # positive
-
-    @cached_property
-    def variance(self) -> float:
-        return sum_ordered(self.coefficients * np.square(self.deviations))
-
-    def compute_min_variance(self, sign: float, reduction: float) -> float:
-        """Return the least variance after lowering groups so that the mean falls by `reduction`.
-
-        A `sign` of -1 raises the groups instead.
-        """
-        if not reduction:
-            return self.variance
-        return _minimize_variance(self.weights, self.deviations, self.coefficients, sign, reduction)
-
-
-@compile_kernel
-def _minimize_variance(
-    weights: Floats, deviations: Floats, coefficients: Floats, sign: float, reduction: float
-) -> float:
-    """The optimum truncates each deviation from the new mean at level * weight / coefficient.
-
+    A `sign` of -1 raises the groups instead.
+    The optimum truncates each deviation from the new mean at level * weight / coefficient.
     The weighted sum of the truncated deviations must be 0. It is concave and piecewise linear in
     the level, so Newton's method from 0 ends after finitely many steps.
     """
-    level = 0.0
+    weights, deviations = groups[WEIGHT, start:end], groups[DEVIATION, start:end]
+    coefficients, level = groups[COEFFICIENT, start:end], 0.0
     while True:
         kept_sum = kept_variance = slope = 0.0
         for i in range(len(weights)):
@@ -72,8 +54,9 @@ def _minimize_variance(
         level = -kept_sum / slope
 
 
-def design_for_effects(weights: Floats, counts: Floats) -> tuple[Floats, float]:
-    """Return the coefficients and degrees of freedom for groups whose means vary alike.
+@compile_helper
+def design_for_effects(weights: Any, counts: Any, coefficients: Any) -> float:
+    """Fill `coefficients` and return the degrees of freedom for groups whose means vary alike.
 
     Uneven weights would leave about one degree of freedom. The light groups measure the variance
     too, so the coefficients use capped weights. The cap minimizes the expected width at 95% if
@@ -83,50 +66,154 @@ def design_for_effects(weights: Floats, counts: Floats) -> tuple[Floats, float]:
         weights: The weight of a group in the estimate. `counts * weights` sums to 1.
         counts: The number of groups that each element stands for.
     """
-    square_sum = sum_ordered(counts * np.square(weights))
-    candidates, cap, min_weight = [], float(weights.max()), float(weights.min())
+    square_sum, cap, min_weight = 0.0, 0.0, math.inf
+    for i in range(len(weights)):
+        square_sum += counts[i] * (weights[i] * weights[i])
+        cap, min_weight = max(cap, weights[i]), min(min_weight, weights[i])
+    best_cost, best_cap, best_freedom, capped = math.inf, cap, 0.0, coefficients
     while True:
-        capped = np.minimum(weights, cap)
-        capped /= sum_ordered(counts * capped)
-        degrees_of_freedom = compute_cluster_design(capped, counts)[1]
-        squares = counts * np.square(capped)
-        noise_variance = sum_ordered(squares / weights) / sum_ordered(squares)
-        critical_value = compute_critical_value(0.95, degrees_of_freedom)
-        cost = critical_value * critical_value * (noise_variance + 1 / square_sum)
-        candidates.append((cost, squares, degrees_of_freedom))
-        if cap <= min_weight * _TIE_RATIO or degrees_of_freedom > _AMPLE_DEGREES_OF_FREEDOM:
+        _cap_weights(weights, counts, cap, capped)
+        freedom, noise, total = count_degrees_of_freedom(capped, counts), 0.0, 0.0
+        for i in range(len(weights)):
+            square = counts[i] * (capped[i] * capped[i])
+            noise, total = noise + square / weights[i], total + square
+        value = compute_critical_value(0.95, freedom)
+        cost = value * value * (noise / total + 1 / square_sum)
+        if cost < best_cost:
+            best_cost, best_cap, best_freedom = cost, cap, freedom
+        if not (cap > min_weight * _TIE_RATIO and freedom <= _AMPLE_DEGREES_OF_FREEDOM):
             break
         cap /= 2
-    _, squares, degrees_of_freedom = min(candidates, key=lambda candidate: candidate[0])
-    # A group's squared deviation has this expectation, in multiples of the variance of its mean.
-    expectations = np.square(1 - weights) + np.maximum(0, square_sum - np.square(weights))
-    return squares * (square_sum / sum_ordered(squares * expectations)), degrees_of_freedom
+    if best_cap != cap:
+        _cap_weights(weights, counts, best_cap, capped)
+    total = 0.0
+    for i, weight in enumerate(weights):
+        coefficients[i] = counts[i] * (capped[i] * capped[i])
+        # A group's squared deviation has this expectation, over the variance of its mean.
+        expectation = (1 - weight) * (1 - weight) + max(0.0, square_sum - weight * weight)
+        total += coefficients[i] * expectation
+    for i in range(len(weights)):
+        coefficients[i] *= square_sum / total
+    return best_freedom
 
 
-def design_for_noise(weights: Floats, counts: Floats) -> tuple[Floats, float]:
-    """Return the CR2 coefficients and Bell and McCaffrey's degrees of freedom.
+@compile_helper
+def _cap_weights(weights: Any, counts: Any, cap: float, capped: Any) -> None:
+    total = 0.0
+    for i in range(len(weights)):
+        total += counts[i] * min(weights[i], cap)
+    for i in range(len(weights)):
+        capped[i] = min(weights[i], cap) / total
+
+
+@compile_helper
+def design_for_noise(weights: Any, counts: Any, coefficients: Any) -> float:
+    """Fill in the CR2 `coefficients`, and return Bell and McCaffrey's degrees of freedom.
 
     The working model is independent tests, so a group's mean has a variance of 1 / weight. The
     arguments are those of `design_for_effects`.
     """
-    coefficients = np.square(weights) / (1 - weights)
-    total = sum_ordered(counts * coefficients)
-    cross_terms = total * total - sum_ordered(counts * np.square(coefficients))
-    squared_norm = sum_ordered(counts * np.square(weights)) + max(0.0, cross_terms)
-    return counts * coefficients, max(1.0, 1 / squared_norm)
+    total = squares = square_sum = 0.0
+    for i, weight in enumerate(weights):
+        coefficient = weight * weight / (1 - weight)
+        coefficients[i] = counts[i] * coefficient
+        total, squares = total + coefficients[i], squares + counts[i] * (coefficient * coefficient)
+        square_sum += counts[i] * (weight * weight)
+    return max(1.0, 1 / (square_sum + max(0.0, total * total - squares)))
 
 
-def design_size_trend(weights: Floats, counts: Floats) -> Floats:
-    """Return the coefficients of the groups' means in their covariance with about their log size.
+@compile_kernel
+def measure_spread(
+    sums: Any, offsets: Any, last_count: int, is_noise: bool, groups: Any, start: int
+) -> tuple[int, float, float, float, float, float, float, float]:
+    """Fill the columns of `groups` from `start` with those of `sums` that have a weight.
 
-    Sizes below the average count as equal, so that lowering small groups cannot erase the trend at
-    little cost to the mean. The arguments are those of `design_for_effects`.
+    `sums` has the groups' weights, residual sums and sums of their own run's residuals. Its last
+    column stands for `last_count` groups. `offsets`, unless empty, are what strata took from the
+    means. `is_noise` selects `design_for_noise`.
+
+    Returns:
+        The end of the columns, which is `start` unless there are several groups. Then the group
+        count, the degrees of freedom, the sum of the squared weights and the largest weight. Then
+        the variances of the values, of the own run's scores and of the other run's.
     """
-    sizes = weights * sum_ordered(counts)
-    shares = normalize_weights(counts * np.minimum(_MAX_TREND_SIZE, sizes))
-    levels = 4 * np.sqrt(np.sqrt(sizes.clip(1)))  # unlike a logarithm, it is rounded exactly
-    coefficients: Floats = shares * (levels - compute_mean(shares, levels))
-    return coefficients
+    end, total, count, square_sum, max_weight = start, 0.0, 0.0, 0.0, 0.0
+    for weight in sums[0]:
+        total += weight
+    for i in range(sums.shape[1]):
+        if sums[0, i] > 0:
+            weight, size = sums[0, i] / total, last_count if i == sums.shape[1] - 1 else 1
+            mean, own_mean = sums[1, i] / sums[0, i], sums[2, i] / sums[0, i]
+            groups[WEIGHT, end], groups[_UNIT_WEIGHT, end] = weight, weight / size
+            groups[DEVIATION, end], groups[_OWN_MEAN, end], groups[_COUNT, end] = (
+                mean,
+                own_mean,
+                size,
+            )
+            groups[_OTHER_MEAN, end] = own_mean - mean - (offsets[i] if len(offsets) else 0.0)
+            count, square_sum = count + size, square_sum + weight * weight / size
+            end, max_weight = end + 1, max(max_weight, weight / size)
+    if end < start + 2 or square_sum >= 1 - 1e-12:
+        return start, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0
+    design = (
+        groups[_UNIT_WEIGHT, start:end],
+        groups[_COUNT, start:end],
+        groups[COEFFICIENT, start:end],
+    )
+    freedom = design_for_noise(*design) if is_noise else design_for_effects(*design)
+    variance, own = (
+        _center_row(groups, DEVIATION, start, end),
+        _center_row(groups, _OWN_MEAN, start, end),
+    )
+    other = _center_row(groups, _OTHER_MEAN, start, end) if is_noise else 0.0
+    return end, count, freedom, square_sum, max_weight, variance, own, other
+
+
+@compile_helper
+def _center_row(groups: Any, row: int, start: int, end: int) -> float:
+    """Subtract the weighted mean from `row`, and return its variance."""
+    mean = variance = 0.0
+    for i in range(start, end):
+        mean += groups[WEIGHT, i] * groups[row, i]
+    for i in range(start, end):
+        groups[row, i] -= mean
+        variance += groups[COEFFICIENT, i] * (groups[row, i] * groups[row, i])
+    return variance
+
+
+@compile_kernel
+def measure_size_trend(
+    groups: Any, start: int, end: int, count: float
+) -> tuple[float, float, float]:
+    """Return the last three fields of `FactorTerm` for `count` groups.
+
+    The trend is the covariance of the groups' means with about their log size. Sizes below the
+    average count as equal, so that lowering small groups cannot erase it at little cost.
+    """
+    shares, levels = groups[_OWN_MEAN], groups[_OTHER_MEAN]
+    total, heaviest, offset, share_sum = 0.0, start, 0.0, 0.0
+    for i in range(start, end):
+        size = groups[_UNIT_WEIGHT, i] * count
+        levels[i] = 4 * math.sqrt(
+            math.sqrt(max(1.0, size))
+        )  # unlike a logarithm, it rounds exactly
+        shares[i] = groups[_COUNT, i] * min(_MAX_TREND_SIZE, size)
+        total += shares[i]
+    for i in range(start, end):
+        shares[i] /= total
+        heaviest = i if shares[i] > shares[heaviest] else heaviest
+    for i in range(start, end):
+        offset, share_sum = (
+            offset + shares[i] * (levels[i] - levels[heaviest]),
+            share_sum + shares[i],
+        )
+    trend, slope, noise_ratio = 0.0, -math.inf, 0.0
+    for i in range(start, end):
+        coefficient = shares[i] * (levels[i] - (levels[heaviest] + offset / share_sum))
+        trend += coefficient * groups[DEVIATION, i]
+        slope = max(slope, -coefficient / groups[WEIGHT, i])
+        noise_ratio += coefficient * coefficient / groups[WEIGHT, i]
+    return trend, slope, noise_ratio
 
 
 def compute_relevance(largest_share: float, group_count: int) -> float:

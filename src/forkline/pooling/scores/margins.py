@@ -2,14 +2,18 @@
 
 The text describes the lower bound. The upper bound is that of the negated scores. All lengths are
 in multiples of the fit's unit. journal/score-interval.md has the measurements behind the constants.
+
+In the functions, `bound` and `terms` are records with the fields of `Bound` and `FactorTerm`, and
+`groups` is the table of `group_spread.py`.
 """
 
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
-from functools import cached_property
-from typing import Literal
+from enum import IntEnum
+from typing import Any, NamedTuple
 
+import numpy as np
+
+from forkline.compiled.kernel_helpers import compile_helper
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_unseen_share,
@@ -19,11 +23,7 @@ from forkline.pooling.numerics.long_tails import (
     compute_long_tail_extension,
     estimate_skewness_deficit,
 )
-from forkline.pooling.scores.factors import FactorKind
-from forkline.pooling.scores.group_spread import GroupSpread
-from forkline.pooling.scores.reduction_search import minimize_total_margin
-
-TermKind = FactorKind | Literal["clusters"]
+from forkline.pooling.scores.group_spread import DEVIATION, minimize_variance
 
 # A sample that misses a long tail's mean also understates its skewness.
 _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
@@ -49,380 +49,397 @@ _SIZE_TREND_FACTOR, _SIZE_TREND_COUNT = 140, 25
 _UNSEEN_CLUSTER_SHARE = 0.6
 
 
-@dataclass(frozen=True)
-class Position:
+class TermKind(IntEnum):
+    """A tag's clusters, or a `FactorKind`. The first two count in the evidence interval."""
+
+    clusters, context, branches, workers, fork = range(5)
+
+
+class Position(NamedTuple):
     """Where a mean lies in its range: `rate` is 0 at the end toward which the bound moves."""
 
-    rate: float
-    width: float
+    rate: float = 0.0
+    width: float = 0.0  # 0 if the range has no end on that side
 
 
-@dataclass(frozen=True)
-class TestTerm:
+class TestTerm(NamedTuple):
     """The variance of the estimate if the tests are independent."""
 
-    __test__ = False  # not a class of pytest
-
-    count: float  # the inverse of the largest weight of a test
+    test_count: float  # the inverse of the largest weight of a test
     effective_count: float  # by Kish's formula
     degrees_of_freedom: float
     variance: float  # unbiased
     third_moment: float  # of the estimate
     fourth_power_sum: float  # of the tests' weighted residuals
-    histogram: GroupSpread | None = None  # of the tests' means, if the bound can be monotone
+    # The first so many `groups` are a histogram of the tests' means, if the bound can be monotone.
+    histogram_size: int
 
 
-@dataclass(frozen=True)
-class FactorTerm:
+class FactorTerm(NamedTuple):
     """The variance of the estimate if the groups of one factor are independent."""
 
-    kind: TermKind
-    spread: GroupSpread
-    group_count: int
+    kind: int  # a `TermKind`
+    start: int  # of its columns in `groups`
+    end: int
+    group_count: float
     degrees_of_freedom: float
     square_sum: float  # of the groups' weights
+    variance: float
     cell_square_sum: float  # of the weights of the pairs of a group and a test
-    noise_variance: float  # the expectation of `spread.variance` if the groups have no effects
+    noise_variance: float  # the expectation of `variance` if the groups have no effects
     noise_slope: float  # the most by which it rises if the mean falls by the share 1 of the range
-    # For each run whose groups these are, by side: the variance of its own scores.
-    run_variances: dict[int, float]
+    # By side: the variance of that run's own scores, or -1 if these are not its groups.
+    run_variances: tuple[float, float]
     uncovered_share: float = 1.0  # 0 if a coarser factor contains its variance, 1 if they cross
     relevance: float = 1.0  # multiplies the factor's margins
-    weight_ratio: float = 1.0  # the most that a score weighs in `spread`, over that in the estimate
-    # The covariance of the clusters' means with a function of their sizes; see `design_size_trend`.
-    size_trend: float = 0.0
+    weight_ratio: float = 1.0  # the most that a score weighs here, over that in the estimate
+    size_trend: float = 0.0  # see `measure_size_trend`
     size_trend_slope: float = 0.0  # the most by which it changes if the mean changes by 1
     size_trend_noise_ratio: float = 0.0  # its variance without effects, over `noise_variance`
 
-    @property
-    def multiple_test_share(self) -> float:
-        """It is 0 for groups of one test, whose effects the margin of the tests covers."""
-        return max(0.0, 1 - self.cell_square_sum / self.square_sum)
 
-    @property
-    def has_few_groups(self) -> bool:
-        is_cluster = self.kind == "clusters"
-        min_count = _MIN_MONOTONE_CLUSTER_COUNT if is_cluster else _MIN_MONOTONE_GROUP_COUNT
-        is_uneven = self.degrees_of_freedom < _MIN_DEGREES_OF_FREEDOM
-        return self.group_count < min_count or is_uneven
+class Bound(NamedTuple):
+    """The inputs of one bound. Its record also has the fields of `TestTerm`."""
 
-
-@dataclass(frozen=True)
-class Bound:
-    """The inputs of one bound. `sign` is 1 for the lower bound, and -1 for the upper one."""
-
-    sign: float
+    sign: float  # 1 for the lower bound, and -1 for the upper one
     confidence: float
     is_bounded: bool
-    position: Position | None  # of the estimate; None if its range has no end on this side
-    run_positions: Sequence[Position | None]  # of the mean of each run
-    tests: TestTerm
+    is_difference: bool
+    rate: float  # the `Position` of the estimate
+    width: float
+    run_rates: tuple[float, float]  # that of the mean of each run
+    run_widths: tuple[float, float]
     # The mean of the run whose unbounded non-negative scores may have a long tail on this side.
-    cost_mean: float = 0.0
-    terms: Sequence[FactorTerm] = ()
+    cost_mean: float
     test_weight_ratio: float = 1.0  # as `FactorTerm.weight_ratio`
 
-    @cached_property
-    def is_monotone(self) -> bool:
-        return bool(self.tests.histogram) and not any(term.has_few_groups for term in self.terms)
 
-    def shift_estimate(self, shift: float) -> "Bound":
-        """Return this bound for an estimate of one run that is higher by `shift`."""
-        if not (shift and self.position and len(self.run_positions) == 1):
-            return self
-        position = _lower_position(self.position, -self.sign * shift)
-        return replace(self, position=position, run_positions=[position])
+def _build_dtype(*classes: type, **derived_fields: type) -> np.dtype[Any]:
+    fields = [*(item for cls in classes for item in cls.__annotations__.items())]
+    formats: dict[Any, Any] = {tuple[float, float]: (float, 2)}
+    fields = [(name, formats.get(kind, kind)) for name, kind in (*fields, *derived_fields.items())]
+    return np.dtype((np.record, np.dtype(fields, align=True)))
 
-    def compute_margin(self) -> float:
-        """Return the distance from the estimate to the bound.
 
-        A monotone bound is the highest that the formula gives after lowering scores. If a score
-        rises, lowering it again is among the candidates, so the bound cannot fall.
-        """
-        if not (self.is_monotone and self.position):
-            return self._evaluate_formula(0.0)
-        return minimize_total_margin(
-            self._evaluate_formula, self.position.rate * self.position.width
-        )
+# `prepare_bound` sets the further fields, and the formula each term's `margin`.
+TERM_DTYPE = _build_dtype(FactorTerm, critical_value=float, margin=float)
+BOUND_DTYPE = _build_dtype(
+    Bound,
+    TestTerm,
+    is_monotone=bool,
+    normal_critical_value=float,
+    test_critical_value=float,
+    johnson_factor=float,  # times the skewness and the standard error: Johnson's correction
+    unseen_test_share=float,
+    max_rate=float,
+)
 
-    def compute_distribution_free_margin(self) -> float:
-        """Return the margin with Gaffke's bound for each factor, whose groups may fail whole."""
-        assert self.position
-        test_margin, margins = self._compute_test_margin(0.0), []
-        distance = self.position.rate * self.position.width
-        for term in self.terms:
-            width = distance + max(0.0, float((self.sign * term.spread.deviations).max()))
-            position = Position(distance / width if width else 0.0, width)
-            variance = term.spread.variance * (1 - term.square_sum)
-            margin = self._compute_gaffke_margin(position, variance, 1 / term.square_sum)
-            margins.append(margin)
-        return math.sqrt(test_margin * test_margin + self._add_terms(margins, test_margin))
 
-    @cached_property
-    def _normal_critical_value(self) -> float:
-        return compute_critical_value(self.confidence)
+@compile_helper
+def has_few_groups(term: Any) -> bool:
+    """Return whether `term` has too few groups for a monotone bound."""
+    is_cluster = term.kind == TermKind.clusters
+    min_count = _MIN_MONOTONE_CLUSTER_COUNT if is_cluster else _MIN_MONOTONE_GROUP_COUNT
+    return bool(term.group_count < min_count or term.degrees_of_freedom < _MIN_DEGREES_OF_FREEDOM)
 
-    @cached_property
-    def _test_critical_value(self) -> float:
-        return compute_critical_value(self.confidence, self.tests.degrees_of_freedom)
 
-    @cached_property
-    def _johnson_factor(self) -> float:
-        """Johnson's correction of a t margin is this times the skewness and the standard error."""
-        return (2 * self._normal_critical_value * self._normal_critical_value + 1) / 6
+@compile_helper
+def prepare_bound(bound: Any, terms: Any, shift: float) -> None:
+    """Set the derived fields of `bound` and `terms`, for an estimate that is higher by `shift`."""
+    if shift and bound.width and not bound.is_difference:
+        position = _lower_position(bound.rate, bound.width, -bound.sign * shift)
+        bound.rate = bound.run_rates[0] = position.rate
+    bound.normal_critical_value = normal_value = compute_critical_value(bound.confidence, math.inf)
+    bound.test_critical_value = compute_critical_value(bound.confidence, bound.degrees_of_freedom)
+    bound.johnson_factor = (2 * normal_value * normal_value + 1) / 6
+    bound.unseen_test_share = compute_unseen_share(bound.confidence, bound.test_count)
+    bound.is_monotone, effect_variance = bound.histogram_size > 0, 0.0
+    for term in terms:
+        bound.is_monotone = bound.is_monotone and not has_few_groups(term)
+        excess = max(0.0, term.variance - term.noise_variance)
+        effect_variance += term.relevance * term.relevance * term.uncovered_share * excess
+    # The excess of Student's t over z shrinks to a term's share of the variance. To first order,
+    # that is Welch's approximation. A monotone bound cannot read those shares.
+    for term in terms:
+        freedom, variance = term.degrees_of_freedom, term.variance
+        value = compute_critical_value(bound.confidence, freedom)
+        if bound.is_monotone:
+            value *= 1 + _MONOTONE_INFLATION / (freedom * freedom)
+        elif freedom >= _MIN_DEGREES_OF_FREEDOM and value * value * variance:
+            own = value * value * variance
+            other = (
+                normal_value * normal_value * max(0.0, bound.variance + effect_variance - variance)
+            )
+            value -= (value - normal_value) * other / (own + other)
+        term.critical_value = value
+    bound.max_rate = _compute_max_rate(bound, terms) if bound.is_monotone else 1.0
 
-    @cached_property
-    def _term_critical_values(self) -> list[float]:
-        """Student's t of each term. Its excess over z shrinks to the term's share of the variance.
 
-        To first order, that is Welch's approximation. A monotone bound cannot read those shares.
-        """
-        normal_value, values = self._normal_critical_value, []
-        total_variance = self.tests.variance + math.fsum(
-            x.relevance * x.relevance * x.uncovered_share * (x.spread.variance - x.noise_variance)
-            for x in self.terms
-            if x.spread.variance > x.noise_variance
-        )
-        for term in self.terms:
-            freedom, variance = term.degrees_of_freedom, term.spread.variance
-            value = compute_critical_value(self.confidence, freedom)
-            if self.is_monotone:
-                value *= 1 + _MONOTONE_INFLATION / (freedom * freedom)
-            elif freedom >= _MIN_DEGREES_OF_FREEDOM and (own := value * value * variance):
-                other = normal_value * normal_value * max(0.0, total_variance - variance)
-                value -= (value - normal_value) * other / (own + other)
-            values.append(value)
-        return values
+@compile_helper
+def compute_distribution_free_margin(bound: Any, terms: Any, groups: Any) -> float:
+    """Return the margin with Gaffke's bound for each factor, whose groups may fail whole."""
+    test_margin, distance = _compute_test_margin(bound, groups, 0.0), bound.rate * bound.width
+    for term in terms:
+        width = distance
+        for deviation in groups[DEVIATION, term.start : term.end]:
+            width = max(width, distance + bound.sign * deviation)
+        position = Position(distance / width if width else 0.0, width)
+        variance = term.variance * (1 - term.square_sum)
+        term.margin = _compute_gaffke_margin(bound, position, variance, 1 / term.square_sum)
+    return math.sqrt(test_margin * test_margin + _add_terms(bound, terms, test_margin, 0.0))
 
-    @cached_property
-    def _unseen_test_share(self) -> float:
-        return compute_unseen_share(self.confidence, self.tests.count)
 
-    def _evaluate_formula(self, reduction: float) -> float:
-        """Return the margin after the scores are lowered so that the mean falls by `reduction`."""
-        test_margin, min_margin, margins = self._compute_test_margin(reduction), 0.0, []
-        for term, critical_value in zip(self.terms, self._term_critical_values, strict=True):
-            variance = term.spread.compute_min_variance(self.sign, reduction * term.weight_ratio)
-            squares = []
-            for side, run_variance in term.run_variances.items():
-                own_variance = min(variance, run_variance)
-                margin = critical_value * math.sqrt(own_variance)
-                if position := self.run_positions[side]:
-                    position = _lower_position(position, reduction)
-                    arguments = position, own_variance, critical_value
-                    share = 1 - self._compute_cancelled_share(side, position, run_variance)
-                    margin += share * self._compute_skew_allowance(term, *arguments)
-                    min_margin = max(min_margin, self._compute_unseen_group_margin(term, position))
-                other = critical_value * critical_value * (variance - own_variance)
-                squares.append(margin * margin + other)
-            margins.append(math.sqrt(max(squares) + self._allow_for_size_trend(term, reduction)))
-        margin = math.sqrt(
-            test_margin * test_margin + self._add_terms(margins, test_margin, reduction)
-        )
-        return max(margin, min_margin, self._compute_long_tail_margin(margins))
+@compile_helper
+def evaluate_formula(bound: Any, terms: Any, groups: Any, reduction: float) -> float:
+    """Return the margin after the scores are lowered so that the mean falls by `reduction`."""
+    test_margin, min_margin = _compute_test_margin(bound, groups, reduction), 0.0
+    for term in terms:
+        variance, critical_value, squared_margin = term.variance, term.critical_value, 0.0
+        if reduction:
+            mass = reduction * term.weight_ratio
+            variance = minimize_variance(groups, term.start, term.end, bound.sign, mass)
+        for side in range(2):
+            run_variance = term.run_variances[side]
+            if run_variance < 0:
+                continue
+            own_variance = min(variance, run_variance)
+            margin = critical_value * math.sqrt(own_variance)
+            if bound.run_widths[side]:
+                position = _lower_position(bound.run_rates[side], bound.run_widths[side], reduction)
+                share = 1 - _compute_cancelled_share(bound, terms, side, position, run_variance)
+                margin += share * _compute_skew_allowance(bound, term, position, own_variance)
+                min_margin = max(min_margin, _compute_unseen_group_margin(bound, term, position))
+            other = critical_value * critical_value * (variance - own_variance)
+            squared_margin = max(squared_margin, margin * margin + other)
+        term.margin = math.sqrt(squared_margin + _allow_for_size_trend(bound, term, reduction))
+    margin = math.sqrt(test_margin * test_margin + _add_terms(bound, terms, test_margin, reduction))
+    return max(margin, min_margin, _compute_long_tail_margin(bound, terms))
 
-    def _compute_test_margin(self, reduction: float) -> float:
-        tests, position, is_difference = self.tests, self.position, len(self.run_positions) > 1
-        margin = 0.0
-        if (is_difference or not self.is_bounded) and tests.variance:
-            variance = tests.variance
-            if position and self.is_bounded:
-                squared_step = tests.fourth_power_sum / variance  # of a test that differs
-                full_step = position.width / (2 * tests.count)
-                share = min(1.0, 2 * squared_step / (full_step * full_step))
-                share *= min(1.0, _MAX_SPARSE_DIFFERENCE_COUNT * squared_step / variance)
-                variance += _PSEUDO_DIFFERENCE_COUNT * share * squared_step
-            margin = self._test_critical_value * math.sqrt(variance)
-            shift = -self.sign * self._johnson_factor * tests.third_moment / tests.variance
-            if self.is_bounded:
-                margin += max(0.0, shift)
-            elif shift > 0:
-                margin += _LONG_TAIL_FACTOR * shift
-            else:
-                margin -= _SHORT_TAIL_FACTOR * min(margin, -shift)
-        if position:
-            position = _lower_position(position, reduction)
-            unseen = self._unseen_test_share * position.rate * position.width
-            if is_difference:
-                # A miss needs both an unseen test and a mean of the others that is not too low.
-                error = math.sqrt(tests.variance)
-                unseen = min(unseen, max(unseen - 1.5 * error, 0.7 * unseen + 0.5 * error))
-            margin = max(margin, unseen)
-        if position and not is_difference:
-            variance = tests.variance * tests.degrees_of_freedom / (tests.degrees_of_freedom + 1)
-            if tests.histogram:
-                mass = reduction * self.test_weight_ratio
-                variance = tests.histogram.compute_min_variance(self.sign, mass)
-            margin = max(margin, self._compute_gaffke_margin(position, variance, tests.count))
+
+@compile_helper
+def _compute_test_margin(bound: Any, groups: Any, reduction: float) -> Any:
+    is_difference, margin = bound.is_difference, 0.0
+    if (is_difference or not bound.is_bounded) and bound.variance:
+        variance = bound.variance
+        if bound.width and bound.is_bounded:
+            squared_step = bound.fourth_power_sum / variance  # of a test that differs
+            full_step = bound.width / (2 * bound.test_count)
+            share = min(1.0, 2 * squared_step / (full_step * full_step))
+            share *= min(1.0, _MAX_SPARSE_DIFFERENCE_COUNT * squared_step / variance)
+            variance += _PSEUDO_DIFFERENCE_COUNT * share * squared_step
+        margin = bound.test_critical_value * math.sqrt(variance)
+        shift = -bound.sign * bound.johnson_factor * bound.third_moment / bound.variance
+        if bound.is_bounded:
+            margin += max(0.0, shift)
+        elif shift > 0:
+            margin += _LONG_TAIL_FACTOR * shift
+        else:
+            margin -= _SHORT_TAIL_FACTOR * min(margin, -shift)
+    if not bound.width:
         return margin
-
-    def _compute_gaffke_margin(self, position: Position, variance: float, count: float) -> float:
-        if not position.rate:
-            return 0.0
-        variance, tail = variance / (position.width * position.width), (1 - self.confidence) / 2
-        bound = compute_lower_bound(position.rate, variance, count, tail)
-        return max(0.0, position.rate - bound) * position.width
-
-    def _add_terms(self, margins: list[float], test_margin: float, reduction: float = 0.0) -> float:
-        """Return what the factors' `margins` add to the square of `test_margin`.
-
-        That is the sum of what neither the tests nor a coarser factor contain, and at least what
-        any one factor adds.
-        """
-        total = largest = 0.0
-        for term, margin, value in zip(
-            self.terms, margins, self._term_critical_values, strict=True
-        ):
-            noise, weight = self._bound_noise(term, reduction), term.relevance * term.relevance
-            test_value = self._test_critical_value
-            # Otherwise each factor would add the excess of its t to the same noise.
-            value = value if term.degrees_of_freedom >= _MIN_DEGREES_OF_FREEDOM else test_value
-            excess = max(0.0, margin * margin - value * value * noise)
-            total += weight * term.uncovered_share * excess
-            noise = min(test_value * test_value * noise, test_margin * test_margin)
-            largest = max(largest, weight * (margin * margin - noise))
-        return max(total, largest)
-
-    def _bound_noise(self, term: FactorTerm, reduction: float) -> float:
-        """Return the most that `term.noise_variance` can be after `reduction`."""
-        if not (reduction and self.position):
-            return term.noise_variance
-        mass = self.test_weight_ratio * reduction * self.position.width
-        return term.noise_variance + term.noise_slope * mass
-
-    def _allow_for_size_trend(self, term: FactorTerm, reduction: float) -> float:
-        """Return the squared margin for unseen large clusters, if larger clusters score lower."""
-        trend = -self.sign * term.size_trend - term.size_trend_slope * term.weight_ratio * reduction
-        if trend <= 0:
-            return 0.0
-        trend -= math.sqrt(term.size_trend_noise_ratio * self._bound_noise(term, reduction))
-        margin = self._normal_critical_value * max(0.0, trend)
-        return _SIZE_TREND_FACTOR * margin * margin / (term.group_count + _SIZE_TREND_COUNT)
-
-    def _compute_skew_allowance(
-        self, term: FactorTerm, position: Position, variance: float, critical_value: float
-    ) -> float:
-        """Return what skewed effects add to a factor's margin. It is negative below the middle.
-
-        Above it, most groups are near the top, and a sample often lacks the few low ones. Its
-        skewness does not show that, so Johnson's correction uses that of the assumed effects. The
-        offset is for groups that agree by chance.
-        """
-        rate, error = position.rate, math.sqrt(variance) / position.width
-        if not self._normal_critical_value:
-            return 0.0
-        stddev, effect = math.sqrt(rate * (1 - rate)), 0.0
-        if stddev:  # The standard error from effects, over the largest deviation of a score.
-            effect = max(0.0, error / stddev - _NOISE_SHARE * math.sqrt(term.cell_square_sum))
-        if rate <= 0.5:
-            ratio = _SHORT_SIDE_SKEWNESS * (1 - 2 * rate) * effect * self.is_bounded
-            return -critical_value * error * ratio / (1 + ratio) * position.width
-        count = term.degrees_of_freedom + 1
-        correlation = min(1.0, effect * effect * count)  # of two scores in one group
-        skewness = _LONG_SIDE_SKEWNESS * (2 * rate - 1) * (1 + correlation / 4)
-        # Such effects have heavy tails, so the error of t falls slowly with further groups.
-        count = min(count, math.sqrt(_SLOW_DECAY_GROUP_COUNT * count))
-        correction = self._johnson_factor * skewness * effect
-        correction *= critical_value / self._normal_critical_value / math.sqrt(count)
-        offset = self._compute_offset(term, position, error, critical_value)
-        return (correction + offset) * position.width
-
-    def _compute_cancelled_share(self, side: int, position: Position, variance: float) -> float:
-        """Return the share of a run's allowance that like effects of the other run cancel."""
-        other = self.run_positions[1 - side] if len(self.run_positions) > 1 else None
-        if not (other and variance and other.rate < 0.5 < position.rate):
-            return 0.0
-        score_variance = other.rate * (1 - other.rate) * other.width * other.width
-        other_variance = math.fsum(
-            max(0.0, term.run_variances.get(1 - side, 0.0) - score_variance * term.cell_square_sum)
-            for term in self.terms
-        )
-        ratio = min(1.0, (1 - 2 * other.rate) / (2 * position.rate - 1))
-        return _MAX_CANCELLED_SHARE * min(1.0, ratio * ratio * other_variance / variance)
-
-    def _compute_offset(
-        self, term: FactorTerm, position: Position, error: float, critical_value: float
-    ) -> float:
-        """Return about how far one unseen low group would move the mean.
-
-        Large effects cannot agree closely, so a multiple of the groups' margin limits it. A
-        monotone bound may lower a few groups until they agree, so it keeps a part regardless.
-        """
-        rate, count = position.rate * (1 - self._unseen_test_share), term.group_count
-        imbalance, stddev = 2 * position.rate - 1, math.sqrt(rate * (1 - rate))
-        offset = self._johnson_factor * imbalance * imbalance * imbalance * stddev / count
-        offset *= term.multiple_test_share
-        variance, max_noise = error * error, stddev * stddev * term.cell_square_sum
-        if not self.is_monotone:
-            variance -= min(max_noise, term.noise_variance / position.width / position.width) / 2
-        error = math.sqrt(max(variance, _MIN_OFFSET_NOISE_SHARE * max_noise))
-        limit = _MAX_OFFSET_GROUP_RATIO / count * critical_value * error
-        if self.is_monotone:
-            limit += offset * _AGREEING_OFFSET_SLOPE * max(0, _MIN_AGREEING_GROUP_COUNT - count)
-        return min(offset, limit)
-
-    def _compute_unseen_group_margin(self, term: FactorTerm, position: Position) -> float:
-        """Return the margin for an unseen group with many failures, in a run with hardly any."""
-        is_cluster, rate = term.kind == "clusters", position.rate
-        if self.is_monotone:  # A failure must not shrink the margin, so the bound has a ceiling.
-            return (rate - self._max_rate) * position.width
-        if rate <= 0.5 or not (is_cluster or term.has_few_groups):
-            return 0.0
-        evidence = 1 + rate * (1 - rate) / term.cell_square_sum  # about 1 + the failure count
-        share = self._compute_unseen_group_share(term) / evidence
-        return rate * (share if is_cluster else share / evidence) * position.width
-
-    def _compute_unseen_group_share(self, term: FactorTerm) -> float:
-        share = compute_unseen_share(self.confidence, 1 / term.square_sum)
-        return share * term.relevance * term.relevance
-
-    @cached_property
-    def _max_rate(self) -> float:
-        rate, distances = 1 - self._unseen_test_share, [0.0]
-        for term in self.terms:
-            count = max(_MIN_MONOTONE_GROUP_COUNT - 1, term.group_count / 2)
-            offset = compute_effect_offset(rate, count, self.confidence) * (rate > 0.5)
-            offset *= term.relevance * term.multiple_test_share
-            distances.append(self._unseen_test_share + offset)
-            if term.kind == "clusters":
-                distances.append(_UNSEEN_CLUSTER_SHARE * self._compute_unseen_group_share(term))
-        return 1 - max(distances)
-
-    def _compute_long_tail_margin(self, margins: list[float]) -> float:
-        """Return the upper margin of costs, whose sample may have missed a long tail.
-
-        Johnson's correction uses the skewness of a log-normal distribution with their coefficient
-        of variation. It does not apply near the least skewness that non-negative scores can have,
-        which is that of two values.
-        """
-        tests, mean, critical_value = self.tests, self.cost_mean, self._normal_critical_value
-        if not (mean and tests.variance and critical_value):
-            return 0.0
-        error = math.sqrt(tests.variance)
-        variation = error * math.sqrt(tests.effective_count) / mean
-        skewness = (
-            -self.sign
-            * tests.third_moment
-            / tests.variance
-            / error
-            * math.sqrt(tests.effective_count)
-        )
-        count = tests.degrees_of_freedom + 1
-        skewness += estimate_skewness_deficit(count) - max(0.0, variation - 1 / variation)
-        weight = min(1.0, max(0.0, 2 * skewness - 1))
-        squared_margin = self._test_critical_value * self._test_critical_value * tests.variance
-        # Effects are skewed as the scores are. Their allowance for few groups is not extended.
-        effects = [critical_value * math.sqrt(term.spread.variance) for term in self.terms]
-        margin = math.sqrt(squared_margin + self._add_terms(effects, math.inf))
-        # Heavy tests skew the estimate more than their effective count implies.
-        weight *= math.sqrt(tests.effective_count / count)
-        extension = compute_long_tail_extension(
-            margin, mean, variation, count, self.confidence, weight
-        )
-        squared_margin += self._add_terms(margins, math.sqrt(squared_margin))
-        squared_margin += extension * (2 * margin + extension)
-        return math.sqrt(squared_margin)
+    position = _lower_position(bound.rate, bound.width, reduction)
+    unseen = bound.unseen_test_share * position.rate * position.width
+    if is_difference:
+        # A miss needs both an unseen test and a mean of the others that is not too low.
+        error = math.sqrt(bound.variance)
+        unseen = min(unseen, max(unseen - 1.5 * error, 0.7 * unseen + 0.5 * error))
+    margin = max(margin, unseen)
+    if not is_difference:
+        variance = bound.variance * bound.degrees_of_freedom / (bound.degrees_of_freedom + 1)
+        if bound.histogram_size:
+            mass = reduction * bound.test_weight_ratio
+            variance = minimize_variance(groups, 0, bound.histogram_size, bound.sign, mass)
+        margin = max(margin, _compute_gaffke_margin(bound, position, variance, bound.test_count))
+    return margin
 
 
-def _lower_position(position: Position, reduction: float) -> Position:
-    return Position(min(1.0, max(0.0, position.rate - reduction / position.width)), position.width)
+@compile_helper
+def _compute_gaffke_margin(bound: Any, position: Position, variance: float, count: float) -> Any:
+    if not position.rate:
+        return 0.0
+    variance, tail = variance / (position.width * position.width), (1 - bound.confidence) / 2
+    bound = compute_lower_bound(position.rate, variance, count, tail)
+    return max(0.0, position.rate - bound) * position.width
+
+
+@compile_helper
+def _add_terms(bound: Any, terms: Any, test_margin: float, reduction: float) -> Any:
+    """Return what the margins of `terms` add to the square of `test_margin`.
+
+    That is the sum of what neither the tests nor a coarser factor contain, and at least what
+    any one factor adds.
+    """
+    total = largest = 0.0
+    for term in terms:
+        noise, weight = _bound_noise(bound, term, reduction), term.relevance * term.relevance
+        # With the tests' t, each factor would add the excess of its own t to the same noise.
+        value = test_value = bound.test_critical_value
+        if term.degrees_of_freedom >= _MIN_DEGREES_OF_FREEDOM:
+            value = term.critical_value
+        excess = max(0.0, term.margin * term.margin - value * value * noise)
+        total += weight * term.uncovered_share * excess
+        noise = min(test_value * test_value * noise, test_margin * test_margin)
+        largest = max(largest, weight * (term.margin * term.margin - noise))
+    return max(total, largest)
+
+
+@compile_helper
+def _bound_noise(bound: Any, term: Any, reduction: float) -> Any:
+    """Return the most that `term.noise_variance` can be after `reduction`."""
+    mass = bound.test_weight_ratio * reduction * bound.width
+    return term.noise_variance + term.noise_slope * mass
+
+
+@compile_helper
+def _allow_for_size_trend(bound: Any, term: Any, reduction: float) -> Any:
+    """Return the squared margin for unseen large clusters, if larger clusters score lower."""
+    trend = -bound.sign * term.size_trend - term.size_trend_slope * term.weight_ratio * reduction
+    if trend <= 0:
+        return 0.0
+    trend -= math.sqrt(term.size_trend_noise_ratio * _bound_noise(bound, term, reduction))
+    margin = bound.normal_critical_value * max(0.0, trend)
+    return _SIZE_TREND_FACTOR * margin * margin / (term.group_count + _SIZE_TREND_COUNT)
+
+
+@compile_helper
+def _compute_skew_allowance(bound: Any, term: Any, position: Position, variance: float) -> Any:
+    """Return what skewed effects add to a factor's margin. It is negative below the middle.
+
+    Above it, most groups are near the top, and a sample often lacks the few low ones. Its
+    skewness does not show that, so Johnson's correction uses that of the assumed effects. The
+    offset is for groups that agree by chance.
+    """
+    rate, error = position.rate, math.sqrt(variance) / position.width
+    if not bound.normal_critical_value:
+        return 0.0
+    stddev, effect = math.sqrt(rate * (1 - rate)), 0.0
+    if stddev:  # The standard error from effects, over the largest deviation of a score.
+        effect = max(0.0, error / stddev - _NOISE_SHARE * math.sqrt(term.cell_square_sum))
+    if rate <= 0.5:
+        ratio = _SHORT_SIDE_SKEWNESS * (1 - 2 * rate) * effect * bound.is_bounded
+        return -term.critical_value * error * ratio / (1 + ratio) * position.width
+    count = term.degrees_of_freedom + 1
+    correlation = min(1.0, effect * effect * count)  # of two scores in one group
+    skewness = _LONG_SIDE_SKEWNESS * (2 * rate - 1) * (1 + correlation / 4)
+    # Such effects have heavy tails, so the error of t falls slowly with further groups.
+    count = min(count, math.sqrt(_SLOW_DECAY_GROUP_COUNT * count))
+    correction = bound.johnson_factor * skewness * effect
+    correction *= term.critical_value / bound.normal_critical_value / math.sqrt(count)
+    offset = _compute_offset(bound, term, position, error)
+    return (correction + offset) * position.width
+
+
+@compile_helper
+def _compute_cancelled_share(
+    bound: Any, terms: Any, side: int, position: Position, variance: float
+) -> Any:
+    """Return the share of a run's allowance that like effects of the other run cancel."""
+    other = Position(bound.run_rates[1 - side], bound.run_widths[1 - side])
+    if not (other.width and variance and other.rate < 0.5 < position.rate):
+        return 0.0
+    score_variance = other.rate * (1 - other.rate) * other.width * other.width
+    other_variance = 0.0
+    for term in terms:
+        noise = score_variance * term.cell_square_sum
+        other_variance += max(0.0, term.run_variances[1 - side] - noise)
+    ratio = min(1.0, (1 - 2 * other.rate) / (2 * position.rate - 1))
+    return _MAX_CANCELLED_SHARE * min(1.0, ratio * ratio * other_variance / variance)
+
+
+@compile_helper
+def _compute_offset(bound: Any, term: Any, position: Position, error: float) -> Any:
+    """Return about how far one unseen low group would move the mean.
+
+    Large effects cannot agree closely, so a multiple of the groups' margin limits it. A
+    monotone bound may lower a few groups until they agree, so it keeps a part regardless.
+    """
+    rate, count = position.rate * (1 - bound.unseen_test_share), term.group_count
+    imbalance, stddev = 2 * position.rate - 1, math.sqrt(rate * (1 - rate))
+    offset = bound.johnson_factor * imbalance * imbalance * imbalance * stddev / count
+    offset *= _compute_multiple_test_share(term)
+    variance, max_noise = error * error, stddev * stddev * term.cell_square_sum
+    if not bound.is_monotone:
+        variance -= min(max_noise, term.noise_variance / position.width / position.width) / 2
+    error = math.sqrt(max(variance, _MIN_OFFSET_NOISE_SHARE * max_noise))
+    limit = _MAX_OFFSET_GROUP_RATIO / count * term.critical_value * error
+    if bound.is_monotone:
+        limit += offset * _AGREEING_OFFSET_SLOPE * max(0, _MIN_AGREEING_GROUP_COUNT - count)
+    return min(offset, limit)
+
+
+@compile_helper
+def _compute_unseen_group_margin(bound: Any, term: Any, position: Position) -> Any:
+    """Return the margin for an unseen group with many failures, in a run with hardly any."""
+    is_cluster, rate = term.kind == TermKind.clusters, position.rate
+    if bound.is_monotone:  # A failure must not shrink the margin, so the bound has a ceiling.
+        return (rate - bound.max_rate) * position.width
+    if rate <= 0.5 or not (is_cluster or has_few_groups(term)):
+        return 0.0
+    evidence = 1 + rate * (1 - rate) / term.cell_square_sum  # about 1 + the failure count
+    share = _compute_unseen_group_share(bound, term) / evidence
+    return rate * (share if is_cluster else share / evidence) * position.width
+
+
+@compile_helper
+def _compute_unseen_group_share(bound: Any, term: Any) -> Any:
+    share = compute_unseen_share(bound.confidence, 1 / term.square_sum)
+    return share * term.relevance * term.relevance
+
+
+@compile_helper
+def _compute_max_rate(bound: Any, terms: Any) -> Any:
+    rate, distance = 1 - bound.unseen_test_share, 0.0
+    for term in terms:
+        count = max(_MIN_MONOTONE_GROUP_COUNT - 1, term.group_count / 2)
+        offset = compute_effect_offset(rate, count, bound.confidence) * (rate > 0.5)
+        offset *= term.relevance * _compute_multiple_test_share(term)
+        distance = max(distance, bound.unseen_test_share + offset)
+        if term.kind == TermKind.clusters:
+            distance = max(
+                distance, _UNSEEN_CLUSTER_SHARE * _compute_unseen_group_share(bound, term)
+            )
+    return 1 - distance
+
+
+@compile_helper
+def _compute_long_tail_margin(bound: Any, terms: Any) -> Any:
+    """Return the upper margin of costs, whose sample may have missed a long tail.
+
+    Johnson's correction uses the skewness of a log-normal distribution with their coefficient
+    of variation. It does not apply near the least skewness that non-negative scores can have,
+    which is that of two values.
+    """
+    mean, critical_value = bound.cost_mean, bound.normal_critical_value
+    if not (mean and bound.variance and critical_value):
+        return 0.0
+    error = math.sqrt(bound.variance)
+    variation = error * math.sqrt(bound.effective_count) / mean
+    skewness = (
+        -bound.sign * bound.third_moment / bound.variance / error * math.sqrt(bound.effective_count)
+    )
+    count = bound.degrees_of_freedom + 1
+    skewness += estimate_skewness_deficit(count) - max(0.0, variation - 1 / variation)
+    weight = min(1.0, max(0.0, 2 * skewness - 1))
+    squared_margin = bound.test_critical_value * bound.test_critical_value * bound.variance
+    added = _add_terms(bound, terms, math.sqrt(squared_margin), 0.0)
+    # Effects are skewed as the scores are. Their allowance for few groups is not extended.
+    for term in terms:
+        term.margin = critical_value * math.sqrt(term.variance)
+    margin = math.sqrt(squared_margin + _add_terms(bound, terms, math.inf, 0.0))
+    # Heavy tests skew the estimate more than their effective count implies.
+    weight *= math.sqrt(bound.effective_count / count)
+    extension = compute_long_tail_extension(
+        margin, mean, variation, count, bound.confidence, weight
+    )
+    return math.sqrt(squared_margin + added + extension * (2 * margin + extension))
+
+
+@compile_helper
+def _compute_multiple_test_share(term: Any) -> Any:
+    """It is 0 for groups of one test, whose effects the margin of the tests covers."""
+    return max(0.0, 1 - term.cell_square_sum / term.square_sum)
+
+
+@compile_helper
+def _lower_position(rate: float, width: float, reduction: float) -> Position:
+    return Position(min(1.0, max(0.0, rate - reduction / width)), width)

@@ -1,29 +1,31 @@
 """The estimate and the intervals of one sample. Callers combine fits by hull and shift only."""
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
-from itertools import product
+import math
+from collections.abc import Sequence
 
+import numpy as np
 from msgspec import Struct, structs
 
+from forkline.pooling.index.arrays import Array
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
-from forkline.pooling.scores.margins import Bound
+from forkline.pooling.scores.margins import BOUND_DTYPE, TERM_DTYPE, TestTerm
 from forkline.pooling.scores.moment_queries import Totals
+from forkline.pooling.scores.reduction_search import compute_margins
 from forkline.pooling.scores.sample_sums import SampleSums
 from forkline.pooling.scores.score_queries import Sample
 from forkline.pooling.scores.score_scale import ScoreScale
 from forkline.results import Interval, ScoreSummary
 
 
-@dataclass(frozen=True)
-class FitDetails:
+class FitDetails(Struct, frozen=True):
     """The sums and terms behind a `ScoreFit`, before any hull or shift."""
 
     sums: SampleSums
     terms: TermBuilder
     scale: ScoreScale
     estimate: float
-    bounds: list[Bound]  # the lower and the upper one, without factors
+    tests: TestTerm
+    bounds: Array  # the records of the lower and the upper one
     weightings: list[Weighting]
 
     @property
@@ -34,14 +36,23 @@ class FitDetails:
         self,
         interval: Interval,
         weightings: Sequence[Weighting],
-        compute_margin: Callable[[Bound], float] = Bound.compute_margin,
+        is_distribution_free: bool = False,
     ) -> Interval:
         """Return the hull of `interval` and the intervals of `weightings`."""
         limits = [interval.lower, interval.upper]
-        for item, bound in product(weightings, self.bounds):
-            bound = replace(bound, terms=item.terms, test_weight_ratio=item.test_weight_ratio)
-            distance = item.shift - bound.sign * compute_margin(bound.shift_estimate(item.shift))
-            limits.append(self.scale.clip(self.estimate + distance * self.unit))
+        for terms, shift, ratio in weightings:
+            bounds = np.frombuffer(
+                bytearray(self.bounds.tobytes()), BOUND_DTYPE
+            )  # the fastest copy
+            if ratio != 1:
+                bounds["test_weight_ratio"] = ratio
+            records = np.array([(*term, 0, 0) for term in terms], TERM_DTYPE)
+            below, above = compute_margins(
+                bounds, records, self.terms.groups, shift, is_distribution_free
+            )
+            assert not math.isnan(below + above)
+            for distance in shift - below, shift + above:
+                limits.append(self.scale.clip(self.estimate + distance * self.unit))
         return Interval(lower=min(limits), upper=max(limits), confidence=interval.confidence)
 
 

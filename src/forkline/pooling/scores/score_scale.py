@@ -43,7 +43,7 @@ class ScoreScale:
 
     def locate_mean(
         self, sign: float, mean: float, observed: tuple[float, float], unit: float
-    ) -> Position | None:
+    ) -> Position:
         """Return the position of `mean` for the lower bound, or for the upper one if `sign` is -1.
 
         Without bounds, the range reaches from the unseen value to the far end of `observed`.
@@ -51,10 +51,10 @@ class ScoreScale:
         lowest, highest = self.bounds or observed
         if not self.bounds:
             if (unseen := self.unseen_low if sign > 0 else self.unseen_high) is None:
-                return None
+                return Position()
             lowest, highest = min(lowest, unseen), max(highest, unseen)
         if not (width := (highest - lowest) / unit) > _MIN_WIDTH:
-            return None
+            return Position()
         distance = mean - lowest if sign > 0 else highest - mean
         return Position(min(1.0, max(0.0, distance / (highest - lowest))), width)
 

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.numerics.arithmetic import compute_mean, sum_by_group
+from forkline.pooling.numerics.arithmetic import compute_mean, compute_median, sum_by_group
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 
 # Weights within this fraction of equal ones count as equal. No ratio of small integers equals it,
@@ -21,27 +21,37 @@ _MAX_EVEN_DEVIATION = 0.1 + 1e-9
 _MIN_FULL_WORKER_SHARE = 0.25
 
 
-def compute_sibling_multipliers(
-    columns: RecordColumns, branch_nodes: Integers, nodes: Integers, weights: Floats
-) -> Floats | None:
-    """Return the factor of each of `weights` that equalizes siblings, or None if they are equal.
+class SiblingTree:
+    """The tree nodes `nodes` and their ancestors up to `branch_nodes`, which count as siblings."""
 
-    `weights` belong to the tree nodes `nodes`. The `branch_nodes` count as siblings. The forks of a
-    parent keep their total weight, and so do its workers.
-    """
-    parents, node_count = columns.node_parents.copy(), len(columns.node_parents)
-    parents[branch_nodes] = 0
-    is_worker = np.bincount(columns.node_indexes, minlength=node_count).clip(max=1)
-    full_weight = _MIN_FULL_WORKER_SHARE * float(np.median(weights[weights > 0]))
-    multipliers, totals = np.ones(node_count), np.zeros((node_count, 2, 2))
-    node_weights = sum_by_group(nodes, weights, node_count)
-    _equalize_siblings(parents, is_worker, full_weight, node_weights, totals, multipliers)
-    deviations = np.abs(multipliers[nodes] - 1) * (weights > 0)
-    # The bias is at most a few effects times the weight that moves, and the standard error is at
-    # least one effect over the square root of the number of weights.
-    moved_share = compute_mean(weights, deviations) * math.sqrt(np.count_nonzero(weights))
-    is_even = min(float(deviations.max()), moved_share) <= _MAX_EVEN_DEVIATION
-    return None if is_even else multipliers[nodes]
+    def __init__(self, columns: RecordColumns, branch_nodes: Integers, nodes: Integers) -> None:
+        parents, level = columns.node_parents.clip(min=0), nodes
+        parents[branch_nodes] = 0
+        is_used, is_worker = np.zeros((2, len(parents)), np.bool_)
+        is_used[0] = is_worker[columns.node_indexes] = True
+        while len(level := level[~is_used[level]]):
+            is_used[level], level = True, parents[level]
+        indexes = np.cumsum(is_used) - 1
+        self._parents, self._nodes = indexes[parents[is_used]], indexes[nodes]
+        self._is_worker = is_worker[is_used].astype(np.int64)
+
+    def compute_multipliers(self, weights: Floats) -> Floats | None:
+        """Return the factors of the nodes' `weights` that equalize siblings, unless they are equal.
+
+        The forks of a parent keep their total weight, and so do its workers.
+        """
+        node_count, is_weighted, full_weight = len(self._parents), weights > 0, 1.0
+        if self._is_worker.any():
+            full_weight = _MIN_FULL_WORKER_SHARE * compute_median(weights[is_weighted])
+        multipliers, totals = np.ones(node_count), np.zeros((node_count, 2, 2))
+        sums = sum_by_group(self._nodes, weights, node_count)
+        _equalize_siblings(self._parents, self._is_worker, full_weight, sums, totals, multipliers)
+        multipliers = multipliers[self._nodes]
+        deviations = np.abs(multipliers - 1) * is_weighted
+        # The bias is at most a few effects times the weight that moves, and the standard error is
+        # at least one effect over the square root of the number of weights.
+        moved_share = compute_mean(weights, deviations) * math.sqrt(np.count_nonzero(is_weighted))
+        return None if min(deviations.max(), moved_share) <= _MAX_EVEN_DEVIATION else multipliers
 
 
 @compile_kernel

@@ -8,13 +8,14 @@ the two, and the *retry bound* is their distance. In a sound run that distance i
 
 import math
 from dataclasses import dataclass, replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-from scipy import special
 
-from forkline.pooling.numerics.arithmetic import round_quantile, sum_ordered
-from forkline.pooling.queries import Floats, KeyedSums, Rounds
+from forkline.compiled.intrinsics import compile_kernel
+from forkline.pooling.numerics.arithmetic import round_quantile
+from forkline.pooling.numerics.special_functions import betaincinv
+from forkline.pooling.queries import KeyedSums, Rounds
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.metric_scores import MetricScores
@@ -71,31 +72,22 @@ class RetryBounds:
         )
         answer: KeyedSums
         [answer] = yield [query]
-        if not (test_count := int(answer.sums[:, queries.TEST_COUNT].sum())):
+        totals = answer.sums.sum(axis=0).tolist()
+        if not (test_count := totals[queries.TEST_COUNT]):
             return Shifts()
-        means = answer.sums.sum(axis=0) / answer.sums[:, queries.WEIGHT_SUM].sum()
-        shifts, attempt_counts = (
-            means[queries.CARRIED_SUM :][:2].clip(0),
-            self._count_attempts(answer),
-        )
-        if attempt_counts.min() < attempt_counts.max():
-            if not scores.is_pass_fail or scores.has_repeats:
-                [answer] = yield [
-                    replace(query, threshold=lowest + unit * means[queries.VALUE_SUM])
-                ]
-            shifts += _compute_retry_shifts(attempt_counts, answer.sums.T.astype(float))
-        # A deterministic agent pays nothing: no retry can hide more than the tests' extreme scores.
-        below, above = np.minimum(shifts, means[queries.EXTREME_SUM :][:2]).clip(0).tolist()
-        variance = max(0, means[queries.VALUE_SQUARES] - np.square(means[queries.VALUE_SUM]))
-        error = math.sqrt(variance / test_count)
-        return Shifts(below * unit, above * unit, error * unit)
-
-    def _count_attempts(self, answer: KeyedSums) -> Floats:
-        """Return the number of attempts that may be retries, for the tests of each row."""
-        slot_counts, attempt_counts = divmod(answer.keys, 2**32)
-        min_count = slot_counts.min()
-        is_planned = self.has_planned_slots | (slot_counts > _MAX_ATTEMPT_RATIO * min_count)
-        return np.where(is_planned, attempt_counts * min_count / slot_counts, attempt_counts)
+        means = [float(total) / float(totals[queries.WEIGHT_SUM]) for total in totals]
+        mean, attempt_counts, shifts = means[queries.VALUE_SUM], np.empty(len(answer.keys)), []
+        is_uneven = _count_attempts(answer.keys.copy(), self.has_planned_slots, attempt_counts)
+        if is_uneven and (not scores.is_pass_fail or scores.has_repeats):
+            [answer] = yield [replace(query, threshold=lowest + unit * mean)]
+        for side in range(2):
+            shift = max(0.0, means[queries.CARRIED_SUM + side])
+            if is_uneven:
+                shift += _compute_retry_shift(attempt_counts, answer.sums.astype(float, "C"), side)
+            # A deterministic agent pays nothing: no retry hides more than the extreme scores.
+            shifts.append(max(0.0, min(shift, means[queries.EXTREME_SUM + side])) * unit)
+        variance = max(0.0, means[queries.VALUE_SQUARES] - mean * mean)
+        return Shifts(shifts[0], shifts[1], math.sqrt(variance / test_count) * unit)
 
 
 def bound_retries(
@@ -157,38 +149,48 @@ def _are_mostly_seeds(records: RecordSet, firsts: RecordSet) -> bool:
     )
 
 
-def _compute_retry_shifts(attempt_counts: Floats, sums: Floats) -> list[float]:
-    """Return the retry bound of each side. `sums` has a column for each of `attempt_counts`.
+@compile_kernel
+def _count_attempts(keys: Any, has_planned_slots: bool, counts: Any) -> bool:
+    """Write the attempts of each row's tests that may be retries. Return whether they differ."""
+    min_count, is_uneven = keys[0] >> 32, False
+    for row, key in enumerate(keys):
+        slot_count, counts[row] = key >> 32, key & (2**32 - 1)
+        if has_planned_slots or slot_count > _MAX_ATTEMPT_RATIO * min_count:
+            counts[row] = counts[row] * min_count / slot_count
+        is_uneven |= counts[row] != counts[0]
+    return is_uneven
+
+
+@compile_kernel
+def _compute_retry_shift(attempt_counts: Any, sums: Any, side: int) -> float:
+    """Return the retry bound of `side`. `sums` has a row for each of `attempt_counts`.
 
     Retries may also be stronger than first attempts. If a share p of the least repeated tests has
     no bad score, then by Jensen's inequality at least p**n of those with n times as many random
     attempts have none. The relative shortfall moves the bound toward the tests' extreme scores.
-    A few lost attempts leave few least repeated tests, so p is a lower confidence bound.
+    A few lost attempts leave few least repeated tests, so p is a lower Clopper-Pearson bound.
     """
-    counts, is_repeated = sums[queries.TEST_COUNT], attempt_counts > attempt_counts.min()
-    total_weight = sum_ordered(sums[queries.WEIGHT_SUM])
-    exponents = (attempt_counts / attempt_counts.min())[is_repeated].tolist()
-    attempt_total = sum_ordered(attempt_counts * sums[queries.ATTEMPT_MEAN_SUM])
-    excess = sum_ordered(sums[queries.VALUE_SUM]) / total_weight
-    excess -= attempt_total / sum_ordered(attempt_counts * sums[queries.WEIGHT_SUM])
-    shifts = []
-    for side, sign in enumerate((1, -1)):
-        good_counts = sums[queries.GOOD_COUNT + side]
-        rate = _bound_rate(good_counts[~is_repeated].sum(), counts[~is_repeated].sum())
-        powers = np.array([round_quantile(math.pow(rate, exponent)) for exponent in exponents])
-        expected_count = sum_ordered(counts[is_repeated] * powers)
-        shortfall = max(0.0, expected_count - good_counts[is_repeated].sum()) / max(
-            1, expected_count
-        )
-        distance = sum_ordered(sums[queries.EXTREME_SUM + side, is_repeated]) / total_weight
-        shifts.append(max(0.0, sign * excess, shortfall * distance))
-    return shifts
-
-
-def _bound_rate(hit_count: float, count: float) -> float:
-    """Return the lower Clopper-Pearson bound."""
-    if not hit_count:
-        return 0.0
-    return round_quantile(
-        float(special.betaincinv(hit_count, count - hit_count + 1, _RATE_TAIL_PROBABILITY))
-    )
+    min_attempts = math.inf
+    for attempts in attempt_counts:
+        min_attempts = min(min_attempts, attempts)
+    weight = total = attempt_weight = attempt_total = hit_count = count = 0.0
+    for index, attempts in enumerate(attempt_counts):
+        row = sums[index]
+        weight, total = weight + row[queries.WEIGHT_SUM], total + row[queries.VALUE_SUM]
+        attempt_weight += attempts * row[queries.WEIGHT_SUM]
+        attempt_total += attempts * row[queries.ATTEMPT_MEAN_SUM]
+        if attempts == min_attempts:
+            hit_count += row[queries.GOOD_COUNT + side]
+            count += row[queries.TEST_COUNT]
+    rate = expected_count = good_count = distance = 0.0
+    if hit_count:
+        rate = round_quantile(betaincinv(hit_count, count - hit_count + 1, _RATE_TAIL_PROBABILITY))
+    for index, attempts in enumerate(attempt_counts):
+        if attempts > min_attempts:
+            row, power = sums[index], round_quantile(math.pow(rate, attempts / min_attempts))
+            expected_count += row[queries.TEST_COUNT] * power
+            good_count += row[queries.GOOD_COUNT + side]
+            distance += row[queries.EXTREME_SUM + side]
+    shortfall = max(0.0, expected_count - good_count) / max(1.0, expected_count)
+    excess = (1 - 2 * side) * (total / weight - attempt_total / attempt_weight)
+    return max(0.0, excess, shortfall * (distance / weight))
