@@ -24,7 +24,8 @@ from forkline.reduce.local_storage import (
     split_batches,
 )
 from forkline.reduce.memo import Memo
-from forkline.reduce.reducer_messages import CountStored, ReadStreamPart, StreamPart
+from forkline.reduce.reducer_messages import CountStored, ListStoredIds, ReadStreamPart, StreamPart
+from forkline.reduce.stored_ids import read_stored_ids
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import ReportCorruption
 from forkline.rpc.transport import Endpoint
@@ -112,6 +113,13 @@ class StreamReader:
                     call(Endpoint(source.node), report, object, REPLICA_TIMEOUT_SECONDS)
                 if not sources:
                     raise UnavailableError(f"cannot copy {stream.stream_id!r}: {error}") from None
+
+    async def list_stored_ids(self, request: ListStoredIds) -> bytes:
+        """Return the sorted record IDs of one stream, without an index or a copy of the stream."""
+        part = request.selection
+        if self._context.settings.name not in part.stream.replicas:
+            return await self._dispatcher.call_reducer(part.stream, 0, request, bytes)
+        return await self.read_stream(part, part.batches, read_stored_ids)
 
     async def read_roster(self, selection: Selection) -> list[str] | None:
         """Return the sorted worker IDs that the selection's run expects, if it has a roster."""

@@ -9,7 +9,7 @@ from forkline.reduce.memo import Memo
 from forkline.reduce.partitions.partition_placement import SMALL_RECORD_COUNT
 from forkline.reduce.reducer_messages import ListStoredIds
 from forkline.reduce.scheduling import CostClass, ReduceQueues
-from forkline.reduce.stored_ids import read_stored_ids, unite_ids
+from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint
@@ -46,7 +46,7 @@ class StoredIdLister:
     async def _request_ids(self, request: ListStoredIds) -> bytes:
         stream = request.selection.stream
         if self._node_name not in stream.replicas:
-            return await self._dispatcher.call_reducer(stream, 0, request, bytes)
+            return await self._reader.list_stored_ids(request)
         if len(self._listers) == 1 or await self._classify_cost(request.selection) == "small":
             return await self.list_stored_ids(request)
         _, record_ids = await self._dispatcher.call_any(stream, self._listers, request, bytes)
@@ -57,7 +57,7 @@ class StoredIdLister:
         async with self._queues.admit(
             "seal", await self._classify_cost(part), part.stream.stream_id
         ):
-            return await self._reader.read_stream(part, part.batches, read_stored_ids)
+            return await self._reader.list_stored_ids(request)
 
     async def _classify_cost(self, part: Selection) -> CostClass:
         return "small" if await self._reader.count_records(part) < SMALL_RECORD_COUNT else "indexed"
