@@ -123,6 +123,9 @@ func (f *forkline) readReply(reader *bufio.Reader, r *run) error {
 	if _, err := io.ReadFull(reader, body); err != nil {
 		return err
 	}
+	if bytes.Contains(body, []byte(`"is_catching_up":true`)) { // of /readyz; the node can serve
+		return nil
+	}
 	return checkStatus(status, body)
 }
 

@@ -1,5 +1,6 @@
 """Latency of the main job during a fault of one node, and during its catch-up afterwards."""
 
+import argparse
 import contextlib
 import math
 import time
@@ -20,7 +21,10 @@ from benchmarks.report import (
     summarize_measurement,
 )
 from benchmarks.scenarios.overload import ReadinessProbe, count_seconds_until_normal
+from benchmarks.system import System
 from benchmarks.verification import verify_sealed_runs
+
+PEAK_SECONDS = 10
 
 
 def summarize_phases(measurement: Measurement, phases: dict[str, range]) -> Figures:
@@ -33,10 +37,21 @@ def summarize_phases(measurement: Measurement, phases: dict[str, range]) -> Figu
     return figures
 
 
+def measure_peak_rate(options: argparse.Namespace, system: System) -> int:
+    """Return the records a second that are served while eager clients offer --rate."""
+    plan = build_plan(options, system, options.rate)
+    plan = replace(plan, client="eager", connection_count=1024, duration_seconds=PEAK_SECONDS)
+    figures = summarize_measurement(measure_load(system, plan), options.warmup_seconds)
+    if figures["records_per_second"] > 0.97 * options.rate:
+        raise SystemExit(f"--rate {options.rate:g} must exceed the peak with --load-fraction")
+    return int(figures["records_per_second"])
+
+
 def main() -> None:
     parser = create_parser(__doc__)
     add = parser.add_argument_group("fault").add_argument
     add("--fault", choices=FAULTS, default="kill", help="partition: of packets to its peers")
+    add("--load-fraction", type=float, help="of the peak, which a first load at --rate measures")
     add("--fault-start", type=int, default=8, help="seconds into the timed part")
     add("--fault-seconds", type=int, default=20, help="until the fault ends or the node restarts")
     add("--attempt-timeout", type=float, default=0.25, help="until an eager client fails over")
@@ -49,6 +64,10 @@ def main() -> None:
 
     with start_cluster(options) as system, contextlib.ExitStack() as stack:
         injector = FaultInjector(options.fault, system, network, stack)
+        rate, peak_rate = options.rate, None
+        if options.load_fraction:
+            peak_rate = measure_peak_rate(options, system)
+            rate = options.load_fraction * peak_rate
         executor = stack.enter_context(ThreadPoolExecutor())
         # A node that the fault does not affect must stay ready.
         probe = ReadinessProbe(system, [] if options.fault == "rolling" else system.urls[:-1])
@@ -67,7 +86,7 @@ def main() -> None:
                 injections.append(executor.submit(inject_fault))
 
         plan = replace(
-            build_plan(options, system, options.rate),
+            build_plan(options, system, rate),
             excluded_urls=system.urls[-1:] if options.avoid_node else [],
             max_backlog_seconds=60,
         )
@@ -85,6 +104,8 @@ def main() -> None:
     }
     figures = summarize_measurement(measurement, options.warmup_seconds)
     figures |= summarize_phases(measurement, phases) | probe.summarize_probes()
+    figures["peak_per_second"] = peak_rate
+    figures["hedge_count"] = measurement.select_latencies("hedge").get_count()
     figures["seconds_until_ready"] = round(ready_seconds - end_seconds, 1)
     figures["seconds_until_normal"] = count_seconds_until_normal(measurement, int(end_seconds))
     figures |= verify_sealed_runs(options, measurement.sealed_runs)

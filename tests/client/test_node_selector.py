@@ -1,6 +1,7 @@
 """The share of the requests that a node gets after a failure."""
 
 import asyncio
+import json
 import random
 import time
 
@@ -9,6 +10,7 @@ import pytest
 from forkline.client import node_selector
 from forkline.client.client_options import ClientOptions
 from forkline.client.connection_pool import ConnectionPool
+from forkline.client.exchange import classify_reply
 from forkline.client.node_selector import NodeSelector
 
 URLS = [f"http://127.0.0.1:{port}" for port in (1, 2, 3, 4)]
@@ -48,4 +50,23 @@ def test_one_lost_race_suspects_only_a_recovering_node():
             selector.record_lost_race(url)
         assert [selector.has_failed_since(url, started_at) for url in URLS[:2]] == [True, False]
 
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("is_catching_up", [False, True])
+def test_unready_node_gets_requests_again_if_it_is_only_catching_up(monkeypatch, is_catching_up):
+    monkeypatch.setattr(node_selector, "RECOVERY_PROBE_INTERVAL_SECONDS", 0)
+
+    async def reply_unready(self, url, request):
+        problem = {"code": "unavailable", "detail": "", "is_catching_up": is_catching_up}
+        return classify_reply(url, 503, {}, json.dumps(problem).encode())
+
+    async def scenario():
+        selector, started_at = NodeSelector(URLS, ConnectionPool(ClientOptions())), time.monotonic()
+        selector.suspect(URLS[0])
+        assert selector.order_urls(None)[-1] == URLS[0]
+        await asyncio.sleep(0.01)
+        assert selector.has_failed_since(URLS[0], started_at) != is_catching_up
+
+    monkeypatch.setattr(ConnectionPool, "_send_once", reply_unready)
     asyncio.run(scenario())

@@ -30,11 +30,11 @@ def list_policies(clock, starved_milliseconds):
     return policies
 
 
-def test_starvation_leaves_a_fifth_of_the_time_and_has_no_lasting_effect(clock):
+def test_starvation_leaves_a_tenth_of_the_time_and_has_no_lasting_effect(clock):
     if subprocess.run(["chrt", "--idle", "0", "chrt", "--other", "0", "true"]).returncode:
         pytest.skip("this process may not leave SCHED_IDLE")
     policies = list_policies(clock, 1000)
-    assert 180 <= policies[:1000].count(os.SCHED_OTHER) <= 220
+    assert 90 <= policies[:1000].count(os.SCHED_OTHER) <= 120
     assert set(policies[1250:]) == {os.SCHED_OTHER}
 
 

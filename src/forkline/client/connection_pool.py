@@ -174,13 +174,18 @@ class ConnectionPool:
         return self.handshakes.get_balance() >= 2 or not self._needs_handshake(url)
 
     async def probe(self, url: str, path: str, timeout_seconds: float) -> ApiReply | None:
-        """Return the 2xx reply to one GET request, or None for any failure."""
+        """Return the 2xx reply to one GET request, or None for any failure.
+
+        A node that is unready only while it copies data from its peers can serve, and so passes.
+        """
         try:
             async with asyncio.timeout(timeout_seconds):
                 outcome = await self._send_once(normalize_url(url), ApiRequest("GET", path))
         except (TimeoutError, InvalidRequestError):
             return None
-        return outcome if isinstance(outcome, ApiReply) else None
+        if isinstance(outcome, ApiReply):
+            return outcome
+        return ApiReply(url, b"") if outcome.error.details.get("is_catching_up") else None
 
     async def send(
         self,

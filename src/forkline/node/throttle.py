@@ -17,7 +17,7 @@ from contextlib import suppress
 STARVATION_SIGNAL = signal.SIGUSR2  # from an ingress process to the supervisor
 # Shorter than the silence after which a reducer's callers turn to another one.
 THROTTLE_SECONDS = 0.2
-MIN_UNTHROTTLED_SECONDS = 0.05  # so that background work ends under any load
+MIN_UNTHROTTLED_SECONDS = 0.025  # so that background work ends under any load
 
 logger = logging.getLogger(__name__)
 

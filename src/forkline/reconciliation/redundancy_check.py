@@ -150,7 +150,8 @@ class RedundancyCheck:
                 return
             if self._loop.time() >= deadline:
                 raise UnavailableError(
-                    f"the node lacks records of {len(page)} streams that only one other node holds"
+                    f"the node lacks records of {len(page)} streams that only one other node holds",
+                    is_catching_up=True,
                 )
             for stream_id, copy in page.items() if attempt == 1 else ():  # most were in flight
                 self._repairer.start_pull(stream_id, copy.batches or {})

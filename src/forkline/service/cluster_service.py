@@ -233,6 +233,7 @@ class ClusterService:
             raise UnavailableError(
                 f"the node is still recovering {count} runs{hint}",
                 damaged_run_count=status.damaged_run_count,
+                is_catching_up=not status.blocked_run_count,
             )
         if not status.is_caught_up:
             # An operator may start the other nodes only once this one is ready.
@@ -240,6 +241,7 @@ class ClusterService:
             raise UnavailableError(
                 f"the node {_describe_catch_up(status)}",
                 needs_operator=status.is_storage_full and status.catch_up_stream_count > 0,
+                is_catching_up=status.catch_up_stream_count > 0,
             )
         if status.may_hold_last_copy:  # The nodes that will copy it may not be its replicas yet.
             raise UnavailableError(

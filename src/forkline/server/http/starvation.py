@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 WINDOW_SECONDS = 0.015
-MIN_CPU_FRACTION = 0.85
+MIN_CPU_FRACTION = 0.9
 
 
 class StarvationDetector:
