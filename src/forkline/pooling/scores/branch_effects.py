@@ -99,8 +99,7 @@ def has_outlying_branch(fit: ScoreFit, effects: BranchEffects) -> bool:
 def has_informative_branch_size(fit: ScoreFit) -> bool:
     """Return whether the size of a fork, at any depth, predicts its score in one run's `fit`."""
     details, sums = fit.details, fit.details.sums
-    margin = min(fit.estimate - fit.interval.lower, fit.interval.upper - fit.estimate)
-    margin, factors = margin / details.unit, sums.runs[0].factors
+    margin, factors = fit.compute_min_margin(fit.interval) / details.unit, sums.runs[0].factors
     if factors[-1].kind == "lineages" and 4 * abs(details.weightings[-1].shift) > margin:
         parents, parts = (
             factors[0].records.columns.node_parents,
@@ -115,7 +114,13 @@ def has_informative_branch_size(fit: ScoreFit) -> bool:
         siblings = fit_siblings(parents, nodes, weights[nodes], totals[nodes] / weights[nodes])
         if all(siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, x) for x in (False, True)):
             return True
-    if factors[0].kind != "branches":
+    return has_informative_branches(fit, margin)
+
+
+def has_informative_branches(fit: ScoreFit, margin: float) -> bool:
+    """Apply `is_size_informative` to the branches. `margin` is in the unit of `fit`."""
+    sums = fit.details.sums
+    if sums.runs[0].factors[0].kind != "branches" or not has_branch_term(fit.totals):
         return False
     effects = estimate_branch_effects(sums)
     sizes = fit.totals.cell_counts[effects.weights > 0].astype(np.float64)
@@ -162,5 +167,6 @@ def describe_branches(fit: ScoreFit) -> BranchStatistics:
 
 def _find_largest(values: Floats, count: int) -> Integers:
     """Return the indexes of at most `count` positive `values`, the largest first."""
-    indexes = np.argsort(-values, kind="stable")[:count]
-    return indexes[values[indexes] > 0]
+    threshold = np.sort(values)[-min(count, len(values))]
+    indexes = np.flatnonzero((values >= threshold) & (values > 0))
+    return indexes[np.argsort(-values[indexes], kind="stable")[:count]]

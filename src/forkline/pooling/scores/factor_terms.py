@@ -49,6 +49,7 @@ class TermBuilder:
             len(self._get_factor(key).labels) * (1 if key[1] else 2) for key in sums.groups
         )
         self.groups = np.empty((group_spread.GROUP_ROW_COUNT, capacity))
+        self.own_shifts = [0.0, 0.0]  # by side; `list_weightings` sets them
         self.test_term, self.factor_terms = self._build_test_term(), self._build_factor_terms()
 
     def get_test_sum(self, index: int, power: int) -> float:
@@ -290,16 +291,13 @@ class TermBuilder:
         sums = self.convert_sums(self._sums.groups[side, index].sums)
         parts = self._get_parts((side, index))
         assert parts.siblings
-        multipliers = parts.siblings.compute_multipliers(sums[queries.WEIGHT])
-        if multipliers is None:
+        if not (equal := parts.siblings.equalize_siblings(sums, parts.branches)):
             return []
-        ratio = 1 / float(multipliers[sums[queries.WEIGHT] > 0].min())
-        shift = sum_ordered((multipliers - 1) * sums[queries.RESIDUAL_SUM]) * (1 - 2 * side)
-        sums = np.array([sum_by_group(parts.branches, multipliers * row) for row in sums])
+        sums, shift, self.own_shifts[side], ratio = equal
         terms = []
         for key, term in self.factor_terms.items():
             if key == (side, 0) and (equal_term := self._build_record_term((side, 0), sums)):
                 terms.append(equal_term._replace(uncovered_share=term.uncovered_share))
             else:
                 terms.append(term._replace(weight_ratio=term.weight_ratio * ratio))
-        return [Weighting(terms, shift, ratio)]
+        return [Weighting(terms, -shift if side else shift, ratio)]

@@ -217,7 +217,8 @@ def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fa
     labels = np.maximum(parents[workers], branches.labels[branches.record_groups])
     sizes = sum_by_group(labels[rows], records.test_counts[rows].astype(np.float64))
     nodes = np.flatnonzero(sizes > 0)
-    if SiblingTree(columns, branches.labels, nodes).compute_multipliers(sizes[nodes]) is None:
+    siblings, sums = SiblingTree(columns, branches.labels, nodes), np.array([sizes[nodes]] * 3)
+    if not siblings.equalize_siblings(sums, np.zeros(len(nodes), np.int32)):
         return []
     return [records.build_factor("lineages", labels)]
 

@@ -1,5 +1,6 @@
 """The paired fits of one metric of two runs."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -8,10 +9,13 @@ from msgspec import structs
 
 from forkline.pooling.differences import get_verdict
 from forkline.pooling.queries import Rounds, gather_rounds, route_queries
-from forkline.pooling.scores.branch_effects import has_informative_branch_size
+from forkline.pooling.scores.branch_effects import (
+    has_informative_branch_size,
+    has_informative_branches,
+)
 from forkline.pooling.scores.covered_fits import CoveredFit, cover_samples, split_samples
 from forkline.pooling.scores.fitting import Detail, fit_samples
-from forkline.pooling.scores.metric_design import MetricDesign, find_hypotheses
+from forkline.pooling.scores.metric_design import Hypothesis, MetricDesign, find_hypotheses
 from forkline.pooling.scores.sample_sums import FittedRun
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_overlaps import ScoreOverlaps, rank_with_other_run
@@ -19,6 +23,8 @@ from forkline.pooling.scores.score_queries import Sample
 from forkline.pooling.scores.scored_run import PooledMetric
 from forkline.pooling.scores.tag_clusters import ClusterTags, find_cluster_tags
 from forkline.results import FilledEstimate, ScoreDifference
+
+_MIN_FLOOR_SHARE = 0.99  # Fits with other factors round their sums differently.
 
 
 @dataclass(frozen=True)
@@ -48,13 +54,13 @@ class MetricPair:
 
     def impute_differences(
         self, samples: list[Sample], fits: Sequence[CoveredFit | None], confidence: float | None
-    ) -> Rounds[list[list[FilledEstimate | None]]]:
+    ) -> Rounds[list[list[CoveredFit | None]]]:
         """Return each sample's lowest and highest difference, or none if they cannot be imputed."""
         rows, detail = [], Detail.DISTRIBUTION_FREE_INTERVAL
         for designs in self._imputed_designs:
             paired = [_pair_sample(sample, designs) for sample in samples]
             ends = yield from cover_samples(designs, paired, self.tags, detail, confidence, fits)
-            rows.append([fit.build_filled_estimate() if fit else None for fit in ends])
+            rows.append(ends)
         return [[row[index] for row in rows] for index in range(len(samples))]
 
     def compare_samples(
@@ -77,14 +83,17 @@ class MetricPair:
             return differences
         fits = [fits[index] for index in decided]
         imputed = yield from self.impute_differences(samples, fits, confidence)
+        paired = [
+            [x.fit for x in (fit, *ends) if x] for fit, ends in zip(fits, imputed, strict=True)
+        ]
         flags = yield from gather_rounds(
-            route_queries(side, _find_informative_sizes(pooled, samples))
+            route_queries(side, _find_informative_sizes(pooled, side, paired))
             for side, pooled in enumerate(self.sides)
         )
         for row, (index, difference) in enumerate(decided.items()):
             differences[index] = structs.replace(
                 difference,
-                filled_estimates=tuple(filter(None, imputed[row])),
+                filled_estimates=tuple(x.build_filled_estimate() for x in imputed[row] if x),
                 has_informative_branch_size=any(side[row] for side in flags),
             )
         return differences
@@ -120,16 +129,46 @@ def _pair_sample(sample: Sample, designs: Sequence[MetricDesign]) -> Sample:
     return structs.replace(sample, grouping=grouping, other_grouping=other_grouping)
 
 
-def _find_informative_sizes(pooled: PooledMetric, samples: list[Sample]) -> Rounds[list[bool]]:
-    """Return whether one run has `informative_branch_size` on the slice of each of `samples`."""
-    flags = [False] * len(samples)
+def _find_informative_sizes(
+    pooled: PooledMetric, side: int, paired_fits: list[list[ScoreFit]]
+) -> Rounds[list[bool]]:
+    """Return whether the run `side` has `informative_branch_size` on each compared slice.
+
+    A fit of the branches alone, which is much faster, excludes that for most slices.
+    """
+    flags, detail = [False] * len(paired_fits), Detail.INTERVAL
     for design in pooled.impute_range_ends() or [pooled.design]:
-        slices = [structs.replace(design.sample, slice_tags=item.slice_tags) for item in samples]
-        slices, whole = (yield from design.limit_repeats(slices)), design.hypotheses[0]
-        runs = [FittedRun(whole.factors, design.scale, whole.branch_copy_counts)]
-        fits = yield from fit_samples(
-            slices, runs, design.options.confidence, Detail.BRANCH_EFFECTS
+        whole, confidence = design.hypotheses[0], design.options.confidence
+        slices = yield from design.limit_repeats(
+            [structs.replace(design.sample, slice_tags=x[0].sample.slice_tags) for x in paired_fits]
         )
-        for index, fit in enumerate(fits):
-            flags[index] |= bool(fit and has_informative_branch_size(fit))
+        run = FittedRun(whole.factors[:1], design.scale, whole.branch_copy_counts)
+        unclustered = [structs.replace(item, cluster_by=None) for item in slices]
+        fits = yield from fit_samples(unclustered, [run], confidence, detail)
+        suspects = {
+            index: slices[index]
+            for index, fit in enumerate(fits)
+            if fit
+            and not flags[index]
+            and _may_be_informative(fit, whole, side, paired_fits[index])
+        }
+        run = replace(run, factors=whole.factors)
+        fits = yield from fit_samples([*suspects.values()], [run], confidence, detail)
+        for index, fit in zip(suspects, fits, strict=True):
+            flags[index] = bool(fit and has_informative_branch_size(fit))
     return flags
+
+
+def _may_be_informative(fit: ScoreFit, run: Hypothesis, side: int, paired: list[ScoreFit]) -> bool:
+    """No margin is below that of the floor. A paired fit of the same scores has their shift."""
+    margin = _MIN_FLOOR_SHARE * fit.compute_min_margin(fit.floor_interval)
+    shift = math.inf if run.factors[-1].kind == "lineages" else 0.0
+    own = fit.sample.grouping.cache_key, fit.test_count, fit.totals.compute_mean()
+    for item in paired:
+        sample, totals = (
+            item.sample.swap_runs() if side else item.sample,
+            item.details.sums.totals[side],
+        )
+        if own == (sample.grouping.cache_key, totals.test_count, totals.compute_mean(is_own=True)):
+            shift = abs(item.details.terms.own_shifts[side]) * item.details.unit
+    return 4 * shift > margin or has_informative_branches(fit, margin / fit.details.unit)

@@ -63,7 +63,8 @@ def compare_scores(a: PooledRun, b: PooledRun, options: PoolingOptions) -> Round
     [imputed] = yield from pair.impute_differences([pair.sample], [covered], None)
     for end, item in enumerate(imputed):
         own, other = (x.imputed_fits or [x.covered] * 2 for x in (a, b))
-        filled_estimates.append(item or _subtract_fits(own[end].fit, other[1 - end].fit, 0.0))
+        separate = _subtract_fits(own[end].fit, other[1 - end].fit, 0.0)
+        filled_estimates.append(item.build_filled_estimate() if item else separate)
     slice_count, slices = yield from compare_slices(pair)
     offset = options.changed_test_offset
     higher_in_a, higher_in_b = yield [

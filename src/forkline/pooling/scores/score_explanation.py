@@ -110,7 +110,9 @@ def _list_influential_records(
     influences = effects.weights * effects.deviations / complements * sums.centerings[0].unit
     estimates = np.zeros(len(columns.estimates))
     estimates[column.positions] = column.compute_estimates()
-    ranks = np.lexsort((-effects.weights, -np.abs(influences)))[:_MAX_RECORD_COUNT]
+    sizes = np.abs(influences)
+    rows = np.flatnonzero(sizes >= np.sort(sizes)[-_MAX_RECORD_COUNT:][0])
+    ranks = rows[np.lexsort((-effects.weights[rows], -sizes[rows]))[:_MAX_RECORD_COUNT]]
     return [
         InfluentialRecord(
             record_id=columns.record_ids[position].tobytes().hex(),

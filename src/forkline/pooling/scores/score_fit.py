@@ -78,6 +78,10 @@ class ScoreFit(Struct, frozen=True):
     def width(self) -> float:
         return self.interval.upper - self.interval.lower
 
+    def compute_min_margin(self, interval: Interval) -> float:
+        """Return the distance from the estimate to the nearer end of `interval`."""
+        return min(self.estimate - interval.lower, interval.upper - self.estimate)
+
     def cover_fits(self, *others: "ScoreFit | None") -> "ScoreFit":
         """Return this fit with the hull of each interval but the floor. The estimate stays."""
         if len(fits := [self, *filter(None, others)]) == 1:

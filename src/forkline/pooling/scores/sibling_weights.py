@@ -5,12 +5,13 @@ biased. Small siblings can be too noisy to show that, so the interval always cov
 """
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.numerics.arithmetic import compute_mean, compute_median, sum_by_group
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.numerics.arithmetic import compute_median
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 
 # Weights within this fraction of equal ones count as equal. No ratio of small integers equals it,
@@ -19,6 +20,18 @@ _MAX_EVEN_DEVIATION = 0.1 + 1e-9
 # A worker below this share of the median weight counts in proportion to its weight. Otherwise the
 # noise of one stray score would set the width.
 _MIN_FULL_WORKER_SHARE = 0.25
+# Columns of the kernels' table. A node has the weight of its subtree, and the total weight and the
+# number of its forks, each followed by that of its workers.
+_WEIGHT, _MULTIPLIER, _CHILD_WEIGHTS, _CHILD_COUNTS = 0, 1, 2, 4
+
+
+class EqualSiblings(NamedTuple):
+    """The estimate with equal weights for siblings."""
+
+    branch_sums: Floats
+    shift: float  # from the estimate
+    own_shift: float  # the same of this run's scores, if the values are differences
+    weight_ratio: float  # the most that a score weighs in the estimate, over its weight here
 
 
 class SiblingTree:
@@ -35,41 +48,63 @@ class SiblingTree:
         self._parents, self._nodes = indexes[parents[is_used]], indexes[nodes]
         self._is_worker = is_worker[is_used].astype(np.int64)
 
-    def compute_multipliers(self, weights: Floats) -> Floats | None:
-        """Return the factors of the nodes' `weights` that equalize siblings, unless they are equal.
+    def equalize_siblings(self, sums: Floats, branches: Array) -> EqualSiblings | None:
+        """Weight `sums` so that siblings are equal, or return None if they are.
 
-        The forks of a parent keep their total weight, and so do its workers.
+        `sums` has the weight and two residual sums of each node, which is in one of the sorted
+        `branches`. The forks of a parent keep their total weight, and so do its workers.
         """
-        node_count, is_weighted, full_weight = len(self._parents), weights > 0, 1.0
+        weights, full_weight = sums[0], 1.0
         if self._is_worker.any():
-            full_weight = _MIN_FULL_WORKER_SHARE * compute_median(weights[is_weighted])
-        multipliers, totals = np.ones(node_count), np.zeros((node_count, 2, 2))
-        sums = sum_by_group(self._nodes, weights, node_count)
-        _equalize_siblings(self._parents, self._is_worker, full_weight, sums, totals, multipliers)
-        multipliers = multipliers[self._nodes]
-        deviations = np.abs(multipliers - 1) * is_weighted
-        # The bias is at most a few effects times the weight that moves, and the standard error is
-        # at least one effect over the square root of the number of weights.
-        moved_share = compute_mean(weights, deviations) * math.sqrt(np.count_nonzero(is_weighted))
-        return None if min(deviations.max(), moved_share) <= _MAX_EVEN_DEVIATION else multipliers
+            full_weight = _MIN_FULL_WORKER_SHARE * compute_median(weights[weights > 0])
+        table, branch_sums = np.zeros((len(self._parents), 6)), np.zeros((3, branches[-1] + 1))
+        _compute_multipliers(
+            self._parents, self._is_worker, self._nodes, weights, full_weight, table
+        )
+        deviation, *fields = _apply_multipliers(table, self._nodes, branches, sums, branch_sums)
+        return EqualSiblings(branch_sums, *fields) if deviation > _MAX_EVEN_DEVIATION else None
 
 
 @compile_kernel
-def _equalize_siblings(
-    parents: Any, is_worker: Any, full_weight: float, weights: Any, totals: Any, multipliers: Any
+def _compute_multipliers(
+    parents: Any, is_worker: Any, nodes: Any, weights: Any, full_weight: float, table: Any
 ) -> None:
-    """`weights` become those of the subtrees. A parent's index is below those of its children.
-
-    `totals` starts as zeros, and gets the weight and the number of each node's forks and workers.
-    """
+    """Fill `table`, which starts as zeros. A parent's index is below those of its children."""
+    for index, node in enumerate(nodes):
+        table[node, _WEIGHT] += weights[index]
     for node in range(len(parents) - 1, 0, -1):
-        if weights[node] > 0:
-            multipliers[node] = min(1.0, weights[node] / full_weight) if is_worker[node] else 1.0
-            totals[parents[node], is_worker[node], 0] += weights[node]
-            totals[parents[node], is_worker[node], 1] += multipliers[node]
-            weights[parents[node]] += weights[node]
+        weight, parent = table[node, _WEIGHT], parents[node]
+        if weight > 0:
+            table[node, _MULTIPLIER] = min(1.0, weight / full_weight) if is_worker[node] else 1.0
+            table[parent, _CHILD_WEIGHTS + is_worker[node]] += weight
+            table[parent, _CHILD_COUNTS + is_worker[node]] += table[node, _MULTIPLIER]
+            table[parent, _WEIGHT] += weight
+    table[0, _MULTIPLIER] = 1.0
     for node in range(1, len(parents)):
-        if weights[node] > 0:
-            siblings = totals[parents[node], is_worker[node]]
-            ratio = siblings[0] / (siblings[1] * weights[node])
-            multipliers[node] *= multipliers[parents[node]] * ratio
+        weight, parent = table[node, _WEIGHT], parents[node]
+        if weight > 0:
+            divisor = table[parent, _CHILD_COUNTS + is_worker[node]] * weight
+            ratio = table[parent, _CHILD_WEIGHTS + is_worker[node]] / divisor
+            table[node, _MULTIPLIER] *= table[parent, _MULTIPLIER] * ratio
+
+
+@compile_kernel
+def _apply_multipliers(table: Any, nodes: Any, branches: Any, sums: Any, branch_sums: Any) -> Any:
+    """Return how far the weights are from equal ones, and the other fields of `EqualSiblings`."""
+    shift = own_shift = total = moved_weight = max_deviation = count = 0.0
+    min_multiplier = math.inf
+    for index, node in enumerate(nodes):
+        multiplier, weight = table[node, _MULTIPLIER], sums[0, index]
+        if weight > 0:
+            shift += (multiplier - 1) * sums[1, index]
+            own_shift += (multiplier - 1) * sums[2, index]
+            count, total = count + 1, total + weight
+            moved_weight += weight * abs(multiplier - 1)
+            max_deviation = max(max_deviation, abs(multiplier - 1))
+            min_multiplier = min(min_multiplier, multiplier)
+            for row in range(3):
+                branch_sums[row, branches[index]] += multiplier * sums[row, index]
+    # The bias is at most a few effects times the weight that moves, and the standard error is at
+    # least one effect over the square root of the number of weights.
+    deviation = min(max_deviation, moved_weight / total * math.sqrt(count))
+    return deviation, shift, own_shift, 1 / min_multiplier
