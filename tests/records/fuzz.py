@@ -76,6 +76,8 @@ ID_PARTS = [
     *(":", "=", " ", "\t", "\x1c", "\xa0", "\u3000", "é", "e\u0301", "\u212a", "\u017f", "g", "\0"),
     *("sha1:", "abcdef1", "ABCDEF12", "0123456789abcdef" * 4, "0" * 63, "F" * 65),
 ]
+# Each is a prefix of another, or spells the escapes of another.
+SIMILAR_METRICS = ["a", "ab", "a\\", "a\\\\", 'a"', "é", *("m" * size for size in range(62, 66))]
 RECURRING_NAMES = [f"{'test/' * length}{index}" for length in (1, 12, 13) for index in range(20)]
 GUARD_SIZE, GUARD_BYTE = 256, 0xA5
 
@@ -150,6 +152,15 @@ def generate_subset(rng: random.Random) -> bytes:
     names = sorted(names) if rng.random() < 0.5 else names
     fields = make_fields(evidence=names[: rng.randrange(1, len(names) + 1)])
     scores = {name: round(rng.random(), rng.randrange(12)) for name in names}
+    if rng.random() < 0.5:
+        metrics = rng.sample(SIMILAR_METRICS, 3)
+        scores = {
+            name: {
+                metric: round(rng.random() * 10 ** rng.randrange(17), rng.choice([None, 1, 7]))
+                for metric in (metrics if rng.random() < 0.7 else rng.sample(SIMILAR_METRICS, 2))
+            }
+            for name in names
+        }
     return json.dumps(fields | {"scores": rng.choice([None, scores])}).encode()
 
 

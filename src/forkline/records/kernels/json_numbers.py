@@ -12,6 +12,7 @@ import numpy as np
 from forkline.compiled.intrinsics import (
     Bytes,
     count_leading_zeros,
+    load_byte,
     load_word,
     multiply_high,
     store_byte,
@@ -24,6 +25,7 @@ from forkline.records.kernels.json_tokens import DECLINED, peek_byte, write_lite
 _NEGATIVE, _FLOAT = 1, 2  # bits of a number's form
 _ZERO, _MINUS, _PLUS, _POINT, _LETTER_E = b"0-+.e"
 _MAX_DIGIT_COUNT = 18
+_MAX_SHORT_SIZE = 15  # characters, whose digits are an exact float64
 _SIGNIFICAND_LIMIT = 10**_MAX_DIGIT_COUNT
 _INTEGER_POWERS = 10 ** np.arange(_MAX_DIGIT_COUNT + 1)
 _EACH_BYTE = 0x0101010101010101
@@ -132,6 +134,29 @@ def read_float(text: Bytes, position: int) -> tuple[int, float]:
             return DECLINED, 0.0
         value = mantissa * unit
     return position, -value if form & _NEGATIVE else value
+
+
+@compile_inline_helper
+def read_short_float(text: Bytes, position: int) -> tuple[int, float]:
+    """Return what `read_float` does for a short number without a sign or exponent, else (0, 0)."""
+    if position < 0 or position + _MAX_SHORT_SIZE >= len(text):
+        return 0, 0.0
+    significand, point = 0, -1
+    for size in range(_MAX_SHORT_SIZE + 1):
+        character = load_byte(text, position + size)
+        if np.uint64(character - _ZERO) < np.uint64(10):
+            significand = 10 * significand + character - _ZERO
+        elif character == _POINT and point < 0:
+            point = size
+        else:
+            integer_size = size if point < 0 else point
+            has_leading_zero = (integer_size > 1) & (load_byte(text, position) == _ZERO)
+            lacks_digits = (integer_size == 0) | (point == size - 1)
+            if lacks_digits | has_leading_zero | (character | 0x20 == _LETTER_E):
+                break
+            fraction_size = 0 if point < 0 else size - point - 1
+            return position + size, significand / _EXACT_POWERS[np.uint64(fraction_size)]
+    return 0, 0.0
 
 
 @compile_inline_helper

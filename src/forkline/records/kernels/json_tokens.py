@@ -58,9 +58,10 @@ def skip_whitespace(text: Bytes, position: int) -> int:
 @compile_inline_helper
 def skip_character(text: Bytes, position: int, character: int) -> int:
     """Read `character` and the whitespace around it."""
-    position = skip_whitespace(text, position)
     if peek_byte(text, position) != character:
-        return DECLINED
+        position = skip_whitespace(text, position)
+        if peek_byte(text, position) != character:
+            return DECLINED
     return skip_whitespace(text, position + 1)
 
 

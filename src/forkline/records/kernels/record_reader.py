@@ -4,12 +4,20 @@ from typing import Any
 
 import numpy as np
 
-from forkline.compiled.intrinsics import Bytes, are_texts_equal, to_int
+from forkline.compiled.intrinsics import (
+    VECTOR_SIZE,
+    Bytes,
+    are_texts_equal,
+    find_difference,
+    find_special_byte,
+    load_byte,
+    to_int,
+)
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records import record_limits
 from forkline.records.kernels.id_entries import read_id, read_name
 from forkline.records.kernels.json_metadata import read_metadata
-from forkline.records.kernels.json_numbers import read_float
+from forkline.records.kernels.json_numbers import read_float, read_short_float
 from forkline.records.kernels.json_tokens import (
     CLOSE_ARRAY,
     CLOSE_OBJECT,
@@ -19,6 +27,7 @@ from forkline.records.kernels.json_tokens import (
     NULL,
     OPEN_ARRAY,
     OPEN_OBJECT,
+    QUOTE,
     TRUE,
     advance_container,
     open_container,
@@ -167,6 +176,30 @@ def _intern_label(workspace: Workspace, group: int, size: int, predicted: int) -
 
 
 @compile_inline_helper
+def _read_label(
+    text: Bytes, position: int, workspace: Workspace, group: int, predicted: int
+) -> tuple[int, int]:
+    """Read a metric or tag name, and also return its index or DECLINED.
+
+    The end of the `predicted` name is known before its text is compared, so the CPU can read ahead.
+    """
+    start = position + 1
+    if predicted < workspace.label_counts[group] and 0 < start <= len(text) - VECTOR_SIZE:
+        span = workspace.labels[group][np.uint64(predicted)]
+        size = min(to_int(span[SIZE]), VECTOR_SIZE - 1)
+        if (
+            (size == span[SIZE])
+            & (load_byte(text, position) == QUOTE)
+            & (load_byte(text, start + size) == QUOTE)
+            & (find_special_byte(text, start) >= size)
+            & (find_difference(text, start, workspace.text, to_int(span[OFFSET])) >= size)
+        ):
+            return start + size + 1, predicted
+    position, size = read_name(text, position, workspace)
+    return position, _intern_label(workspace, group, size, predicted)
+
+
+@compile_inline_helper
 def _read_score(text: Bytes, position: int) -> tuple[int, float]:
     # Passes and failures alternate unpredictably, so this does not branch on the digit.
     character = peek_byte(text, position)
@@ -178,6 +211,9 @@ def _read_score(text: Bytes, position: int) -> tuple[int, float]:
     if character > _DIGIT_NINE:
         is_true = character == TRUE & 0xFF
         return skip_literal(text, position, TRUE if is_true else FALSE), 1.0 * is_true
+    end, value = read_short_float(text, position)
+    if end:
+        return end, value
     position, value = read_float(text, position)
     return position if abs(value) <= record_limits.MAX_ESTIMATE_MAGNITUDE else DECLINED, value
 
@@ -221,7 +257,7 @@ def _add_member(workspace: Workspace, offset: int, size: int, label: int) -> Non
     workspace.member_count += 1
 
 
-@compile_helper
+@compile_inline_helper
 def _read_members(text: Bytes, position: int, workspace: Workspace, group: int) -> int:
     """Append to `workspace.members` the scores or the tags of one test."""
     is_object = group == TAG_NAMES or peek_byte(text, position) == OPEN_OBJECT
@@ -233,9 +269,8 @@ def _read_members(text: Bytes, position: int, workspace: Workspace, group: int) 
     label, seen_labels = -1, 0
     while has_member:
         if is_object:
-            position, size = read_name(text, position, workspace)
+            position, label = _read_label(text, position, workspace, group, label + 1)
             position = skip_character(text, position, COLON)
-            label = _intern_label(workspace, group, size, label + 1)
         else:
             if workspace.default_label < 0:
                 size = (
