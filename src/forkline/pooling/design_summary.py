@@ -6,7 +6,6 @@ import numpy as np
 
 from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_by_group
 from forkline.pooling.queries import Floats, Integers, RecordColumns
-from forkline.pooling.structure.key_groups import find_first_rows
 from forkline.records.record_layout import KIND_MASKS
 from forkline.results import DesignSummary, WorkerLayout
 from forkline.schema import MethodOptions
@@ -38,8 +37,7 @@ def build_design(
 
 def sum_worker_sizes(columns: RecordColumns, record_sizes: Integers | Floats) -> Floats:
     """Return the sum of each worker's `record_sizes`. Its records on the same tests count once."""
-    firsts = find_first_rows(columns.worker_indexes, columns.test_set_indexes)
-    return sum_by_group(columns.worker_indexes, record_sizes / np.bincount(firsts)[firsts])
+    return sum_by_group(columns.worker_indexes, record_sizes / columns.execution_counts)
 
 
 def build_layout(

@@ -3,7 +3,6 @@
 import numpy as np
 
 from forkline.pooling.queries import RecordColumns
-from forkline.records.set_digest import hash_sorted_ids
 from forkline.results import METHOD_VERSION, Result
 
 
@@ -19,7 +18,7 @@ def build_empty_result(columns: RecordColumns) -> Result:
         reexecuted_worker_count=int(np.count_nonzero(records_per_worker > 1)),
         expected_workers=None,
         is_incomplete=False,
-        record_set_digest=hash_sorted_ids(columns.record_ids.tobytes()),
+        record_set_digest=columns.digest,
         estimate=None,
         interval=None,
         evidence_interval=None,

@@ -289,7 +289,8 @@ def _pool_as_means(columns: RecordColumns, options: PoolingOptions, metric: str)
     if options.cluster_by not in (None, NO_CLUSTERS):
         warnings.append("missing_cluster_tag")
     # A test's first score is unbiased under any stopping rule, and the mean of its repeats is not.
-    if first_only := bool(column and column.has_unequal_repeats and options.repeats != "planned"):
+    is_unequal = column and column.traits.min_repeat_count < column.traits.max_repeat_count
+    if first_only := bool(is_unequal and options.repeats != "planned"):
         warnings.append("unequal_repeats")
     reported = _summarize_records(columns, options, metric, first_only)
     run = yield from pool_means(reported, options, metric)
@@ -348,7 +349,7 @@ def _check_score_range(columns: RecordColumns, options: PoolingOptions) -> None:
     if not options.score_range:
         return
     for metric, column in columns.metrics.by_name.items():
-        choose_scale(metric, column.is_pass_fail, column.observed_range, options)
+        choose_scale(metric, column.traits, options)
     bounds = get_estimate_range(options.score_range, options.metric)
     means = columns.estimates[columns.metrics.test_counts == 0]
     if bounds and ((means < bounds[0]) | (means > bounds[1])).any():

@@ -20,8 +20,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forkline.pooling.index.fork_tree import NodeNames
+from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.scores.metric_columns import MetricColumns
+from forkline.pooling.structure.key_groups import find_first_rows
 from forkline.records.record_layout import ALL_KINDS_MASK
+from forkline.records.set_digest import hash_sorted_ids
 
 Floats: TypeAlias = NDArray[np.float64]
 Integers: TypeAlias = NDArray[np.int64]
@@ -95,6 +98,17 @@ class RecordColumns:
     needs_worker_layout: bool = False  # the run expects workers, so it may lack some
     # Of the method for scores. A copy with other records must not reach `methods` with this cache.
     cache: RoundsCache = field(default_factory=RoundsCache)
+
+    @cache_attribute
+    def digest(self) -> str:
+        """The `record_set_digest`."""
+        return hash_sorted_ids(self.record_ids.tobytes())
+
+    @cache_attribute
+    def execution_counts(self) -> Integers:
+        """For each record, the records of its worker on the same tests."""
+        firsts = find_first_rows(self.worker_indexes, self.test_set_indexes)
+        return np.bincount(firsts).take(firsts)
 
     def get_path(self, node: int) -> list[str]:
         """Return the names from the root of the fork tree to `node`."""

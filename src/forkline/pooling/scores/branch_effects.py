@@ -24,6 +24,7 @@ from forkline.pooling.scores.sample_sums import SampleSums, has_branch_term
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.structure.branch_sizes import is_size_informative
 from forkline.pooling.structure.fork_sizes import fit_siblings
+from forkline.pooling.structure.key_groups import number_labels
 from forkline.results import Branch, Interval
 
 _MAX_BRANCH_COUNT = 100
@@ -58,6 +59,13 @@ class BranchStatistics:
 
 def estimate_branch_effects(sums: SampleSums) -> BranchEffects:
     """Compare each branch of the first run with the others by the delete-one jackknife."""
+    cache: list[BranchEffects] = sums.branch_effects
+    if not cache:
+        cache.append(_apply_jackknife(sums))
+    return cache[0]
+
+
+def _apply_jackknife(sums: SampleSums) -> BranchEffects:
     total_weight, factor = float(sums.tests.sums[queries.TEST_WEIGHT]), sums.runs[0].factors[0]
     shares, _, _, shifts, squares, private_shares = sums.groups[0, 0].sums / total_weight
     deviations, noise_variances = np.zeros((2, len(shares)))
@@ -98,33 +106,37 @@ def has_outlying_branch(fit: ScoreFit, effects: BranchEffects) -> bool:
 
 def has_informative_branch_size(fit: ScoreFit) -> bool:
     """Return whether the size of a fork, at any depth, predicts its score in one run's `fit`."""
-    details, sums = fit.details, fit.details.sums
-    margin, factors = fit.compute_min_margin(fit.interval) / details.unit, sums.runs[0].factors
-    if factors[-1].kind == "lineages" and 4 * abs(details.weightings[-1].shift) > margin:
-        parents, parts = (
-            factors[0].records.columns.node_parents,
-            factors[0].split_groups(factors[-1]),
-        )
-        nodes = factors[-1].labels[parts.groups]
-        weights, totals, _ = (
-            sum_by_group(parents[nodes] if factors[-1].is_flat else nodes, row)
-            for row in details.terms.convert_sums(sums.groups[0, len(factors) - 1].sums)
-        )
-        nodes = np.flatnonzero(weights)
-        siblings = fit_siblings(parents, nodes, weights[nodes], totals[nodes] / weights[nodes])
-        if all(siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, x) for x in (False, True)):
-            return True
-    return has_informative_branches(fit, margin)
+    margin = fit.compute_min_margin(fit.interval)
+    return has_informative_lineages(fit, 0, margin) or has_informative_branches(fit, margin)
+
+
+def has_informative_lineages(fit: ScoreFit, side: int, margin: float) -> bool:
+    """Return whether siblings' sizes predict the scores of run `side`, and bias their estimate."""
+    terms, sums, factors = fit.details.terms, fit.details.sums, fit.details.sums.runs[side].factors
+    if 4 * abs(terms.own_shifts[side]) <= margin / fit.details.unit:
+        return False
+    parents, parts = factors[0].records.columns.node_parents, factors[0].split_groups(factors[-1])
+    rows = terms.convert_sums(sums.groups[side, len(factors) - 1].sums)
+    nodes = factors[-1].labels[parts.groups[active := np.flatnonzero(rows[queries.WEIGHT] > 0)]]
+    nodes, groups = number_labels(parents[nodes] if factors[-1].is_flat else nodes)
+    residuals = rows[queries.OWN_RESIDUAL_SUM if len(sums.runs) > 1 else queries.RESIDUAL_SUM]
+    weights, totals = (
+        sum_by_group(groups, row[active]) for row in (rows[queries.WEIGHT], residuals)
+    )
+    siblings = fit_siblings(parents, nodes, weights, totals / weights)
+    return all(siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, x) for x in (False, True))
 
 
 def has_informative_branches(fit: ScoreFit, margin: float) -> bool:
-    """Apply `is_size_informative` to the branches. `margin` is in the unit of `fit`."""
+    """Apply `is_size_informative` to the branches. `fit` is that of one run."""
     sums = fit.details.sums
     if sums.runs[0].factors[0].kind != "branches" or not has_branch_term(fit.totals):
         return False
     effects = estimate_branch_effects(sums)
     sizes = fit.totals.cell_counts[effects.weights > 0].astype(np.float64)
-    return is_size_informative(sizes, effects.deviations[effects.weights > 0], margin)
+    return is_size_informative(
+        sizes, effects.deviations[effects.weights > 0], margin / fit.details.unit
+    )
 
 
 def describe_branches(fit: ScoreFit) -> BranchStatistics:

@@ -1,7 +1,5 @@
 """Derives each record's trial, rank and fork from its declarations."""
 
-import hashlib
-
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
@@ -16,6 +14,7 @@ from forkline.pooling.structure.key_groups import find_first_rows, number_keys
 def resolve_declarations(columns: RecordColumns, branch_depth: int | None) -> RecordSet:
     """Return all records of `columns`, with the fork tree that the declarations imply."""
     is_placeholder, has_trial = columns.is_placeholder, columns.trial_indexes >= 0
+    digest = f"{columns.digest} {branch_depth}".encode()
     columns, is_unplaced = place_placeholders(columns)
     trials = number_trials(columns)
     ranks = 2 * number_keys(columns.retries)[1]
@@ -30,7 +29,6 @@ def resolve_declarations(columns: RecordColumns, branch_depth: int | None) -> Re
         is_met, is_planned = is_settled & is_placeholder, is_planned & ~is_settled
         trials[is_met] = trials.max() + 1 + np.arange(np.count_nonzero(is_met))
     arrays = np.array([trials, ranks, np.where(is_planned, workers, -1)], np.int32)
-    digest = hashlib.sha256(columns.record_ids.data).digest() + str(branch_depth).encode()
     executions = Executions(
         arrays[0], arrays[1], arrays[2], is_unplaced, is_settled, find_reruns(columns), digest
     )

@@ -293,7 +293,8 @@ class TermBuilder:
         assert parts.siblings
         if not (equal := parts.siblings.equalize_siblings(sums, parts.branches)):
             return []
-        sums, shift, self.own_shifts[side], ratio = equal
+        sums, shift, own_shift, ratio = equal
+        self.own_shifts[side] = own_shift if len(self._sums.runs) > 1 else shift
         terms = []
         for key, term in self.factor_terms.items():
             if key == (side, 0) and (equal_term := self._build_record_term((side, 0), sums)):

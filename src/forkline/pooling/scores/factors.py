@@ -5,13 +5,13 @@ further forks, and the prompts and other IDs that some records share (`context_f
 """
 
 from dataclasses import dataclass, field, replace
-from functools import cached_property
 from typing import Any, Literal
 
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
@@ -50,22 +50,22 @@ class RecordSet:
     # Values that read no score, by what was asked.
     derived: dict[object, Any] = field(default_factory=dict, init=False)
 
-    @cached_property
+    @cache_attribute
     def test_counts(self) -> Integers:
         return self.all_test_counts[self.positions]
 
-    @cached_property
+    @cache_attribute
     def has_shared_trials(self) -> bool:
         """Whether several records of `columns` have one trial."""
         return bool(np.bincount(self.executions.trials).max() > 1)
 
-    @cached_property
+    @cache_attribute
     def has_declared_ties(self) -> bool:
         """Whether the declarations may keep a score of `columns` from counting."""
         has_trial = (self.columns.trial_indexes >= 0) & ~self.columns.is_placeholder
         return bool(self.executions.ranks.any() or (self.has_shared_trials and has_trial.any()))
 
-    @cached_property
+    @cache_attribute
     def tree_factors(self) -> list["Factor"]:
         """The branches, and then the other forks that add a term."""
         return _find_tree_factors(self)
@@ -74,12 +74,12 @@ class RecordSet:
     def branches(self) -> "Factor":
         return self.tree_factors[0]
 
-    @cached_property
+    @cache_attribute
     def branch_sizes(self) -> Floats:
         """The sum of `test_counts` in each branch."""
         return sum_by_group(self.branches.record_groups, self.test_counts.astype(np.float64))
 
-    @cached_property
+    @cache_attribute
     def clone_branch_counts(self) -> Integers:
         """How many branches have each record's tests and scores, or 0 if no other record has."""
         fingerprints = (self.columns.metrics.fingerprints[self.positions] + 0.0).view(np.int64)
@@ -89,11 +89,11 @@ class RecordSet:
         counts = np.bincount(firsts[list_distinct_rows(firsts, self.branches.record_groups)])
         return np.take(counts * (sizes > 1), firsts)
 
-    @cached_property
+    @cache_attribute
     def _worker_order(self) -> Integers:
         return sort_rows(np.arange(len(self.positions)), self.executions.trials[self.positions])
 
-    @cached_property
+    @cache_attribute
     def _uncached(self) -> "RecordSet":
         """Factors refer to this copy: a reference cycle would keep the index after its eviction."""
         return replace(self)
@@ -159,7 +159,7 @@ class Factor:
     # The cache of `split_groups`, by the digest of the branches.
     _parts: dict[bytes, "FactorParts"] = field(default_factory=dict, init=False, compare=False)
 
-    @cached_property
+    @cache_attribute
     def grouping(self) -> Grouping:
         return self.records.build_grouping(self.record_groups)
 

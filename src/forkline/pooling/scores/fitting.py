@@ -49,19 +49,21 @@ def fit_samples(
     effects of groups of records are then those of `effect_source`, in proportion to the tests'
     spread.
     """
-
-    def fit_sample(sample: Sample) -> Rounds[ScoreFit | None]:
-        sums = yield from sum_sample(sample, runs, detail == Detail.BRANCH_EFFECTS)
-        return _fit_sums(sums, confidence, detail, effect_source) if sums else None
-
     size_bytes = _ROUND_BYTES_PER_RECORD * sum(len(run.factors[0].record_groups) for run in runs)
     max_answer_bytes = min(max(size_bytes, _MIN_ROUND_BYTES), _MAX_ROUND_BYTES)
-    return gather_rounds(map(fit_sample, samples), max_answer_bytes)
+    tasks = (_fit_sample(sample, runs, confidence, detail, effect_source) for sample in samples)
+    return gather_rounds(tasks, max_answer_bytes)
 
 
-def _fit_sums(
-    sums: SampleSums, confidence: float, detail: Detail, effect_source: FitDetails | None
-) -> ScoreFit:
+def _fit_sample(
+    sample: Sample,
+    runs: list[FittedRun],
+    confidence: float,
+    detail: Detail,
+    effect_source: FitDetails | None,
+) -> Rounds[ScoreFit | None]:
+    if not (sums := (yield from sum_sample(sample, runs, detail == Detail.BRANCH_EFFECTS))):
+        return None
     builder, scale = TermBuilder(sums), sums.runs[0].scale
     if len(sums.runs) > 1:
         scale = scale.subtract(sums.runs[1].scale, *(item.own_mean for item in sums.centerings))

@@ -1,8 +1,9 @@
 """What the root of a reduce knows about each record's scores."""
 
+import math
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -15,7 +16,7 @@ from forkline.pooling.index.score_index import (
     ScoreLog,
     compare_texts,
 )
-from forkline.pooling.index.table_cache import TableCache
+from forkline.pooling.index.table_cache import TableCache, cache_attribute
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD, MAX_REPEATS
 from forkline.records.score_summary import compute_precision
 
@@ -23,91 +24,89 @@ _MAX_CACHED_COLUMN_BYTES = 2**25
 _PREFETCH_DISTANCE = 32
 
 
+class ScoreTraits(NamedTuple):
+    """What some scores of one metric have in common."""
+
+    observed_range: tuple[float, float] = (math.inf, -math.inf)
+    is_pass_fail: bool = True
+    scored_test_count: int = 0  # (record, test) pairs
+    has_repeats: bool = False
+    min_repeat_count: int = MAX_REPEATS  # the shortest list of repeats that starts with a score
+    max_repeat_count: int = 0
+    common_repeat_count: int = MAX_REPEATS  # the fewest that any record has in its longest list
+
+
 @dataclass(frozen=True)
 class MetricColumn:
-    """One metric. Each array has a row for each record that has a score in it."""
+    """One metric. Each array has an element for each record that has a score in it."""
 
-    positions: Array  # of the records in record ID order; the rows are in arrival order
+    positions: Array  # of the records in record ID order; the elements are in arrival order
     test_counts: Array
-    summaries: Array  # see score_index.py
+    table: Array  # of summaries; see score_index.py
+    rows: Array  # in `table`
 
     @property
     def nbytes(self) -> int:
-        return self.positions.nbytes + self.test_counts.nbytes + self.summaries.nbytes
+        return self.positions.nbytes + self.test_counts.nbytes + self.rows.nbytes
 
     @property
-    def is_pass_fail(self) -> bool:
-        return bool(self.summaries[:, score_index.IS_PASS_FAIL].all())
+    def summaries(self) -> Array:
+        return np.take(self.table, self.rows, axis=0)
 
-    @property
-    def is_repeated(self) -> Array:
-        """Whether each record has several scores for some test."""
-        is_repeated: Array = self.summaries[:, score_index.SCORE_COUNT] > self.test_counts
-        return is_repeated
-
-    @property
-    def has_repeats(self) -> bool:
-        return bool(self.is_repeated.any())
-
-    @property
-    def min_repeat_count(self) -> int:
-        """The length of the shortest list of repeats that starts with a score."""
-        return int(self.summaries[:, score_index.MIN_REPEAT_COUNT].min())
+    @cache_attribute
+    def traits(self) -> ScoreTraits:
+        return self.find_traits(self.test_counts)
 
     @property
     def max_repeat_counts(self) -> Array:
         """The length of each record's longest list of repeats."""
-        return self.summaries[:, score_index.MAX_REPEAT_COUNT].astype(np.int64)
-
-    @property
-    def has_unequal_repeats(self) -> bool:
-        return bool(self.min_repeat_count < self.max_repeat_counts.max())
-
-    @property
-    def observed_range(self) -> tuple[float, float]:
-        lowest, highest = self.summaries[:, [score_index.LOWEST, score_index.HIGHEST]].T
-        return float(lowest.min()), float(highest.max())
-
-    def count_common_repeats(self) -> int:
-        """Return the fewest repeats that any record with a score has in its longest list."""
-        has_score = self.summaries[:, score_index.SCORE_COUNT] > 0
-        return int(self.max_repeat_counts[has_score].min(initial=MAX_REPEATS))
-
-    def count_missing_repeats(self, is_planned: bool) -> Array:
-        """Return each record's null attempts and, unless `is_planned`, those of its short lists."""
-        attempt_counts = self.summaries[:, score_index.ATTEMPT_COUNT]
-        if not is_planned:
-            attempt_counts = self.attempted_test_counts * self.max_repeat_counts
-        return np.array(attempt_counts - self.summaries[:, score_index.SCORE_COUNT], np.int64)
+        return self.get_field(score_index.MAX_REPEAT_COUNT).astype(np.int64)
 
     @property
     def attempted_test_counts(self) -> Array:
         """Each record's tests with a score or a null."""
-        return self.summaries[:, score_index.ATTEMPTED_TEST_COUNT].astype(np.int64)
+        return self.get_field(score_index.ATTEMPTED_TEST_COUNT).astype(np.int64)
+
+    def get_field(self, field: int) -> Array:
+        """Return one field of each record's summary."""
+        values: Array = self.table[:, field][self.rows]
+        return values
+
+    def select_records(self, indexes: Array) -> "MetricColumn":
+        """Return the elements at `indexes`."""
+        positions, test_counts = self.positions[indexes], self.test_counts[indexes]
+        return MetricColumn(positions, test_counts, self.table, self.rows[indexes])
+
+    def find_traits(self, test_counts: Array) -> ScoreTraits:
+        """Describe the records in which `test_counts` tests count."""
+        return ScoreTraits(*_find_traits(self.table, self.rows, test_counts))
+
+    def count_missing_repeats(self, is_planned: bool) -> Array:
+        """Return each record's null attempts and, unless `is_planned`, those of its short lists."""
+        attempt_counts = self.get_field(score_index.ATTEMPT_COUNT)
+        if not is_planned:
+            attempt_counts = self.attempted_test_counts * self.max_repeat_counts
+        return np.array(attempt_counts - self.get_field(score_index.SCORE_COUNT), np.int64)
 
     def compute_estimates(self, first_only: bool = False) -> Array:
         """Return each record's mean over its tests' means, or over their first scores."""
-        totals = self._select_moments(first_only)[:, 0]
-        lowest, highest = self.summaries[:, [score_index.LOWEST, score_index.HIGHEST]].T
-        return np.clip(totals / self.test_counts, lowest, highest)
+        field = score_index.FIRST_SUM if first_only else score_index.MEAN_SUM
+        _compute_means(self.table, self.rows, field, means := self.test_counts.astype(np.float64))
+        return means
 
     def compute_precisions(self, range_width: float, first_only: bool) -> Array:
         """Return the precision of each record's mean. `range_width` is 0 if it is not declared."""
-        rows = zip(
-            self.test_counts.tolist(), self._select_moments(first_only).tolist(), strict=True
-        )
-        is_pass_fail = self.is_pass_fail and (first_only or not self.has_repeats)
+        start = score_index.FIRST_SUM if first_only else score_index.MEAN_SUM
+        moments = self.table[self.rows, start : start + 3].tolist()
+        is_pass_fail = self.traits.is_pass_fail and (first_only or not self.traits.has_repeats)
         return np.array(
             [
                 compute_precision(count, total, squares, spread, is_pass_fail, range_width)
-                for count, (total, squares, spread) in rows
+                for count, (total, squares, spread) in zip(
+                    self.test_counts.tolist(), moments, strict=True
+                )
             ]
         )
-
-    def _select_moments(self, first_only: bool) -> Array:
-        """Return the sum, squared deviations and spread of the tests' values in each record."""
-        start = score_index.FIRST_SUM if first_only else score_index.MEAN_SUM
-        return self.summaries[:, start : start + 3]
 
 
 class _ColumnsByName(Mapping[str, MetricColumn]):
@@ -133,10 +132,9 @@ class _ColumnsByName(Mapping[str, MetricColumn]):
     def _build_column(self, name: str) -> MetricColumn:
         log = self._log
         segments = np.flatnonzero(self._subjects == log.find_subject(name))
-        summaries = np.take(log.summaries, segments, axis=0)
-        test_counts = summaries[:, score_index.SCORED_TEST_COUNT].astype(np.int64)
+        test_counts = log.summaries[:, score_index.SCORED_TEST_COUNT][segments].astype(np.int64)
         positions = self._row_positions[log.rows[segments]]
-        return MetricColumn(positions, test_counts, summaries)
+        return MetricColumn(positions, test_counts, log.summaries, segments)
 
     def __iter__(self) -> Iterator[str]:
         return (name for name in self._names if name in self)
@@ -172,10 +170,8 @@ class MetricColumns:
         attempt_counts = self.test_counts.copy()
         if (column := self.by_name.get(metric)) is None:
             return int(attempt_counts.sum())
-        columns = score_index.MAX_REPEAT_COUNT, score_index.SCORE_COUNT
-        repeat_counts, score_counts = column.summaries[:, columns].T.astype(np.int64)
-        attempt_counts[column.positions] *= repeat_counts
-        return int(attempt_counts.sum() - score_counts.sum())
+        attempt_counts[column.positions] *= column.max_repeat_counts
+        return int(attempt_counts.sum() - column.get_field(score_index.SCORE_COUNT).sum())
 
 
 def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int) -> MetricColumns:
@@ -249,3 +245,32 @@ def select_most_common(text_bytes: Any, spans: Any, totals: Any, selected: Any) 
             selected[index], index = other, index - 1
         selected[index], count = subject, min(count + 1, len(selected) - 1)
     return count
+
+
+@compile_kernel
+def _find_traits(table: Any, rows: Any, test_counts: Any) -> Any:
+    lowest, highest, is_pass_fail, has_repeats, total = np.inf, -np.inf, True, False, 0
+    min_count, max_count, common_count = MAX_REPEATS, 0, MAX_REPEATS
+    for index in range(len(rows)):
+        row, later = table[rows[index]], rows[min(index + _PREFETCH_DISTANCE, len(rows) - 1)]
+        prefetch(table, later * table.shape[1])
+        prefetch(table, later * table.shape[1] + score_index.HIGHEST)
+        if test_counts[index]:
+            lowest = min(lowest, row[score_index.LOWEST])
+            highest, total = max(highest, row[score_index.HIGHEST]), total + test_counts[index]
+            is_pass_fail &= row[score_index.IS_PASS_FAIL] != 0
+            has_repeats |= row[score_index.SCORE_COUNT] > test_counts[index]
+            min_count = min(min_count, int(row[score_index.MIN_REPEAT_COUNT]))
+            max_count = max(max_count, int(row[score_index.MAX_REPEAT_COUNT]))
+            common_count = min(common_count, int(row[score_index.MAX_REPEAT_COUNT]))
+    return (lowest, highest), is_pass_fail, total, has_repeats, min_count, max_count, common_count
+
+
+@compile_kernel
+def _compute_means(table: Any, rows: Any, field: int, means: Any) -> None:
+    """`means` start as the test counts."""
+    for index in range(len(rows)):
+        row, later = table[rows[index]], rows[min(index + _PREFETCH_DISTANCE, len(rows) - 1)]
+        prefetch(table, later * table.shape[1] + field)
+        mean = max(row[field] / means[index], row[score_index.LOWEST])
+        means[index] = min(mean, row[score_index.HIGHEST])

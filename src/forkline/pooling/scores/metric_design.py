@@ -6,12 +6,12 @@ retries. The first one has all records and gives the estimate. A declared run ha
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from functools import cached_property
 
 import numpy as np
 from msgspec import structs
 
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.queries import Rounds, RoundsCache, gather_rounds
 from forkline.pooling.scores.context_factors import find_context_factors
 from forkline.pooling.scores.factors import Factor, RecordSet
@@ -47,12 +47,12 @@ class Hypothesis:
     is_ranked_by_names: bool  # they ordered records that only another run may distinguish
     _planned: dict[RecordSet, "Hypothesis"] = field(default_factory=dict, init=False)
 
-    @cached_property
+    @cache_attribute
     def factors(self) -> list[Factor]:
         lineages = self.records.find_lineage_factors(self.weighs_workers)
         return self.records.tree_factors + self.further_factors + lineages
 
-    @cached_property
+    @cache_attribute
     def branch_copy_counts(self) -> Array | None:
         """The largest of `max_copy_counts` in each branch."""
         if self.max_copy_counts is None:
@@ -94,7 +94,7 @@ class MetricDesign:
     def scores(self) -> MetricScores:
         return self.selected.scores
 
-    @cached_property
+    @cache_attribute
     def sample(self) -> Sample:
         """The tests that match the options."""
         if self.imputed_score is not None:
@@ -158,7 +158,7 @@ def find_design(
         repeats = cache.get_or_run(("repeats", key, options.repeats), repeats)
     selected = yield from repeats
     scores, has_planned_repeats = selected.scores, options.repeats == "planned"
-    scale = choose_scale(metric, scores.is_pass_fail, scores.observed_range, options)
+    scale = choose_scale(metric, scores.traits, options)
     hypotheses = yield from cache.get_or_run(
         ("hypotheses", key, scores.selection, has_planned_repeats),
         find_hypotheses(selected, has_planned_repeats, []),

@@ -1,17 +1,17 @@
 """The paired fits of one metric of two runs."""
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 from msgspec import structs
 
 from forkline.pooling.differences import get_verdict
+from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.queries import Rounds, gather_rounds, route_queries
 from forkline.pooling.scores.branch_effects import (
     has_informative_branch_size,
     has_informative_branches,
+    has_informative_lineages,
 )
 from forkline.pooling.scores.covered_fits import CoveredFit, cover_samples, split_samples
 from forkline.pooling.scores.fitting import Detail, fit_samples
@@ -43,7 +43,7 @@ class MetricPair:
         """The tests for which both runs have a score."""
         return _pair_sample(self.designs[0].sample, self.designs)
 
-    @cached_property
+    @cache_attribute
     def _imputed_designs(self) -> list[list[MetricDesign]]:
         """The designs of the lowest and the highest difference, if missing scores have a range."""
         ends = [side.impute_range_ends() for side in self.sides]
@@ -160,15 +160,14 @@ def _find_informative_sizes(
 
 
 def _may_be_informative(fit: ScoreFit, run: Hypothesis, side: int, paired: list[ScoreFit]) -> bool:
-    """No margin is below that of the floor. A paired fit of the same scores has their shift."""
+    """No margin is below that of the floor. A paired fit of the same scores has their lineages."""
     margin = _MIN_FLOOR_SHARE * fit.compute_min_margin(fit.floor_interval)
-    shift = math.inf if run.factors[-1].kind == "lineages" else 0.0
+    if has_informative_branches(fit, margin):
+        return True
     own = fit.sample.grouping.cache_key, fit.test_count, fit.totals.compute_mean()
-    for item in paired:
-        sample, totals = (
-            item.sample.swap_runs() if side else item.sample,
-            item.details.sums.totals[side],
-        )
+    for item in () if fit.sample.weights else paired:  # Its own sums ignore strata.
+        sample = item.sample.swap_runs() if side else item.sample
+        totals = item.details.sums.totals[side]
         if own == (sample.grouping.cache_key, totals.test_count, totals.compute_mean(is_own=True)):
-            shift = abs(item.details.terms.own_shifts[side]) * item.details.unit
-    return 4 * shift > margin or has_informative_branches(fit, margin / fit.details.unit)
+            return has_informative_lineages(item, side, margin)
+    return run.factors[-1].kind == "lineages"

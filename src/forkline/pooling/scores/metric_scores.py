@@ -1,17 +1,15 @@
 """What the root knows about the scores that count in one metric."""
 
 import sys
-from typing import Any
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index import score_index as fields
 from forkline.pooling.queries import Integers, RecordColumns, Rounds
 from forkline.pooling.scores.factors import RecordSet
-from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.metric_columns import MetricColumn, ScoreTraits
 from forkline.pooling.scores.score_queries import (
     RECORD_SUM_SCALE,
     Grouping,
@@ -32,13 +30,7 @@ class MetricScores(Struct, frozen=True):
     metric: str
     selection: ScoreSelection
     needs_sums: bool  # the scores that count differ from those in `columns`
-    observed_range: tuple[float, float]
-    is_pass_fail: bool
-    scored_test_count: int  # (record, test) pairs
-    has_repeats: bool
-    min_repeat_count: int  # the shortest list of repeats that starts with a score
-    max_repeat_count: int
-    common_repeat_count: int  # the fewest that any record with a score has in its longest list
+    traits: ScoreTraits
     rankings: list[Ranking] = []  # the cache of `rank_records`
 
     def select_scores(self, grouping: Grouping) -> Grouping:
@@ -70,13 +62,13 @@ class MetricScores(Struct, frozen=True):
             rows[fields.LOWEST] = np.minimum(rows[fields.LOWEST], score)
             rows[fields.HIGHEST] = np.maximum(rows[fields.HIGHEST], score)
             rows[fields.IS_PASS_FAIL] *= score in (0, 1)
-        return MetricColumn(positions, test_counts, rows.T)
+        return MetricColumn(positions, test_counts, rows.T, np.arange(len(positions)))
 
 
 def compute_sum_scale(*runs: MetricScores) -> float:
     """Return a factor with which the tests' scores, or their differences, add in int64."""
-    magnitude = sum(max(map(abs, scores.observed_range)) for scores in runs) or 1.0
-    test_count = max(scores.scored_test_count for scores in runs)
+    magnitude = sum(max(map(abs, scores.traits.observed_range)) for scores in runs) or 1.0
+    test_count = max(scores.traits.scored_test_count for scores in runs)
     return min(get_fixed_point_scale(test_count) / magnitude, sys.float_info.max)
 
 
@@ -84,9 +76,9 @@ def build_sums_query(
     columns: RecordColumns, metric: str, selection: ScoreSelection
 ) -> RecordSumsQuery:
     """Return the query for each record's scores that count under `selection`."""
-    scores = describe_scores(columns, metric, selection, None)
+    column = columns.metrics.by_name.get(metric)
     limits = [] if selection.null_score is None else [selection.null_score]
-    limits += scores.observed_range if scores else ()
+    limits += column.traits.observed_range if column else ()
     lowest, highest = min(limits, default=0.0), max(limits, default=0.0)
     return RecordSumsQuery(metric, selection, lowest, compute_unit(lowest, highest))
 
@@ -95,29 +87,17 @@ def describe_scores(
     columns: RecordColumns, metric: str, selection: ScoreSelection, sums: Integers | None
 ) -> MetricScores | None:
     """Describe the scores that the answer `sums` counts, or else all. Return None without any."""
-    positions, summaries = np.empty(0, np.int64), np.empty((0, 0))
-    test_counts = all_counts = positions
+    traits = ScoreTraits()
     if column := columns.metrics.by_name.get(metric):
-        positions, summaries = column.positions, column.summaries
-        test_counts = all_counts = column.test_counts
+        traits = column.traits if sums is None else column.find_traits(sums[1][column.positions])
     if sums is not None:
-        test_counts, all_counts = sums[1][positions], sums[1]
-    lowest, highest, is_pass_fail, *repeats = _summarize_rows(summaries, test_counts)
-    for score in () if sums is None else _list_null_scores(columns, metric, selection, sums):
-        lowest, highest = min(lowest, score), max(highest, score)
-        is_pass_fail &= score in (0, 1)
-    if not (count := int(all_counts.sum())):
-        return None
-    return MetricScores(
-        columns,
-        metric,
-        selection,
-        sums is not None,
-        (lowest, highest),
-        is_pass_fail,
-        count,
-        *repeats,
-    )
+        traits = traits._replace(scored_test_count=int(sums[1].sum()))
+        for score in _list_null_scores(columns, metric, selection, sums):
+            limits = min(traits.observed_range[0], score), max(traits.observed_range[1], score)
+            is_pass_fail = traits.is_pass_fail and score in (0, 1)
+            traits = traits._replace(observed_range=limits, is_pass_fail=is_pass_fail)
+    scores = MetricScores(columns, metric, selection, sums is not None, traits)
+    return scores if traits.scored_test_count else None
 
 
 def _list_null_scores(
@@ -129,27 +109,3 @@ def _list_null_scores(
     replaced_count = (columns.metrics.test_counts - sums[0])[columns.is_placeholder].sum()
     has_null = columns.metrics.count_missing_scores(metric) != replaced_count
     return [selection.null_score] if has_null else []
-
-
-@compile_kernel
-def _summarize_rows(summaries: Any, test_counts: Any) -> Any:
-    lowest, highest, is_pass_fail, has_repeats = np.inf, -np.inf, True, False
-    min_count, max_count, common_count = float(MAX_REPEATS), 0.0, float(MAX_REPEATS)
-    for index in range(len(summaries)):
-        row = summaries[index]
-        if test_counts[index]:
-            lowest, highest = min(lowest, row[fields.LOWEST]), max(highest, row[fields.HIGHEST])
-            is_pass_fail &= row[fields.IS_PASS_FAIL] != 0
-            has_repeats |= row[fields.SCORE_COUNT] > test_counts[index]
-            min_count = min(min_count, row[fields.MIN_REPEAT_COUNT])
-            max_count = max(max_count, row[fields.MAX_REPEAT_COUNT])
-            common_count = min(common_count, row[fields.MAX_REPEAT_COUNT])
-    return (
-        lowest,
-        highest,
-        is_pass_fail,
-        has_repeats,
-        int(min_count),
-        int(max_count),
-        int(common_count),
-    )

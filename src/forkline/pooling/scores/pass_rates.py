@@ -28,7 +28,7 @@ def list_pass_rates(
     """
     design, covered = runs[0]
     has_attempts = 2 * covered.fit.totals.shared_count >= covered.fit.test_count
-    has_attempts |= design.scores.max_repeat_count > 1
+    has_attempts |= design.scores.traits.max_repeat_count > 1
     if design.scale.model != "pass_fail" or not has_attempts:
         return ()
     histogram: KeyedSums
@@ -77,7 +77,7 @@ def _cover_undeclared_attempts(fit: ScoreFit, design: MetricDesign, mean: Covere
     has_undeclared_workers = mean.fit.totals.shared_count and not design.selected.is_declared
     values = [fit.estimate]
     if len(design.hypotheses) > 1 or (
-        has_undeclared_workers and k > design.scores.min_repeat_count
+        has_undeclared_workers and k > design.scores.traits.min_repeat_count
     ):
         values.append(limit)
     if mean.depends_on_retries:  # Retries then select the tests that have k attempts.

@@ -7,7 +7,7 @@ from itertools import combinations, starmap
 from typing import Any
 
 import numpy as np
-from msgspec import structs
+from msgspec import Struct, structs
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import (
@@ -40,8 +40,7 @@ class FittedRun:
     max_copy_counts: Array | None = None  # of each branch
 
 
-@dataclass(frozen=True)
-class SampleSums:
+class SampleSums(Struct, frozen=True):
     """The answers for one sample. The lists have an element for each run.
 
     The sums of the second run of a comparison are those of B minus A.
@@ -58,6 +57,7 @@ class SampleSums:
     # Of a factor's groups or parts and a tag's values. None if they cross.
     joint_weights: dict[tuple[FactorKey, str], KeyedSums | None]
     branch_pairs: KeyedSums | None
+    branch_effects: list[Any] = []  # the cache of `estimate_branch_effects`
 
 
 def sum_record_shares(sample: Sample, branches: Factor) -> Rounds[Integers]:
@@ -159,13 +159,15 @@ class _Requests:
     """The queries of one round, each under a name and a key."""
 
     def __init__(self, is_paired: bool) -> None:
-        self._is_paired, self._queries = is_paired, dict[tuple[str, Any], Query]()
+        self._is_paired = is_paired
+        self._queries: dict[tuple[str, Any], Query] = {}
 
     def add_query(self, name: str, key: object, query: Query, side: int = 0) -> None:
         self._queries[name, key] = SideQuery(side, query) if self._is_paired else query
 
     def ask_queries(self) -> Rounds[dict[str, dict[Any, Any]]]:
-        pending, self._queries, answers = self._queries, {}, defaultdict[str, dict[Any, Any]](dict)
+        answers: dict[str, dict[Any, Any]] = defaultdict(dict)
+        pending, self._queries = self._queries, {}
         for (name, key), answer in zip(pending, (yield [*pending.values()]), strict=True):
             answers[name][key] = answer
         return answers

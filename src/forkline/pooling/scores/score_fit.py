@@ -97,6 +97,8 @@ class ScoreFit(Struct, frozen=True):
 
     def shift_estimate(self, distance: float) -> "ScoreFit":
         """Return this fit with `distance` added to its estimate and bounds, within the range."""
+        if not distance:
+            return self
 
         def shift_interval(interval: Interval) -> Interval:
             lower, upper = (self.scale.clip(x + distance) for x in (interval.lower, interval.upper))

@@ -77,7 +77,7 @@ class ScoreOverlaps:
         return int(self.columns.view_sizes[ALL_KINDS_MASK][is_listed].sum())
 
     def build_query(self, colors: Integers) -> NeighborHashesQuery:
-        lowest, highest = self._scores.observed_range
+        lowest, highest = self._scores.traits.observed_range
         min_unit = max(EQUALITY_TOLERANCE * abs(lowest), sys.float_info.min)
         unit = max((highest - lowest) / LEVEL_COUNT, min_unit)
         metric, selection = self.sample.metric, self.sample.grouping.selection

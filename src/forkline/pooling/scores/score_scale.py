@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from forkline.errors import InvalidRequestError
 from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
 from forkline.pooling.scores.margins import Position
+from forkline.pooling.scores.metric_columns import ScoreTraits
 from forkline.results import ScoreModel
 from forkline.schema import PoolingOptions
 
@@ -59,14 +60,12 @@ class ScoreScale:
         return Position(min(1.0, max(0.0, distance / (highest - lowest))), width)
 
 
-def choose_scale(
-    metric: str, is_pass_fail: bool, observed_range: tuple[float, float], options: PoolingOptions
-) -> ScoreScale:
+def choose_scale(metric: str, traits: ScoreTraits, options: PoolingOptions) -> ScoreScale:
     """Return the declared range. Without one, scores are pass/fail if all are 0 or 1."""
     declared = options.get_score_range(metric)
-    if is_pass_fail and declared in (None, (0, 1)):
+    if traits.is_pass_fail and declared in (None, (0, 1)):
         return ScoreScale("pass_fail", (0.0, 1.0))
-    lowest, highest = observed_range
+    lowest, highest = traits.observed_range
     if declared is None:
         return ScoreScale("unbounded", None, unseen_low=0.0 if lowest >= 0 else None)
     if lowest < declared[0] or highest > declared[1]:

@@ -96,15 +96,17 @@ def design_run(columns: RecordColumns, options: PoolingOptions, metric: str) -> 
         InvalidRequestError: A score is outside `score_range`.
     """
     # A cached value that referred to its cache would form a reference cycle.
-    cache, columns = columns.cache, replace(columns, cache=RoundsCache())
+    cache, name = columns.cache, ("columns", columns.needs_worker_layout)
+    columns = cache.get(name) or cache.put(name, replace(columns, cache=RoundsCache()))
     if not (records := cache.get(key := ("declarations", options.branch_depth))):
         records = resolve_declarations(columns.with_placeholders or columns, options.branch_depth)
         cache.put(key, records, _DECLARATIONS_WEIGHT)
-    others = [name for name in columns.metrics.by_name if name != metric]
+    scored, names = records.columns.metrics.by_name, sorted(columns.metrics.attempted_test_counts)
+    others = [name for name in names if name != metric and name in scored]
     # A declared missing score must not turn a misspelled metric into a constant. A bare null names
     # the default metric, but stands for the metrics that have scores.
     is_named = metric in columns.metrics.attempted_test_counts and metric != DEFAULT_METRIC
-    is_known = is_named or not others or metric in columns.metrics.by_name
+    is_known = is_named or not others or metric in scored
     names = others[: MAX_METRICS_PER_RECORD - 1] + [metric] * is_known
     designs = yield from map_metrics(partial(find_design, records, options, cache), names, columns)
     return ScoredRun(columns, options, metric, designs)
@@ -186,7 +188,10 @@ def _build_summary(design: MetricDesign, fit: ScoreFit) -> Rounds[tuple[MetricSu
 def _measure_missing_scores(pooled: PooledMetric) -> Rounds[MissingScores | None]:
     if not pooled.lacks_scores:
         return None
-    estimate, (lowest, highest) = pooled.summary.estimate, pooled.design.scores.observed_range
+    estimate, (lowest, highest) = (
+        pooled.summary.estimate,
+        pooled.design.scores.traits.observed_range,
+    )
     sample = pooled.design.planned_sample.reselect(repeat_limit=MAX_REPEATS, imputed_score=estimate)
     [counts] = yield [MissingCountsQuery(sample)]
     count, test_count = max(1, math.ceil(int(counts[0]) / MISSING_COUNT_SCALE)), int(counts[1])
@@ -286,6 +291,6 @@ def _list_warnings(
         conditions["informative_branch_size"] = any(
             has_informative_branch_size(item.fit) for item in imputed_fits
         )
-    conditions["unequal_repeats"] = repeat_limit < design.scores.max_repeat_count
+    conditions["unequal_repeats"] = repeat_limit < design.scores.traits.max_repeat_count
     conditions["undeclared_trials"] = covered.depends_on_retries
     return tuple(warning for warning in get_args(ResultWarning) if conditions.get(warning))

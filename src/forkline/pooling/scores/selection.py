@@ -117,7 +117,7 @@ def _select_counted(
         planned, records = cache.get(key) or cache.put(key, run.select_counted(test_counts))
     has_reruns = bool(run.executions.is_rerun[planned.positions].any())
     metrics = run.columns.metrics
-    has_nulls = scores.scored_test_count < int(planned.test_counts.sum())
+    has_nulls = scores.traits.scored_test_count < int(planned.test_counts.sum())
     if not has_nulls and (scores.needs_sums or metrics.has_repeats):
         has_nulls = metrics.count_missing_scores(scores.metric) > 0
     has_trial = (run.columns.trial_indexes >= 0) | run.columns.is_placeholder
@@ -140,7 +140,7 @@ def _limit_repeats(selected: SelectedRun, where: dict[str, str]) -> Rounds[Selec
     repeat_limit, max_attempt_count = yield from choose_repeats(replace(sample, where=where))
     run_limit = (yield from choose_repeats(sample))[0] if where else repeat_limit
     # With its omitted repeats, a list is the longest of its record.
-    planned_limit = scores.common_repeat_count if max_attempt_count else MAX_REPEATS
+    planned_limit = scores.traits.common_repeat_count if max_attempt_count else MAX_REPEATS
     selection, planned = (
         replace(item, max_attempt_count=max_attempt_count, repeat_limit=limit)
         for item, limit in (

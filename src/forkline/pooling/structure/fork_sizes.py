@@ -2,9 +2,11 @@
 
 import math
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
+from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_mean,
@@ -12,6 +14,7 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.structure.key_groups import number_labels
 
 # Siblings whose weights are within this fraction of their mean count as even. No ratio of small
 # integers equals it, so rounding does not decide.
@@ -100,30 +103,34 @@ def fit_forked_branches(
 
 def fit_siblings(parents: Integers, nodes: Integers, weights: Floats, means: Floats) -> SiblingFit:
     """Average the `means` of the workers directly under each of `nodes` up the tree."""
-    depths, ancestors = np.zeros_like(nodes), nodes
-    while ancestors.any():
-        depths, ancestors = depths + (ancestors > 0), np.maximum(0, parents[ancestors])
+    _count_ancestors(parents, depths := np.zeros_like(parents))
+    depths = depths[nodes]
     rounding_error = 1e-9 * np.abs(means).max()
     means = means - compute_mean(weights, means)
     variance, degrees_of_freedom, correlations = 0.0, 1, []
-    for depth in range(depths.max(), -1, -1):
-        is_child = depths == depth
-        forks, groups, counts = np.unique(nodes[is_child], return_inverse=True, return_counts=True)
-        fork_weights = sum_by_group(groups, weights[is_child])
-        fork_means = sum_by_group(groups, means[is_child]) / counts
-        residuals = means[is_child] - fork_means[groups]
+    workers, children = (nodes, weights, means), (nodes[:0], weights[:0], means[:0])
+    for depth, worker_count in reversed([*enumerate(np.bincount(depths).tolist())]):
+        nodes, weights, means = children
+        if worker_count:
+            pairs = zip(workers, children, strict=True)
+            nodes, weights, means = (np.append(own[depths == depth], other) for own, other in pairs)
+        forks, groups = number_labels(nodes)
+        counts, fork_weights = np.bincount(groups), sum_by_group(groups, weights)
+        fork_means = sum_by_group(groups, means) / counts
+        residuals = means - fork_means[groups]
         if len(forks) == 1 < len(groups):
             degrees_of_freedom = len(groups) - 1
             variance = sum_ordered(np.square(residuals)) / (degrees_of_freedom * len(groups))
-        sizes = weights[is_child] * (counts / fork_weights)[groups]
+        sizes = weights * (counts / fork_weights)[groups]
         if np.abs(sizes - 1).max() > _MAX_EVEN_DEVIATION:
             # Two siblings with equal means would have the correlation of their rounding errors, 1.
             pair = correlate_sizes(groups, sizes, residuals * (np.abs(residuals) > rounding_error))
             correlations.append((pair, len(groups) - len(forks)))
-        nodes = np.r_[nodes[~is_child], parents[forks]]
-        depths = np.r_[depths[~is_child], np.full(len(forks), depth - 1)]
-        weights, means = (
-            np.r_[weights[~is_child], fork_weights],
-            np.r_[means[~is_child], fork_means],
-        )
-    return SiblingFit(float(means[0]), variance, degrees_of_freedom, correlations)
+        children = parents[forks], fork_weights, fork_means
+    return SiblingFit(float(fork_means[0]), variance, degrees_of_freedom, correlations)
+
+
+@compile_kernel
+def _count_ancestors(parents: Any, depths: Any) -> None:
+    for node in range(1, len(parents)):
+        depths[node] = depths[parents[node]] + 1

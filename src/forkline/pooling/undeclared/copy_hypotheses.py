@@ -80,7 +80,7 @@ def _has_few_branches(records: RecordSet) -> bool:
 def _sum_variances(run: RecordSet, scores: MetricScores, column: MetricColumn) -> Floats:
     """Return the variance of each record's total. A graded score counts as a fair coin."""
     rates = np.full(len(run.columns.estimates), 0.5)
-    if scores.is_pass_fail:
+    if scores.traits.is_pass_fail:
         rates[column.positions] = column.compute_estimates()
     variances: Floats = run.test_counts * (rates * (1 - rates))[run.positions]
     return variances

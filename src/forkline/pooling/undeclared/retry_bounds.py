@@ -59,8 +59,11 @@ class RetryBounds:
         if self.run_shifts and not (is_subset or sample.weights):
             return self.run_shifts
         scores, sample = self.scores, sample.regroup(self.records.branches.grouping)
-        lowest, highest = scores.observed_range
-        unit, scale = compute_unit(lowest, highest), get_fixed_point_scale(scores.scored_test_count)
+        lowest, highest = scores.traits.observed_range
+        unit, scale = (
+            compute_unit(lowest, highest),
+            get_fixed_point_scale(scores.traits.scored_test_count),
+        )
         centering = Centering(lowest, lowest, unit, scale)
         if sample.weights:
             if not (strata := (yield from weigh_strata(sample, centering))):
@@ -78,7 +81,7 @@ class RetryBounds:
         means = [float(total) / float(totals[queries.WEIGHT_SUM]) for total in totals]
         mean, attempt_counts, shifts = means[queries.VALUE_SUM], np.empty(len(answer.keys)), []
         is_uneven = _count_attempts(answer.keys.copy(), self.has_planned_slots, attempt_counts)
-        if is_uneven and (not scores.is_pass_fail or scores.has_repeats):
+        if is_uneven and (not scores.traits.is_pass_fail or scores.traits.has_repeats):
             [answer] = yield [replace(query, threshold=lowest + unit * mean)]
         for side in range(2):
             shift = max(0.0, means[queries.CARRIED_SUM + side])
