@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from forkline.reduce import dispatch
+from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.memory import index_cache
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.partitions import partition_placement, tailer
@@ -74,6 +75,44 @@ def test_tailers_follow_the_partition_count_of_the_root(
             assert count_located_batches() == expected_counts
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize(("score_type", "expected_counts"), [("pass-fail", [60, 90]), ("none", [])])
+def test_unread_run_with_scores_is_reduced_as_it_nears_its_end(
+    tmp_path, monkeypatch, score_type, expected_counts
+):
+    run_method, log_path = Reductions.run_method, tmp_path / "batch_counts"
+
+    async def run_logged_method(self, reduction, method):
+        value = await run_method(self, reduction, method)
+        with log_path.open("a") as file:
+            file.write(f"{2 * reduction.selections[0].batches[ORIGINS[0]][1]}\n")
+        return value
+
+    def read_counts():
+        return list(map(int, log_path.read_text().split()))
+
+    log_path.touch()
+    monkeypatch.setattr(Reductions, "run_method", run_logged_method)
+    monkeypatch.setattr(index_cache, "MIN_UNSUMMED_RECORD_COUNT", 100)
+    cluster = ReduceCluster(tmp_path, generate_records(WORKER_COUNT, score_type=score_type))
+    config = cluster.select(expected_workers=WORKER_COUNT, partition_count=1).config
+    replica = cluster.replicas[ROOT_NODE]
+
+    async def announce_batches(count):
+        batches = {origin: [0, count // 2] for origin in ORIGINS}
+        replica.open_streams = [OpenStream(STREAM, config, batches, 5 * count, version=count)]
+        await wait_until(lambda: replica.located_batch_count == count)
+        await wait_until(lambda: count not in expected_counts or count in read_counts())
+        await asyncio.sleep(0.3)  # for the tailer's visit to end
+
+    async def run():
+        async with cluster.start():
+            for count in 30, 60, 80, 90:
+                await announce_batches(count)
+
+    asyncio.run(run())
+    assert read_counts() == expected_counts
 
 
 def test_lost_index_is_rebuilt_in_partitions(tmp_path):

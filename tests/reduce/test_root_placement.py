@@ -77,6 +77,7 @@ def test_concurrent_large_runs_get_distinct_reducers_on_all_live_nodes(live_node
     roots, later_roots = asyncio.run(run())
     assert roots == later_roots
     assert len(set(roots)) == run_count
+    assert {(node, f"reducer-{slot}") for node in live_nodes for slot in (2, 3)} <= set(roots)
     assert set(Counter(root.node for root in roots).values()) == {run_count // len(live_nodes)}
 
 

@@ -234,7 +234,7 @@ def test_read_of_the_same_run_gets_no_turn_during_a_decision(monkeypatch, purpos
         await asyncio.gather(read, run_operation(purpose, lambda: steps.count(purpose) == 100))
 
     run_on_executor(run)
-    assert steps[steps.index(purpose) :][:100] == [purpose] * 100
+    assert steps[steps.index(purpose) :][:100].count("poll") <= 1  # the step that had begun
 
 
 def test_long_backlog_refuses_reads_and_no_seal(monkeypatch):

@@ -71,18 +71,13 @@ async def run_reducer(
     root = Root(reader, stored_ids, cache, queues, reductions, rosters)
     progress = ProgressCounter(reader, cache, queues, settings.max_open_runs, rosters.count_cells)
 
-    async def extend_index(request: reducer_messages.ExtendIndex) -> None:
-        stream_id = request.reduction.selections[0].stream.stream_id
-        async with queues.admit("tail", "indexed", stream_id):
-            await cache.extend_index(request.reduction, request.partition)
-
     async def set_open_streams(request: reducer_messages.SetOpenStreams) -> None:
         cache.set_open_streams(request.stream_ids)
 
     handlers: Handlers = {
         Ping: storage.answer_ping,
         reducer_messages.AssignRoots: RootAssigner(context, dispatcher).assign_roots,
-        reducer_messages.ExtendIndex: extend_index,
+        reducer_messages.ExtendIndex: root.extend_index,
         reducer_messages.SetOpenStreams: set_open_streams,
         reducer_messages.ChoosePartitionCount: root.choose_partition_count,
         reducer_messages.PrepareSeal: root.prepare_seal,

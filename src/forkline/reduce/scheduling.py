@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import os
 import threading
 import time
 from collections import defaultdict
@@ -61,6 +62,9 @@ QUANTUM_WAIT_FRACTION = 0.5
 MAX_QUANTUM_SECONDS = 0.2
 # A longer step is in a kernel or in I/O, without the interpreter lock, so no other waits for it.
 MAX_STEP_SECONDS = 0.05
+# Added for the threads that compute reads of large runs: with less CPU time, more reads share each
+# reduce. Such a thread can hold the interpreter lock, so it must not starve.
+READ_NICENESS = 4
 
 
 @dataclass(eq=False)
@@ -166,6 +170,11 @@ class _Job:
     used_seconds: float = 0.0  # of the current quantum
     may_hold_lock: bool = True  # of an index
 
+    @property
+    def is_large_read(self) -> bool:
+        item = self.operation
+        return item is not None and item.purpose == "poll" and item.cost_class != "small"
+
     def suspend(self, long_operation_count: int) -> None:
         now = time.monotonic()
         self.used_seconds += now - (self.resumed_at or now)
@@ -196,6 +205,8 @@ class DeadlineExecutor(ThreadPoolExecutor):
 
     def __init__(self, thread_count: int) -> None:
         super().__init__(thread_count)
+        # Linux sets the niceness for each thread, and only a privileged one can lower it again.
+        self._read_threads = ThreadPoolExecutor(thread_count, "", os.nice, (READ_NICENESS,))
         self._lock = threading.Lock()
         self._jobs: list[_Job] = []
         self._is_watching = False
@@ -240,7 +251,8 @@ class DeadlineExecutor(ThreadPoolExecutor):
     def _start_threads(self, jobs: list[_Job]) -> None:
         with contextlib.suppress(RuntimeError):  # the process is stopping
             for job in jobs:
-                super().submit(self._run_jobs, job)
+                submit = self._read_threads.submit if job.is_large_read else super().submit
+                submit(self._run_jobs, job)
 
     def _run_jobs(self, job: _Job) -> None:
         """Run `job`, and then further ones for as long as the turn needs no other thread."""
@@ -254,10 +266,15 @@ class DeadlineExecutor(ThreadPoolExecutor):
             _THREAD_STATE.pause = None  # it holds the job's arguments and result
             with self._lock:
                 self._jobs.remove(job)
-            if not (jobs := self._resume_jobs()):
-                return
-            job = jobs.pop()
-            self._start_threads(jobs)
+            jobs = self._resume_jobs()
+            if not jobs or jobs[0].is_large_read != job.is_large_read:
+                return self._start_threads(jobs)
+            job = jobs[0]
+            self._start_threads(jobs[1:])
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        super().shutdown(wait, cancel_futures=cancel_futures)
+        self._read_threads.shutdown(wait, cancel_futures=cancel_futures)
 
     def _pause_job(self, job: _Job, may_hold_lock: bool) -> None:
         assert job.turn
@@ -320,6 +337,9 @@ class PollMerger:
 
     def __init__(self) -> None:
         self._polls: defaultdict[Hashable, _Polls] = defaultdict(_Polls)
+
+    def has_polls(self, stream_id: str) -> bool:
+        return stream_id in self._polls
 
     @contextlib.asynccontextmanager
     async def acquire_slot(self, key: Hashable, selection: Selection) -> AsyncIterator[Selection]:

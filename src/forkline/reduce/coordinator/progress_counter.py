@@ -81,22 +81,42 @@ class ProgressCounter:
         self._counters: Memo[_Counter] = Memo(EXPIRY_SECONDS, max_run_count)
         self._selections: dict[str, list[Selection]] = {}  # of the waiting calls, by counter
         self._counts = Coalescer(self._count_selections)
+        # By counter, oldest first: the parts that were counted last, and their count.
+        self._last_counts: dict[str, tuple[list[tuple[str, BatchSet]], Progress]] = {}
+        self._max_run_count = max_run_count
         self._tasks = BackgroundTasks()
 
     async def count_progress(self, request: CountProgress) -> list[Progress | None]:
-        tasks = [self._tasks.start(self._count_stream(item)) for item in request.selections]
-        for task in tasks:
+        """Most runs of a list have not changed since the previous one, and need no task."""
+        counts = list(map(self._find_last_count, request.selections))
+        tasks = {
+            index: self._tasks.start(self._count_stream(selection))
+            for index, selection in enumerate(request.selections)
+            if counts[index] is None
+        }
+        if not tasks:
+            return counts
+        for task in tasks.values():
             task.add_done_callback(discard_outcome)
-        await asyncio.wait(tasks, timeout=MAX_WAIT_SECONDS)
-        if all(task.done() and task.exception() for task in tasks):
+        await asyncio.wait(tasks.values(), timeout=MAX_WAIT_SECONDS)
+        if sum(bool(task.done() and task.exception()) for task in tasks.values()) == len(counts):
             await tasks[0]  # its error makes the caller ask another node
-        return [task.result() if task.done() and not task.exception() else None for task in tasks]
+        for index, task in tasks.items():
+            counts[index] = task.result() if task.done() and not task.exception() else None
+        return counts
+
+    def _find_last_count(self, selection: Selection) -> Progress | None:
+        parts, progress = self._last_counts.get(_compute_key(selection), (None, None))
+        return progress if parts == _list_parts(selection) else None
 
     async def _count_stream(self, selection: Selection) -> Progress:
-        key = " ".join(item.stream_id for item in (selection.stream, selection.roster) if item)
-        key = " ".join((key, *selection.lost_disks))  # a loss can take away a counted stream
-        self._selections.setdefault(key, []).append(selection)
-        return await self._counts.get(key)
+        self._selections.setdefault(key := _compute_key(selection), []).append(selection)
+        progress = await self._counts.get(key)
+        self._last_counts.pop(key, None)
+        self._last_counts[key] = _list_parts(selection), progress
+        if len(self._last_counts) > self._max_run_count:
+            del self._last_counts[next(iter(self._last_counts))]
+        return progress
 
     async def _count_selections(self, key: str) -> Progress:
         """Answer all waiting calls at once. The last selection probably includes the others."""
@@ -131,6 +151,15 @@ class ProgressCounter:
         is_small = 0 < (selection.config.expected_workers or 0) < SMALL_RECORD_COUNT
         cost_class: CostClass = "small" if is_small else "indexed"
         return self._queues.admit("progress", cost_class, selection.stream.stream_id)
+
+
+def _compute_key(selection: Selection) -> str:
+    stream_ids = (item.stream_id for item in (selection.stream, selection.roster) if item)
+    return " ".join((*stream_ids, *selection.lost_disks))  # a loss can take away a counted stream
+
+
+def _list_parts(selection: Selection) -> list[tuple[str, BatchSet]]:
+    return [(part.stream.state, part.batches) for part in selection.parts]
 
 
 def _list_worker_ids(chunk: RecordChunk) -> list[str]:

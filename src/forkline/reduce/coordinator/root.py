@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from forkline.concurrency import BackgroundTasks, discard_outcome
 from forkline.errors import CorruptDataError, StorageFullError
 from forkline.gates.refusals import check_metric_of_means
 from forkline.gates.repeated_looks import add_sequential_interval
@@ -42,6 +43,7 @@ from forkline.reduce.reducer_messages import (
     ComputeDocument,
     CountParts,
     CountSelection,
+    ExtendIndex,
     FindMissing,
     ListRecordIds,
     PrepareSeal,
@@ -55,6 +57,7 @@ from forkline.reduce.scheduling import (
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
 from forkline.results import Comparison, Explanation, Result
+from forkline.rpc.waiting_callers import IS_CALLER_WAITING
 from forkline.schema import (
     PoolingOptions,
 )
@@ -94,12 +97,31 @@ class Root:
             self._pool_selections, reductions.read_buffers, reductions.count_stored, queues
         )
         self._polls = PollMerger()
+        self._queues = queues
+        self._advance_reduces = BackgroundTasks()
         self._prepared_selections: dict[str, Selection] = {}  # by stream ID
 
     async def choose_partition_count(self, request: ChoosePartitionCount) -> int:
         return self._cache.choose_partition_count(
             request.config, request.stream, request.record_count
         )
+
+    async def extend_index(self, request: ExtendIndex) -> None:
+        """A run that nobody reads is also reduced now and then, to keep its sums current."""
+        [selection] = request.reduction.selections
+        stream_id = selection.stream.stream_id
+        async with self._queues.admit("tail", "indexed", stream_id):
+            await self._cache.extend_index(request.reduction, request.partition)
+        if not self._polls.has_polls(stream_id) and self._cache.needs_advance_reduce(
+            request.reduction
+        ):
+            task = self._advance_reduces.start(self._reduce_in_advance(selection))
+            task.add_done_callback(discard_outcome)
+
+    async def _reduce_in_advance(self, selection: Selection) -> None:
+        """The tailer's selection may not be durable, so it must never answer a poll."""
+        IS_CALLER_WAITING.set(lambda: True)
+        await self._get_result(selection, selection.config.get_pooling_options(), "poll")
 
     async def count_selection(self, request: CountSelection) -> RecordCounts:
         return await self._verify_counts(request.selection, self._get_counts(request.selection))

@@ -53,6 +53,9 @@ IDLE_SECONDS = 60
 MAX_RECORD_SET_COUNT = 4
 # Above this, only a reduce creates an index. The rest is room for existing indexes to grow.
 MAX_EAGER_BUDGET_FRACTION = 0.75
+# Likewise for the sums of an index, which can be twice as large as the index.
+MAX_SUMMING_BUDGET_FRACTION = 0.5
+MIN_UNSUMMED_RECORD_COUNT = 4000  # fewer take about as long as the rest of a reduce
 # An operation on a small or an indexed run needs admission only once it has added this much.
 MAX_UNADMITTED_BUDGET_FRACTION = 1 / 32
 # Small runs are admitted separately, up to this much, so that they wait for no large run.
@@ -124,7 +127,7 @@ class IndexCache:
 
     @property
     def size_bytes(self) -> int:
-        return sum(entry.size_bytes for entry in self.indexes.values())
+        return sum(entry.memory_bytes for entry in self.indexes.values())
 
     def _get_available_bytes(self, kind: UsageKind, budget_fraction: float = 1) -> float:
         """Return how much of a fraction of the budget this reducer's indexes of `kind` may take."""
@@ -314,6 +317,24 @@ class IndexCache:
             async with entry.lock:
                 await entry.add_missing_batches(self._reader, selection)
 
+    def needs_advance_reduce(self, reduction: Reduction) -> bool:
+        """Return whether to reduce an open run now, so that its seal has few records left to sum.
+
+        That is due at a half, three quarters, and so on, of its expected workers. Without those, it
+        is due whenever the run has grown by half.
+        """
+        [(key, [selection])] = _list_keys(reduction, 0)
+        entry, config = self.indexes.get(key), selection.config
+        if not (entry and entry.index.has_scores) or reduction.partition_count > 1:
+            return False
+        record_count = entry.copy_count - config.planned_entry_count
+        new_count = entry.copy_count - entry.reduced_copy_count
+        due_count = (config.expected_workers or record_count * 4 // 3) - record_count
+        if new_count < max(due_count, MIN_UNSUMMED_RECORD_COUNT) or entry.array_files:
+            return False
+        max_bytes = self._get_available_bytes(UsageKind.ACTIVE_INDEXES, MAX_SUMMING_BUDGET_FRACTION)
+        return bool(entry.reduced_copy_count) or self._measure_active_bytes() < max_bytes
+
     async def count_indexed(self, selections: list[Selection]) -> Progress | None:
         """Count at least `selections` of one run, if it has an index in memory."""
         stream_ids, has_roster = (selections[0].stream.stream_id,), bool(selections[0].roster)
@@ -395,8 +416,11 @@ class IndexCache:
                 lacks_disk = self._measure_free_bytes(MIN_RETAINING_RESERVE_MULTIPLE) <= 0
             else:
                 lacks_disk = entry.spill_file is not None and get_spare_disk_bytes() <= 0
+            if used_bytes > limit_bytes:
+                used_bytes -= entry.memory_bytes - entry.size_bytes
+                entry.discard_sums()
             if is_expired(entry) or lacks_disk:
-                used_bytes -= entry.size_bytes
+                used_bytes -= entry.memory_bytes
                 self._drop_index(key)
             elif used_bytes > limit_bytes and entry.size_bytes:
                 used_bytes -= entry.size_bytes
@@ -538,7 +562,9 @@ class IndexCache:
 
     def _measure_active_bytes(self) -> int:
         now = time.monotonic()
-        return sum(entry.size_bytes for entry in self.indexes.values() if not _is_idle(entry, now))
+        return sum(
+            entry.memory_bytes for entry in self.indexes.values() if not _is_idle(entry, now)
+        )
 
     def _is_usable(self, entry: StreamIndex) -> bool:
         """An index that lacked disk space repeats its refusal, unbuilt, until the space is free."""

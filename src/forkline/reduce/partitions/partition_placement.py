@@ -57,7 +57,13 @@ def list_candidate_nodes(stream: Stream, partition: int) -> tuple[str, ...]:
 
 def choose_slot(stream: Stream, partition: int, reducer_count: int) -> int:
     """Return which of a node's reducers computes `partition`."""
-    return ((_hash_stream(stream) >> 32) + partition // len(stream.replicas)) % reducer_count
+    first_slot = (_hash_stream(stream) >> 32) % count_shared_slots(reducer_count)
+    return (first_slot + partition // len(stream.replicas)) % reducer_count
+
+
+def count_shared_slots(reducer_count: int) -> int:
+    """Return how many of a node's first reducers have the small runs. Large ones prefer others."""
+    return math.ceil(reducer_count / 2)
 
 
 def _hash_stream(stream: Stream) -> int:

@@ -21,11 +21,15 @@ from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.metadata.model import Stream
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.partitions.partition_placement import FIRST_REDUCER_ROLE, SMALL_RECORD_COUNT
+from forkline.reduce.partitions.partition_placement import (
+    FIRST_REDUCER_ROLE,
+    SMALL_RECORD_COUNT,
+    count_shared_slots,
+)
 from forkline.reduce.reducer_messages import AssignRoots, RootQuery
 from forkline.replication.replica_messages import CountRecords
 from forkline.rpc.liveness import Ping
-from forkline.rpc.transport import Endpoint, call_replicas
+from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, call_replicas
 
 REFRESH_INTERVAL_SECONDS = 1.0
 CACHE_EXPIRY_SECONDS = 60
@@ -141,15 +145,16 @@ class RootAssigner:
             await self._choose_offsets(streams, {context.settings.name, *replies})
 
     async def _choose_offsets(self, streams: list[Stream], live_nodes: set[str]) -> None:
-        """Minimize the active runs of the reducer, then those of its node, then its other runs."""
+        reducer_count = self._context.settings.reducer_count
 
         async def find_root(stream: Stream, offset: int) -> Endpoint | None:
             endpoints = await self._dispatcher.list_reducers(stream, offset)
             return next((item for item in endpoints if item.node in live_nodes), None)
 
-        def get_load(root: Endpoint) -> tuple[int, int, int]:
-            runs_tailer = root.role == FIRST_REDUCER_ROLE
-            return active_counts[root], active_counts[root.node], other_counts[root] + runs_tailer
+        def get_load(root: Endpoint) -> tuple[int, ...]:
+            slot = int(root.role.removeprefix(REDUCER_ROLE_PREFIX))
+            has_small_runs = slot < count_shared_slots(reducer_count)
+            return active_counts[root], has_small_runs, active_counts[root.node], other_counts[root]
 
         min_time = asyncio.get_running_loop().time() - ACTIVE_SECONDS
         active_counts, other_counts = Counter[Endpoint | str](), Counter[Endpoint]()
@@ -163,7 +168,7 @@ class RootAssigner:
         for stream in streams:
             roots = {
                 offset: root
-                for offset in range(len(stream.replicas) * self._context.settings.reducer_count)
+                for offset in range(len(stream.replicas) * reducer_count)
                 if (root := await find_root(stream, offset))
             }
             if roots and stream.stream_id not in self._placements:

@@ -96,6 +96,7 @@ class StreamIndex:
         self._last_order: tuple[object, RecordOrder] | None = None
         self.index = self._create_index()
         self.record_set: IndexedSet | None = None  # the last one; any thread may reset it
+        self.reduced_copy_count = 0  # the `copy_count` at the last reduce whose sums are kept
         self.roster: RosterTracker | None = None  # after `load_roster`
         self.copy_count = 0  # of the records that were added, as a replica counts them
         self._overflow_copy_count = 0  # if positive, this many filled the index, which is now empty
@@ -121,6 +122,11 @@ class StreamIndex:
     @property
     def has_overflowed(self) -> bool:
         return self._overflow_copy_count > 0
+
+    @property
+    def memory_bytes(self) -> int:
+        """`size_bytes`, and the sums that reduces have kept."""
+        return self.size_bytes + self.index.kept_tables.size_bytes
 
     @property
     def mapped_bytes(self) -> int:
@@ -152,6 +158,11 @@ class StreamIndex:
             workers = await reader.read_roster_workers(selection)
             self.roster = await asyncio.to_thread(RosterTracker, workers)
             self.size_bytes = self._measure_size()
+
+    def discard_sums(self) -> None:
+        """Free what reduces have derived from the index. Needs no lock."""
+        self.index.kept_tables.clear()
+        self.record_set, self.reduced_copy_count = None, 0
 
     def spill_index(self) -> None:
         """Move the index to its spill file. If that fails, it is lost. Blocks."""
@@ -197,7 +208,8 @@ class StreamIndex:
 
     def _clear_index(self) -> None:
         self.index, self._last_order, self.size_bytes = self._create_index(), None, 0
-        self.record_set = self.roster = None
+        self.discard_sums()
+        self.roster = None
         self._streams.clear()
 
     def _discard_index(self) -> None:
@@ -257,7 +269,7 @@ class StreamIndex:
 
     def get_record_set(self, order: RecordOrder) -> IndexedSet:
         """Return the previous call's value if that has the same records. Blocks."""
-        item = self.record_set
+        item, self.reduced_copy_count = self.record_set, self.copy_count
         if item is None or not np.array_equal(item.rows, order.rows):
             item = self.record_set = None  # frees its memory first
             columns, snapshot = self.index.build_columns(order), self.index.take_snapshot(order)
