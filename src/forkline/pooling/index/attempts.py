@@ -89,7 +89,7 @@ class TiedSlotTable(KeptTable):
             all_keys.append(slots[:, 7] << 32 | outcomes[inverse])
             all_sums.append(sign * slots[:, :4])
         if len(keys := np.concatenate(all_keys)) > len(self.keys):
-            order = np.argsort(keys, kind="stable")  # which is fast on the sorted old keys
+            order = np.argsort(keys)
             starts = np.flatnonzero(np.diff(keys[order], prepend=-1))
             sums = np.add.reduceat(np.concatenate(all_sums).take(order, axis=0), starts)
             is_used = sums[:, 0] > 0

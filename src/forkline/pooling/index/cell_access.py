@@ -243,13 +243,13 @@ def load_keys(reader: Any, row: Any, first: Any) -> Any:
 
 
 @compile_inline_helper
-def load_entries(reader: Any, row: Any, first: Any) -> Any:
-    """Load the keys of `row` from `first`, and its entries into the columns up to SCORE."""
+def _load_attempts(reader: Any, row: Any, first: Any) -> Any:
+    """Load what `_get_entry` needs: SCORE and SCORE_WEIGHT of each attempt, or else the entries."""
     count, code, columns = load_keys(reader, row, first), reader.codes[row], reader.columns
     if code & IS_COMPLEX:
         _sum_lists(reader, row, first, count)
         return count
-    segment, rule, ties = reader.log.segments[reader.segments[row]], reader.rule, code >> TIES_SHIFT
+    segment, ties = reader.log.segments[reader.segments[row]], code >> TIES_SHIFT
     scores, weights = columns[SCORE], columns[SCORE_WEIGHT]
     if code & KIND_MASK != HAS_METRIC:
         for i in range(count):
@@ -268,13 +268,32 @@ def load_entries(reader: Any, row: Any, first: Any) -> Any:
     else:
         for i in range(count):
             weights[i] = 1 / ties if ties else 0.0
-    for i in range(count):
-        is_null, weight = np.isnan(scores[i]), weights[i]
-        is_missing = (is_null & (not rule.has_null_score)) | (code & IS_OMITTED != 0)
-        scores[i] = score = rule.null_score if is_null else scores[i]
-        weights[i] = score_weight = 0.0 if is_missing else weight
-        columns[TOTAL, i], columns[NULL_WEIGHT, i] = score * score_weight, weight - score_weight
-        columns[ATTEMPT_COUNT, i] = weight > 0
+    return count
+
+
+@compile_inline_helper
+def _get_entry(reader: Any, code: Any, i: Any) -> Any:
+    """Return the score and both weights of the loaded attempt `i`, unless `code` IS_COMPLEX."""
+    score, weight, rule = reader.columns[SCORE, i], reader.columns[SCORE_WEIGHT, i], reader.rule
+    is_missing = (np.isnan(score) & (not rule.has_null_score)) | (code & IS_OMITTED != 0)
+    score_weight = 0.0 if is_missing else weight
+    return rule.null_score if np.isnan(score) else score, score_weight, weight - score_weight
+
+
+@compile_inline_helper
+def _complete_entries(reader: Any, code: Any, count: Any) -> None:
+    columns = reader.columns
+    for i in range(0 if code & IS_COMPLEX else count):
+        score, score_weight, null_weight = _get_entry(reader, code, i)
+        columns[TOTAL, i], columns[SCORE, i] = score * score_weight, score
+        columns[SCORE_WEIGHT, i], columns[NULL_WEIGHT, i] = score_weight, null_weight
+
+
+@compile_inline_helper
+def load_entries(reader: Any, row: Any) -> Any:
+    """Load the keys of `row`, the first three columns and SCORE."""
+    count = _load_attempts(reader, row, 0)
+    _complete_entries(reader, reader.codes[row], count)
     return count
 
 
@@ -334,27 +353,38 @@ def _sum_lists(reader: Any, row: Any, first: Any, key_count: Any) -> None:
 
 
 @compile_inline_helper
+def _write_terms(terms: Any, i: Any, entry: Any, scale: Any, sign: Any) -> None:
+    score, weight = entry[0] * (1 / scale.magnitude), np.int64(entry[1] * (sign * scale.one))
+    total = score * weight  # so rounding the weight changes no mean
+    terms[SCORE_WEIGHT, i], terms[NULL_WEIGHT, i] = weight, np.int64(entry[2] * (sign * scale.one))
+    terms[TOTAL, i] = np.int64(total)
+    terms[TOTAL_FRACTION, i] = np.int64((total - np.int64(total)) * scale.one)
+
+
+@compile_inline_helper
 def load_terms(reader: Any, row: Any, scale: Any, sign: Any) -> Any:
-    """Load the entries of `row`, and `sign` times their fixed-point form into `terms`."""
-    count, columns, terms = load_entries(reader, row, 0), reader.columns, reader.terms
-    one, inverse_magnitude = sign * scale.one, 1 / scale.magnitude
-    for i in range(count):
-        terms[NULL_WEIGHT, i] = np.int64(columns[NULL_WEIGHT, i] * one)
-    for i in range(count):
-        weight = np.int64(columns[SCORE_WEIGHT, i] * one)
-        total = columns[SCORE, i] * inverse_magnitude * weight  # so rounding it changes no mean
-        terms[SCORE_WEIGHT, i], terms[TOTAL, i] = weight, np.int64(total)
-        terms[TOTAL_FRACTION, i] = np.int64((total - np.int64(total)) * scale.one)
+    """Load the keys of `row`, SCORE, ATTEMPT_COUNT, and `sign` times its entries into `terms`."""
+    count, code, columns = _load_attempts(reader, row, 0), reader.codes[row], reader.columns
+    for i in range(count if code & IS_COMPLEX else 0):
+        loaded = columns[SCORE, i], columns[SCORE_WEIGHT, i], columns[NULL_WEIGHT, i]
+        _write_terms(reader.terms, i, loaded, scale, sign)
+    for i in range(0 if code & IS_COMPLEX else count):
+        score, score_weight, null_weight = _get_entry(reader, code, i)
+        _write_terms(reader.terms, i, (score, score_weight, null_weight), scale, sign)
+        columns[SCORE, i], columns[ATTEMPT_COUNT, i] = score, score_weight + null_weight > 0
     return count
 
 
 @compile_inline_helper
-def convert_terms(terms: Any, index: Any, scale: Any) -> Any:
-    """Return the total, the score weight and the null weight of the column `index` of `terms`."""
+def convert_terms(terms: Any, index: Any, scale: Any, has_fraction: bool, has_nulls: bool) -> Any:
+    """Return the total, the score weight and the null weight of the column `index` of `terms`.
+
+    Memory bandwidth limits the callers, so a row without effect is not read: TOTAL replaces it.
+    """
     unit = 1 / scale.one
-    total = terms[TOTAL, index] + terms[TOTAL_FRACTION, index] * unit
-    total *= unit * scale.magnitude
-    return total, terms[SCORE_WEIGHT, index] * unit, terms[NULL_WEIGHT, index] * unit
+    fraction = terms[TOTAL_FRACTION * has_fraction, index] * (unit * has_fraction)
+    total = (terms[TOTAL, index] + fraction) * (unit * scale.magnitude)
+    return total, terms[SCORE_WEIGHT, index] * unit, terms[NULL_WEIGHT * has_nulls, index] * unit
 
 
 @compile_inline_helper
@@ -373,63 +403,82 @@ def get_loaded_sums(reader: Any, i: Any) -> Any:
 
 
 @compile_inline_helper
-def _write_value(reader: Any, i: Any, sums: Any, has_unplaced: bool) -> None:
-    if has_unplaced:
-        sums = add_unplaced_nulls(reader, reader.keys[i], sums)
-    (total, score_weight, null_weight), imputation = sums, reader.imputation
+def _impute_scores(imputation: Any, sums: Any) -> Any:
+    total, score_weight, null_weight = sums
     weight = score_weight + imputation.null_factor * null_weight
-    total = imputation.score_factor * total + imputation.score * null_weight
-    reader.columns[VALUE, i], reader.columns[WEIGHT, i] = total / weight, weight
+    return (imputation.score_factor * total + imputation.score * null_weight) / weight, weight
 
 
 @compile_inline_helper
 def load_scores(reader: Any, row: Any, first: Any) -> Any:
-    """Load the keys of `row` from `first`, and all columns."""
-    count = load_entries(reader, row, first)
+    """Load the keys of `row` from `first`, VALUE and WEIGHT."""
+    count, code, columns = _load_attempts(reader, row, first), reader.codes[row], reader.columns
+    if code & IS_COMPLEX or len(reader.imputation.unplaced_ratios):
+        _impute_entries(reader, code, count)
+        return count
     for i in range(count):
-        _write_value(reader, i, get_loaded_sums(reader, i), False)
-    for i in range(count if len(reader.imputation.unplaced_ratios) else 0):
-        _write_value(reader, i, get_loaded_sums(reader, i), True)
+        score, score_weight, null_weight = _get_entry(reader, code, i)
+        sums = score * score_weight, score_weight, null_weight
+        columns[VALUE, i], columns[WEIGHT, i] = _impute_scores(reader.imputation, sums)
     return count
 
 
-@compile_inline_helper
-def _write_cell_values(cells: Any, start: Any, count: Any, has_unplaced: bool) -> None:
-    if len(cells.sums):
-        for i in range(count):
-            cell = np.uint64(start + i)
-            sums = cells.sums[cell, 0], cells.sums[cell, 1], cells.sums[cell, 2]
-            _write_value(cells.entries, i, sums, has_unplaced)
-    else:
-        # Memory bandwidth limits this loop, so it reads no row of `terms` that has no effect.
-        terms, unit = cells.terms, 1 / cells.scale.one
-        null_row = NULL_WEIGHT if has_unplaced or cells.entries.imputation.null_factor else TOTAL
-        fraction_row, fraction_unit = (
-            (TOTAL_FRACTION, unit) if cells.has_fractions else (TOTAL, 0.0)
+@compile_helper
+def _impute_entries(reader: Any, code: Any, count: Any) -> None:
+    _complete_entries(reader, code, count)
+    for i in range(count):
+        sums = get_loaded_sums(reader, i)
+        if len(reader.imputation.unplaced_ratios):
+            sums = add_unplaced_nulls(reader, reader.keys[i], sums)
+        reader.columns[VALUE, i], reader.columns[WEIGHT, i] = _impute_scores(
+            reader.imputation, sums
         )
-        for i in range(count):
-            cell = np.uint64(start + i)
-            total = terms[TOTAL, cell] + terms[fraction_row, cell] * fraction_unit
-            total *= unit * cells.scale.magnitude
-            sums = total, terms[SCORE_WEIGHT, cell] * unit, terms[null_row, cell] * unit
-            _write_value(cells.entries, i, sums, has_unplaced)
 
 
 @compile_inline_helper
 def load_group(cells: Any, group: Any) -> Any:
-    """Load the keys of the cells of `group`, and the columns VALUE and WEIGHT."""
+    """Load the keys of the cells of `group`, VALUE and WEIGHT."""
+    reader, columns, imputation = cells.entries, cells.entries.columns, cells.entries.imputation
     if cells.rows[group] >= 0:
-        prefetch_records(cells.entries, cells.rows, group, True)
-        return load_scores(cells.entries, cells.rows[group], 0)
+        prefetch_records(reader, cells.rows, group, True)
+        return load_scores(reader, cells.rows[group], 0)
     start, count = cells.starts[group], cells.ends[group] - cells.starts[group]
-    next_start = cells.starts[min(group + 1, len(cells.rows) - 1)]
-    for offset in range(next_start, next_start + 32 * (len(cells.sums) == 0 and count > 32), 8):
-        prefetch(cells.keys, offset)
-        prefetch(cells.terms, TOTAL * len(cells.keys) + offset)
-        prefetch(cells.terms, SCORE_WEIGHT * len(cells.keys) + offset)
-    copy_values(cells.keys, start, cells.entries.keys, 0, count)
-    if len(cells.entries.imputation.unplaced_ratios):
-        _write_cell_values(cells, start, count, True)
+    copy_values(cells.keys, start, reader.keys, 0, count)
+    if len(imputation.unplaced_ratios):
+        _load_unplaced_group(cells, start, count)
+    elif len(cells.sums):
+        for i in range(count):
+            sums = _get_copied_sums(cells, np.uint64(start + i))
+            columns[VALUE, i], columns[WEIGHT, i] = _impute_scores(imputation, sums)
     else:
-        _write_cell_values(cells, start, count, False)
+        next_start = cells.starts[min(group + 1, len(cells.rows) - 1)]
+        for offset in range(next_start, next_start + min(count, 32), 8):
+            prefetch(cells.keys, offset)
+            prefetch(cells.terms, TOTAL * len(cells.keys) + offset)
+            prefetch(cells.terms, SCORE_WEIGHT * len(cells.keys) + offset)
+        scale, has_fractions, has_nulls = (
+            cells.scale,
+            cells.has_fractions,
+            imputation.null_factor > 0,
+        )
+        for i in range(count):
+            sums = convert_terms(cells.terms, np.uint64(start + i), scale, has_fractions, has_nulls)
+            columns[VALUE, i], columns[WEIGHT, i] = _impute_scores(imputation, sums)
     return count
+
+
+@compile_inline_helper
+def _get_copied_sums(cells: Any, cell: Any) -> Any:
+    return cells.sums[cell, TOTAL], cells.sums[cell, SCORE_WEIGHT], cells.sums[cell, NULL_WEIGHT]
+
+
+@compile_helper
+def _load_unplaced_group(cells: Any, start: Any, count: Any) -> None:
+    columns = cells.entries.columns
+    for i in range(count):
+        if len(cells.sums):
+            sums = _get_copied_sums(cells, start + i)
+        else:
+            sums = convert_terms(cells.terms, start + i, cells.scale, True, True)
+        columns[TOTAL, i], columns[SCORE_WEIGHT, i], columns[NULL_WEIGHT, i] = sums
+    _impute_entries(cells.entries, IS_COMPLEX, count)

@@ -247,13 +247,17 @@ def _copy_cells(cells: Any, targets: Any, cursors: Any, slices: Any) -> None:
     for group in range(len(cells.rows)):
         if cells.rows[group] >= 0:
             access.prefetch_records(reader, cells.rows, group, True)
-            for i in range(access.load_entries(reader, cells.rows[group], 0)):
+            for i in range(access.load_entries(reader, cells.rows[group])):
                 target, sums = targets[reader.keys[i]], access.get_loaded_sums(reader, i)
                 if target[0] >= 0 and sums[SCORE_WEIGHT] + sums[NULL_WEIGHT]:
                     _append_cell(slices, cursors, target, sums)
-        for cell in range(np.uint64(cells.starts[group]), np.uint64(cells.ends[group])):
-            if targets[cells.keys[cell], 0] >= 0:
-                sums = access.convert_terms(cells.terms, cell, cells.scale)
-                _append_cell(slices, cursors, targets[cells.keys[cell]], sums)
+        start, count = cells.starts[group], np.uint64(0)
+        for i in range(cells.ends[group] - start):  # Without branches, the cache misses overlap.
+            reader.keys[count] = i
+            count += np.uint64(targets[cells.keys[np.uint64(start + i)], 0] >= 0)
+        for offset in reader.keys[:count]:
+            cell = np.uint64(start + offset)
+            sums = access.convert_terms(cells.terms, cell, cells.scale, cells.has_fractions, True)
+            _append_cell(slices, cursors, targets[cells.keys[cell]], sums)
         for index in range(len(slices.bounds)):
             slices.bounds[index, group + 1] = cursors[index]

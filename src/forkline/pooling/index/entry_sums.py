@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, GrowingArray, allocate_empty, allocate_zeros
@@ -77,6 +77,7 @@ class KeySums(NamedTuple):
 
     sums: Array
     worker_counts: Array  # of those with a score, and of those with a score or a missing one
+    scale: FixedPoint  # that they were summed in
 
     @property
     def nbytes(self) -> int:
@@ -103,8 +104,8 @@ class KeySumTable(_KeyTable):
     def convert_sums(self, entries: Entries, key_count: int) -> KeySums:
         """Return a copy for the first `key_count` keys."""
         sums = allocate_empty((HIGHEST_SCORE + 1, key_count), float)
-        result = KeySums(sums, allocate_empty((2, key_count), np.int32))
-        _convert_key_sums(entries.get_reader(), self._rows.values, self._scale, result)
+        result = KeySums(sums, allocate_empty((2, key_count), np.int32), self._scale)
+        _convert_key_sums(entries.get_reader(), self._rows.values, result)
         return result
 
 
@@ -175,6 +176,10 @@ def _sum_by_key(reader: Any, order: Any, scale: Any, sign: int, output: Any) -> 
     for index in range(len(rows)):
         access.prefetch_records(reader, rows, index, True)
         count, label = access.load_terms(reader, rows[index], scale, 1), labels[index]
+        common_count, is_continued = access.find_common_keys(reader, rows, index, len(rows))
+        for key in reader.keys[common_count:count]:
+            prefetch(sums, key * sums.shape[1])
+            prefetch(sums, (key + 1) * sums.shape[1] - 1)
         for term in range(TERM_COUNT):
             for i in range(count):
                 pending[term, i] += terms[term, i]
@@ -195,7 +200,6 @@ def _sum_by_key(reader: Any, order: Any, scale: Any, sign: int, output: Any) -> 
                 if weight:
                     pending[_SCORED_WORKER_COUNT + column, i] -= marks[key, column] == label + 1
                     marks[key, column] = label + 1
-        common_count, is_continued = access.find_common_keys(reader, rows, index, len(rows))
         for entry in range(np.uint64(common_count * is_continued), np.uint64(count)):
             row = sums[reader.keys[entry]]
             for column in range(_LOWEST):
@@ -211,11 +215,11 @@ def _sum_by_key(reader: Any, order: Any, scale: Any, sign: int, output: Any) -> 
 
 
 @compile_kernel
-def _convert_key_sums(reader: Any, rows: Any, scale: Any, output: Any) -> None:
-    (sums, worker_counts), terms, ratios = output, rows.T, reader.imputation.unplaced_ratios
+def _convert_key_sums(reader: Any, rows: Any, output: Any) -> None:
+    (sums, worker_counts, scale), terms, ratios = output, rows.T, reader.imputation.unplaced_ratios
     for key in range(sums.shape[1]):
         totals, attempt_count = (
-            access.convert_terms(terms, key, scale),
+            access.convert_terms(terms, key, scale, True, True),
             rows[key, _ATTEMPT_COUNT] / scale.one,
         )
         for side, sign in enumerate((1, -1)):
@@ -263,7 +267,7 @@ def _sum_by_record(reader: Any, rows: Any, scaling: Any, sums: Any) -> None:
     for index, row in enumerate(rows):
         access.prefetch_records(reader, rows, index, True)
         test_count = scored_count = total = squares = 0
-        for i in range(access.load_entries(reader, row, 0)):
+        for i in range(access.load_entries(reader, row)):
             has_score = columns[SCORE_WEIGHT, i] > 0
             residual = (columns[access.SCORE, i] - lowest) * has_score * (1 / unit)
             test_count += has_score | (columns[NULL_WEIGHT, i] > 0)

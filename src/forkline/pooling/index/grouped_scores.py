@@ -39,13 +39,13 @@ class GroupedScores:
             (scores.row_positions, scores.record_count),
             identify_entries(selection),
         )
-        self.key_sums, self._worker_counts = scores.cache.get_or_build(
+        self.key_sums, self._worker_counts, scale = scores.cache.get_or_build(
             key := ("sums", metric, groups.worker_digest, name),
             lambda: scores.sum_by_key(metric, entries, groups.workers, key),
         )
         self.is_imputed = selection.imputed_score is not None
         self.worker_counts: Array = self._worker_counts[int(self.is_imputed)]  # with a value
-        scale, name = entries.choose_scale(groups.rows), (metric, grouping.digest, name)
+        name = metric, grouping.digest, name
         request = build_request(CellTable, scale, metric, entries, groups.summed_groups, name)
         self.request = request._replace(label_count=grouping.group_count)
 
@@ -70,15 +70,12 @@ class GroupedScores:
 
     @cache_attribute
     def averages(self) -> Averages:
-        means = allocate_zeros(self.worker_counts.shape, float)
-        counts, groups = allocate_zeros((2, len(means)), np.int32)
-        sizes = np.empty(self.request.label_count, np.int64)
         with self.open_cells() as cells:
-            extent = sizes, *_average_cells(cells, means, counts, groups, sizes)
-        return Averages(means, counts, groups, extent)
+            return average_cells(cells, len(self.worker_counts))
 
-    def bound_values(self) -> Array:
-        """Return a lower and an upper bound of each group's values, the same in every partition."""
+    @cache_attribute
+    def value_bounds(self) -> Array:
+        """A lower and an upper bound of each group's values, the same in every partition."""
         rule, imputation = self.entries.rule, self.entries.imputation
         scores = [rule.null_score] * rule.has_null_score + [imputation.score] * self.is_imputed
         scores += [0.0] * (not imputation.score_factor)
@@ -99,6 +96,14 @@ def get_table(scores: SelectedScores, metric: str, grouping: Grouping) -> Groupe
     """Return `metric` under `grouping`."""
     key = "table", metric, grouping.cache_key
     return scores.cache.get_or_build(key, lambda: GroupedScores(scores, metric, grouping))
+
+
+def average_cells(cells: CellReader, key_count: int) -> Averages:
+    """Return the averages of `cells`, whose keys are below `key_count`."""
+    means, sizes = allocate_zeros((key_count,), float), np.empty(len(cells.rows), np.int64)
+    counts, groups = allocate_zeros((2, key_count), np.int32)
+    extent = sizes, *_average_cells(cells, means, counts, groups, sizes)
+    return Averages(means, counts, groups, extent)
 
 
 @compile_kernel

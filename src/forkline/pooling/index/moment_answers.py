@@ -22,7 +22,7 @@ def answer_sample_query(subset: SampleCells, query: queries.SampleQuery) -> Any:
         case queries.TotalsQuery():
             return _compute_totals(subset, query.sample.cluster_tags)
         case queries.CellRangeQuery():
-            _, lowest, highest = subset.measure_cells(subset.table.bound_values())
+            _, lowest, highest = subset.measure_cells(subset.table.value_bounds)
             return np.array([lowest, -highest])
         case queries.WeightSurveyQuery():
             return _survey_weights(subset, query.sample)
@@ -164,7 +164,9 @@ def _sum_parts(subset: SampleCells, query: queries.FactorMomentsQuery) -> querie
         return queries.GroupMoments(sums, 0, 0, 0.0)
     order = np.argsort(groups, kind="stable")
     scratch = allocate_zeros((len(values), 2), float), allocate_empty((len(values) + 1,), np.uint32)
-    noise = kernels.sum_part_noise(cells, (order, groups[order]), values, centering, scratch)
+    noise = kernels.sum_part_noise(
+        cells, (order, groups[order]), (values, subset.means), centering, scratch
+    )
     return queries.GroupMoments(sums, *noise)
 
 

@@ -202,7 +202,7 @@ def sum_branches(
     cell_squares = noise_squares = max_weight_bits = 0
     for group in range(len(max_copy_counts)):
         weight_sum = residual_sum = own_sum = shift_sum = shift_squares = private_weight = 0
-        max_copy_count = max_copy_counts[group]
+        max_copy_count, largest_bits = max_copy_counts[group], 0
         for i in range(load_group(cells, group)):
             key, value = keys[i], loaded[VALUE, i]
             weight, test_mean, count = weights[key], means[key], np.float64(group_counts[key])
@@ -226,7 +226,8 @@ def sum_branches(
             cell_squares += int(fixed_weight * weight)
             noise = residual * residual + distance * distance
             noise_squares += int(fixed_weight * weight * noise)
-            max_weight_bits = max(max_weight_bits, int(np.float64(weight).view(np.int64)))
+            largest_bits = max(largest_bits, order_float(weight))
+        max_weight_bits = max(max_weight_bits, largest_bits)  # LLVM needs one for each loop.
         totals = weight_sum, residual_sum, own_sum, shift_sum, shift_squares, private_weight
         for row, total in enumerate(totals):
             sums[row, group] = total
@@ -241,7 +242,7 @@ def sum_parts(
 
     `columns` has each key's weight in one branch, and the value at which a cell's residual is 0.
     `factors` is scratch space by key. Unless they are empty, `cell_keys` and `cell_terms` get each
-    cell's key, weight w s and weighted residual, from `cell_starts` of its part.
+    cell's key, weight w s and value, from `cell_starts` of its part.
     """
     (weights, offsets), (_, own_mean, inverse_unit, scale) = columns, centering
     sums, factors, (cell_starts, cell_keys, cell_terms) = output
@@ -255,31 +256,30 @@ def sum_parts(
         count, start = load_group(parts, part), cell_starts[part]
         for i in range(count):
             weight, value = factors[keys[i]] * loaded[WEIGHT, i] * scale, loaded[VALUE, i]
-            weight_sum += int(weight)
-            residual_sum += int(
-                weight * (_mask(value - offsets[keys[i]], weight > 0) * inverse_unit)
+            residual = _mask(value - offsets[keys[i]], weight > 0) * inverse_unit
+            weight_sum, residual_sum = (
+                weight_sum + int(weight),
+                residual_sum + int(weight * residual),
             )
             own_sum += int(weight * (_mask(value - own_mean, weight > 0) * inverse_unit))
-        for row, total in enumerate((weight_sum, residual_sum, own_sum)):
-            sums[row, part] = total
+        sums[0, part], sums[1, part], sums[2, part] = weight_sum, residual_sum, own_sum
         for i in range(count if len(cell_keys) else 0):
             cell, weight = np.uint64(start), factors[keys[i]] * loaded[WEIGHT, i]
-            residual = (loaded[VALUE, i] - offsets[keys[i]]) * inverse_unit
-            cell_terms[cell, 0], cell_terms[cell, 1] = weight, weight * residual
+            cell_terms[cell, 0], cell_terms[cell, 1] = weight, loaded[VALUE, i]
             cell_keys[cell], start = keys[i], start + (weight > 0)
         cell_starts[part + 1] = start
 
 
 @compile_kernel
 def sum_part_noise(
-    cells: Any, order: Any, values: Any, centering: Any, scratch: Any
+    cells: Any, order: Any, columns: Any, centering: Any, scratch: Any
 ) -> tuple[int, int, float]:
     """Merge the `cells` of `sum_parts` by group. Return the last three fields of `GroupMoments`.
 
     `order` has the parts sorted by group, and their groups.
     `scratch` is (two zeros for each key, room for the keys).
     """
-    (cell_starts, cell_keys, cell_terms), (parts, groups) = cells, order
+    (cell_starts, cell_keys, cell_terms), (parts, groups), (values, means) = cells, order, columns
     (mean, _, inverse_unit, scale), (totals, group_keys) = centering, scratch
     cell_squares, noise_squares, max_cell_weight, start = 0, 0, 0.0, 0
     while start < len(parts):
@@ -289,11 +289,11 @@ def sum_part_noise(
                 group_keys[key_count] = key = cell_keys[cell]
                 key_count += np.uint64(totals[key, 0] == 0)
                 totals[key, 0] += cell_terms[cell, 0]
-                totals[key, 1] += cell_terms[cell, 1]
+                totals[key, 1] += cell_terms[cell, 0] * (cell_terms[cell, 1] - means[key])
         for key in group_keys[:key_count]:
             weight = totals[key, 0]
             residual = weight * ((values[key] - mean) * inverse_unit)
-            distance = totals[key, 1] - residual
+            distance = totals[key, 1] * inverse_unit
             cell_squares += int(weight * weight * scale)
             noise_squares += int((residual * residual + distance * distance) * scale)
             max_cell_weight, totals[key, 0], totals[key, 1] = max(max_cell_weight, weight), 0, 0

@@ -10,7 +10,7 @@ from forkline.pooling.index import moment_kernels
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE, CellReader
 from forkline.pooling.index.cell_table import CellSlices
-from forkline.pooling.index.grouped_scores import GroupedScores
+from forkline.pooling.index.grouped_scores import Averages, GroupedScores, average_cells
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.index.tag_table import TagColumn
@@ -65,17 +65,24 @@ class SampleCells:
         return self.take_rows(self.table.worker_counts)
 
     @cache_attribute
-    def group_counts(self) -> Array:
-        return self.take_rows(self.table.averages.group_counts)
+    def _averages(self) -> Averages:
+        if not self.key_slice:
+            return self.table.averages
+        with self.open_cells(self.table) as cells:
+            return average_cells(cells, len(self.is_selected))
 
-    @cache_attribute
+    @property
+    def group_counts(self) -> Array:
+        return self._averages.group_counts
+
+    @property
     def means(self) -> Array:
         """This run's scores."""
-        return self.take_rows(self.table.averages.means)
+        return self._averages.means
 
     @cache_attribute
     def values(self) -> Array:
-        """The means, or their differences to the other run. Pass rates are assigned instead."""
+        """The means, or their differences to the other run."""
         if not self.other_table:
             return self.means
         if not len(other_means := self.other_table.averages.means):
@@ -86,11 +93,16 @@ class SampleCells:
 
     @cache_attribute
     def cell_extent(self) -> tuple[Array, float, float]:
-        if self.key_slice or np.count_nonzero(self.is_selected) < np.count_nonzero(
-            self.worker_counts
-        ):
+        if np.count_nonzero(self.is_selected) < np.count_nonzero(self.worker_counts):
             return self.measure_cells(_NO_BOUNDS)
-        return self.table.averages.extent
+        return self._averages.extent
+
+    def replace_values(self, is_selected: Array, values: Array) -> "SampleCells":
+        """Return a sample of pass rates, which has `values` and no cells."""
+        subset = SampleCells(self.scores, (self.table, None), self.key_slice, is_selected)
+        extent = np.zeros(0, np.int64), np.inf, -np.inf
+        vars(subset).update(values=values, cell_extent=extent, _averages=self._averages)
+        return subset
 
     def measure_cells(self, bounds: Array) -> tuple[Array, float, float]:
         """Return the counts and the range of `moment_kernels.measure_cells`."""

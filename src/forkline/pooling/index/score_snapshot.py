@@ -96,19 +96,13 @@ class ScoreSnapshot:
         def rate_tests() -> SampleCells:
             tests = self._samples.get_or_build(key, lambda: self._select_tests(sample))
             attempts = get_attempts(self.selection, sample.metric, sample.grouping)
-            is_selected = tests.is_selected & (
-                tests.take_rows(attempts.counts) >= sample.attempt_count
-            )
-            subset = SampleCells(self.selection, (tests.table, None), tests.key_slice, is_selected)
-            profiles, rates = attempts.profile_rates
-            column = min(sample.attempt_count, rates.shape[2] - 1)
-            rates = rates[:, int(sample.needs_all_attempts), column].take(tests.take_rows(profiles))
-            vars(subset).update(values=rates, cell_extent=(np.zeros(0, np.int64), np.inf, -np.inf))
-            return subset
+            (profiles, rates), count = attempts.profile_rates, sample.attempt_count
+            rates = rates[:, int(sample.needs_all_attempts), min(count, rates.shape[2] - 1)]
+            is_selected = tests.is_selected & (tests.take_rows(attempts.counts) >= count)
+            return tests.replace_values(is_selected, rates.take(tests.take_rows(profiles)))
 
-        return self._samples.get_or_build(
-            (key, sample.attempt_count, sample.needs_all_attempts), rate_tests
-        )
+        rate_key = key, sample.attempt_count, sample.needs_all_attempts
+        return self._samples.get_or_build(rate_key, rate_tests)
 
     @cache_attribute
     def _other(self) -> SelectedScores:
@@ -217,9 +211,9 @@ class ScoreSnapshot:
         sample, scale = query.sample, query.scale
         if not (sample.other_grouping or len(self.selection.log.first_tags)):
             return {}
-        names, subset = self.selection.tags.list_names(), self.get_cells(sample)
+        names, subset = self.selection.tags.names, self.get_cells(sample)
         if sample.other_grouping:
-            names |= self._other.tags.list_names()
+            names = names | self._other.tags.names
         values, sums = (subset.values[subset.is_selected] * scale).astype(np.int64), {}
         for name in sorted(names)[: queries.MAX_SLICED_TAG_COUNT]:
             column, counts = subset.get_tag(name), subset.count_tag_codes(name)

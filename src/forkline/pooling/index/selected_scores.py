@@ -296,7 +296,8 @@ class SelectedScores:
         for side in True, False:
             workers = np.arange(len(codes), dtype=np.int32) | self.row_positions >> 31
             workers[is_unplaced != side] = -1
-            sums, _ = self.sum_by_key(metric, entries, workers, (side, identify_entries(selection)))
+            name = side, identify_entries(selection)
+            sums = self.sum_by_key(metric, entries, workers, name).sums
             weights.append(sums[access.SCORE_WEIGHT] + sums[access.NULL_WEIGHT])
         ratios, factors = _divide(*weights), factors.copy()
         factors[:, access.IS_PLACED] = weights[1] > 0

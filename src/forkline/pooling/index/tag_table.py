@@ -97,7 +97,8 @@ class TagColumn:
         """Return the codes of the `max_count` smallest values for which `is_used`, in order."""
         codes = np.empty(max_count + 1, np.int64)
         codes = codes[: select_most_common(self.data, self.spans, is_used.astype(np.int64), codes)]
-        values = (self.data[start:end].tobytes().decode() for start, end in self.spans[codes])
+        data = self.data.data
+        values = [str(data[start:end], "utf-8") for start, end in self.spans[codes].tolist()]
         return dict(zip(values, codes.tolist(), strict=True))
 
     def unite(self, other: "TagColumn", other_keys: Array) -> "TagColumn":
@@ -136,8 +137,9 @@ class TagTable:
     def nbytes(self) -> int:
         return 4 * self._first_texts.nbytes  # with a few columns
 
-    def list_names(self) -> set[str]:
-        """Return the names of all tags."""
+    @cache_attribute
+    def names(self) -> set[str]:
+        """The names of all tags."""
         texts = np.flatnonzero(self._is_used[:-1])
         hashes = np.empty(len(texts), np.uint64)
         _hash_names(self._log.text_bytes, self._log.text_spans, texts, TABLE_SEED, hashes)

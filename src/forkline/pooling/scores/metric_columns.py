@@ -207,15 +207,18 @@ def _summarize_records(log: Any, row_positions: Any, output: Any) -> tuple[int, 
     max_context_size, has_repeats, metric_index = 0, False, 0
     for index in range(len(rows)):
         later = min(index + _PREFETCH_DISTANCE, len(rows) - 1)
-        prefetch(segments, later * segments.shape[1] + TOTAL_COUNT)
-        for column in range(0, summaries.shape[1] * (subjects[later] >= 0), 8):
-            prefetch(summaries, later * summaries.shape[1] + column)
+        if row_positions[rows[later]] >= 0 and subjects[later] != score_index.TAGS:
+            if min(subjects[later], subjects[later - 1]) < 0:
+                prefetch(segments, later * segments.shape[1] + TOTAL_COUNT)
+            for column in range(0, summaries.shape[1] * (subjects[later] >= 0), 8):
+                prefetch(summaries, later * summaries.shape[1] + column)
         position, subject, summary = row_positions[rows[index]], subjects[index], summaries[index]
         metric_index *= rows[index] == rows[index - 1]
         if position >= 0 and subject < CONTEXT:
             max_context_size = max(max_context_size, segments[index, TOTAL_COUNT])
         elif position >= 0 and subject >= 0:
-            test_counts[position] = segments[index, TOTAL_COUNT]
+            if metric_index == 0:
+                test_counts[position] = segments[index, TOTAL_COUNT]
             totals[subject] += int(summary[score_index.ATTEMPTED_TEST_COUNT])
             if summary[score_index.SCORED_TEST_COUNT]:
                 scored_subjects[index] = subject

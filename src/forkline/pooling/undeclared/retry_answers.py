@@ -53,7 +53,7 @@ def sum_retries(subset: SampleCells, query: RetrySumsQuery) -> KeyedSums:
     """Return this partition's answer to `query`, whose sample is `subset`."""
     tests, carried = subset.list_keys(), query.carried
     columns = (
-        subset.table.averages.means,
+        subset.means[subset.is_selected],
         weigh_tests(subset, query.sample, query.centering)[1][subset.is_selected]
         if query.sample.weights
         else np.empty(0),
@@ -75,7 +75,8 @@ def count_own_tests(scores: SelectedScores, query: queries.OwnTestsQuery) -> Arr
     is_own = table.worker_counts <= sizes.max()
     if len(sizes) > 1 and (is_undecided := is_own & (table.worker_counts > 1)).any():
         entries, rows, owners = table.entries, table.groups.rows, np.zeros(len(is_own), np.int32)
-        rows = rows[entries.sum_key_values(rows, is_undecided, needs_value=False) > 0]
+        if 4 * np.count_nonzero(is_undecided) < len(is_own):
+            rows = rows[entries.sum_key_values(rows, is_undecided, needs_value=False) > 0]
         _find_owners(entries.get_reader(), rows, table.groups.groups, owners)
         is_own &= owners >= 0
     return table.sum_by_record(is_own)
@@ -158,7 +159,7 @@ def _sum_carried_totals(reader: Any, order: Any, scratch: Any, totals: Any) -> N
     """A row of `scratch` has the total and the weight of each side's kept records, and of all."""
     (rows, groups, weights), columns = order, reader.columns
     for index in range(len(rows)):
-        keys = reader.keys[: access.load_entries(reader, rows[index], 0)]
+        keys = reader.keys[: access.load_entries(reader, rows[index])]
         for side in range(3):
             weight = 1.0 if side == 2 else weights[side, index]
             for i in range(len(keys) if weight else 0):
@@ -185,7 +186,7 @@ def _sum_retries(tests: Any, columns: Any, scale: Any, recent_rows: Any, output:
     (threshold, lowest, unit, weight_scale), (keys, rows) = scale, output
     count = 0
     for index, test in enumerate(tests):
-        sums, value = test_sums[:, test], values[test]
+        sums, value = test_sums[:, test], values[index]
         slot_count = max(1, int(np.rint(sums[SCORE_WEIGHT] + sums[NULL_WEIGHT])))
         attempt_count = max(1, int(np.rint(sums[ATTEMPT_COUNT])))
         key = (slot_count << 32) + attempt_count

@@ -134,8 +134,8 @@ def _find_first_records(records: RecordSet, scores: MetricScores) -> Rounds[Reco
         grouping = scores.select_scores(records.build_grouping(number_labels(labels)[1]))
         [counts] = yield [queries.OwnTestsQuery(scores.metric, grouping)]
         is_first |= counts[records.positions] > 0
-        if is_first.all():
-            break
+        if is_first.all() or not is_first.any():
+            return records
         labels = is_first.astype(np.int64)
     return records.select(is_first)
 
