@@ -75,7 +75,7 @@ async def open_context(
     """Connect to the metadata store, waiting for as long as `role` cannot use it.
 
     `addresses` are those of this node's own processes, which then need no store to be reached.
-    Any process but the replica continues with the store that its predecessor left in `memory`.
+    A process continues with the store that its predecessor left in `memory`.
     """
     # Each node prefers another member, so that they share the cost of etcd's JSON gateway.
     urls = random.Random(settings.name).sample(settings.metadata_urls, len(settings.metadata_urls))
@@ -95,7 +95,7 @@ async def open_context(
                 "with --recover-metadata, an empty data directory waits for a node that has data; "
                 "omit the option to start a new cluster"
             )
-        if role != REPLICA_ROLE and (saved := memory.read_value()):
+        if saved := memory.read_value():
             cluster, generation = msgspec.msgpack.decode(saved, type=tuple[Entry, Entry | None])
             registry.adopt_generation(cluster, generation)
             cluster_id = cluster.value
@@ -103,7 +103,8 @@ async def open_context(
             cluster_id = await retry_until_available(
                 functools.partial(_join_cluster, settings, role, registry, rng.randbytes(16))
             )
-            memory.write_value(msgspec.msgpack.encode(registry.generation_entries))
+            if _is_in_order(registry, cluster_id):
+                memory.write_value(msgspec.msgpack.encode(registry.generation_entries))
         namespace = format_peer_namespace(cluster_id, registry.generation)
 
         async def resolve_address(endpoint: Endpoint) -> tuple[str, int]:
@@ -144,10 +145,14 @@ async def _join_cluster(
     except MetadataAccessError as error:
         raise ConfigurationError(str(error)) from error
     cluster_id = own_id or stored_id
-    is_in_order = cluster_id == stored_id and registry.generation.state == "current"
-    if cluster_id is None or not (is_in_order or role == REPLICA_ROLE):
+    if cluster_id is None or not (_is_in_order(registry, cluster_id) or role == REPLICA_ROLE):
         raise UnavailableError("the metadata store is empty, stale or being recovered")
     return cluster_id
+
+
+def _is_in_order(registry: Registry, cluster_id: bytes) -> bool:
+    cluster, _ = registry.generation_entries
+    return bool(cluster and cluster.value == cluster_id) and registry.generation.state == "current"
 
 
 async def serve_peers(

@@ -3,6 +3,7 @@
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import httpx
 
@@ -31,3 +32,26 @@ def test_node_accepts_records_after_one_of_its_ingress_processes_died(start_clus
     with ThreadPoolExecutor(len(records)) as executor:
         statuses = set(executor.map(submit_record, records))
     assert statuses == {200}, statuses
+
+
+def test_replica_resumes_in_an_outage_and_keeps_its_records_afterwards(start_cluster):
+    cluster = start_cluster(1, metadata="etcd")
+    [node], [etcd] = cluster.nodes, cluster.metadata.etcd_members
+    records = generate_records(3)
+    send_request(node, "PUT", "/v1/runs/r").raise_for_status()
+    send_request(node, "POST", "/v1/runs/r/records", json=records[0]).raise_for_status()
+    etcd.kill()
+    for index, record in enumerate(records[1:]):
+        wait_until(
+            lambda count=index: node.log_path.read_text().count("can resume") > count,
+            "the replica has saved its state",
+        )
+        os.kill(cluster.read_role_pids(0)["replica"], signal.SIGKILL)
+        submit = partial(send_request, node, "POST", "/v1/runs/r/records", json=record)
+        wait_until(lambda submit=submit: submit().status_code == 200, "the replica has resumed")
+    etcd.start()
+    wait_until(
+        lambda: send_request(node, "POST", "/v1/runs/r/seal").is_success, "the run is sealed"
+    )
+    assert send_request(node, "GET", "/v1/runs/r/result").json()["record_count"] == 3
+    assert "began epoch 2; the disk is intact" in node.log_path.read_text()

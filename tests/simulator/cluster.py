@@ -20,6 +20,7 @@ from forkline.metadata.group_layout import HomeGroup, Layout, build_initial_layo
 from forkline.metadata.model import Node, NodeRestartError, Run, decode_value
 from forkline.metadata.registry import LAYOUT_KEY, RUNS_PREFIX, Registry
 from forkline.metadata.store import Entry
+from forkline.metadata.unavailable_store import UnavailableStore
 from forkline.reduce.client import ReducerClient
 from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
 from forkline.replication.replica_messages import GetStatus
@@ -441,6 +442,8 @@ class Machine:
 
         @asynccontextmanager
         async def serve(handlers: Handlers) -> AsyncIterator[None]:
+            if isinstance(context.registry.store, UnavailableStore):
+                cluster.record_event("resumed", self.host)
             if GetStatus in handlers:
                 self._restart_delay_seconds = RESTART_DELAY_SECONDS
             server = cluster.network.servers[loop.name] = Server(
@@ -488,7 +491,7 @@ class Machine:
                 delay_seconds = self._restart_delay_seconds
                 self._restart_delay_seconds = min(2 * delay_seconds, MAX_RESTART_DELAY_SECONDS)
                 self._cluster.controller.call_later(delay_seconds, self.start)
-            elif error:
+            elif error or not self._stop.is_set():
                 self._cluster.controller.call_later(RESTART_DELAY_SECONDS, self.start)
 
     def _reinstate_if_current(self) -> None:

@@ -9,6 +9,17 @@ from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
 from tests.simulator.disk import FileSystem
 
 
+class SimulatedRestartMemory:
+    def __init__(self) -> None:
+        self._value = b""
+
+    def read_value(self) -> bytes:
+        return self._value
+
+    def write_value(self, value: bytes) -> None:
+        self._value = value
+
+
 class SimulatedHost:
     def __init__(self, file_system: FileSystem, volume_labels: list[str]) -> None:
         self._file_system = file_system
@@ -25,6 +36,7 @@ class SimulatedHost:
         self._memory = bytearray(COMMIT_MEMORY_BYTES)
         self.commit_memory = CommitMemory(self._memory)
         self.commit_memory.set_owner(self._supervisor_id)
+        self.image_memory = SimulatedRestartMemory()
 
     def reboot(self) -> None:
         if not self.is_reboot_deferred:

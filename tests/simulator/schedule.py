@@ -209,6 +209,20 @@ class FaultSchedule:
 
         self._workload.submit_records(client, writer).add_done_callback(damage_holders)
 
+    def restart_in_outage(self, _: Machine) -> None:
+        """Cut some of a run's replicas off from the store, and restart them during a seal."""
+        rng, faults = self._rng, self._faults
+        _, group = self._workload.choose_group()
+        isolated = group[: rng.randint(1, len(group))]
+        faults.block([m.replica_name for m in isolated], [METADATA_NAME], rng.uniform(0.5, 2.5))
+        for machine in isolated * 2:
+            faults.inject_later(1.5, faults.restart_replica, machine)
+        event = rng.choice(("reply ListBatches", "reply ListStreams", "reply Append"))
+        restart = functools.partial(faults.inject_later, 0, faults.restart_replica)
+        self._call_later(0.4, self._cluster.triggers.__setitem__, event, restart)
+        if rng.random() < 0.3:
+            self._call_later(0.4, faults.inject, self.race_seals_unevenly, group[0])
+
     def silence_node(self, machine: Machine) -> None:
         """Keep a node from answering, often for long enough that the others replace it."""
         self._faults.silence_machine(machine, self._rng.uniform(0.2, 4))
@@ -272,7 +286,7 @@ class FaultSchedule:
         return [
             *(self.wipe_during_append, self.abandon_append, self.race_seals_unevenly),
             *(self.cut_power_after_acknowledgement, self.damage_after_acknowledgement),
-            *(self.restart_after_fence, self.replace_behind_partition),
+            *(self.restart_after_fence, self.replace_behind_partition, self.restart_in_outage),
             *(self.damage_majority, self.replace_majority),
         ]
 

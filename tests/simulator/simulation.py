@@ -15,7 +15,7 @@ from forkline.metadata import registry
 from forkline.reconciliation import reconciler
 from forkline.reduce import client, local_storage
 from forkline.replication import appender, metadata_poller, replica
-from forkline.replication.recovery import checkpoints, repair, startup
+from forkline.replication.recovery import checkpoints, repair, resumption, startup
 from forkline.replication.witness import confirmation, handoff, metadata_recovery, run_recall
 from forkline.rpc import liveness
 from forkline.service import cluster_service, run_service
@@ -75,6 +75,8 @@ SHORT_DELAYS = {
     (repair, "LISTING_TIMEOUT_SECONDS"): 0.3,
     (replica, "FETCH_TIMEOUT_SECONDS"): 0.4,
     (replica_node, "SHUTDOWN_TIMEOUT_SECONDS"): 1.0,
+    (resumption, "OUTAGE_POLL_COUNT"): 0.5,  # also saves images between successful polls
+    (resumption, "SAVE_INTERVAL_SECONDS"): 0.1,
     (startup, "PROBE_TIMEOUT_SECONDS"): 0.05,
 }
 PRODUCTION_DELAY_PROBABILITY = 0.15

@@ -50,7 +50,7 @@ EXPECTED_EVENTS = (
         "write_backup -> ok",
         "get_status -> problems",
     ),
-    *("added", "retired", "destroyed", "offline", "rolling_replacement"),
+    *("added", "retired", "destroyed", "offline", "rolling_replacement", "resumed"),
 )
 
 

@@ -15,6 +15,7 @@ from xxhash import xxh3_128_hexdigest
 from forkline.node.atomic_files import write_file_atomically
 from forkline.replication.recovery.hosts import CpuTimes, ProcessIdentity
 from forkline.replication.recovery.local_checkpoint import SLOT_PATHS
+from forkline.restart_memory import RestartMemory
 from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.log import LOG_DIRECTORY
@@ -39,6 +40,7 @@ class LinuxHost:
         self._memory_descriptor = _create_memory_file()
         self.commit_memory = CommitMemory(mmap.mmap(self._memory_descriptor, COMMIT_MEMORY_BYTES))
         self.commit_memory.set_owner(self._supervisor_id)
+        self.image_memory = RestartMemory()
         self._restored_at_ns = self._find_restore_time()  # before the replica changes any file
 
     def identify_process(self) -> ProcessIdentity:

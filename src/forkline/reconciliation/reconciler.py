@@ -210,7 +210,7 @@ class Reconciler:
             jobs.start("poll of nodes", self._poll_nodes)
             self._start_run_poll()
             jobs.start("poll of the copy flag", self._poll_copy_flag)
-            await asyncio.sleep(self._compute_poll_interval())
+            await asyncio.sleep(self.compute_poll_interval())
 
     def _start_run_poll(self) -> None:
         self._poll_jobs.start("poll of runs", self.poller.poll_notifications)
@@ -223,7 +223,7 @@ class Reconciler:
             await self._poll_copy_flag()
         return bool(self._is_restored_copy)
 
-    def _compute_poll_interval(self) -> float:
+    def compute_poll_interval(self) -> float:
         return max(POLL_INTERVAL_SECONDS, len(self._member_names) / MAX_POLLS_PER_SECOND)
 
     async def _poll_nodes(self) -> None:
@@ -314,7 +314,7 @@ class Reconciler:
             pending_runs=self._list_pending_runs(),
             has_checked_archives=self._has_swept_without(request.removed_names)
             and request.membership_key in (None, self._membership_key),
-            is_stale=age_seconds > MAX_COMPARISON_AGE_SECONDS + self._compute_poll_interval(),
+            is_stale=age_seconds > MAX_COMPARISON_AGE_SECONDS + self.compute_poll_interval(),
             under_replicated_run_count=len(self._under_replicated_ids) + len(further_ids),
             under_replicated_run_ids=[*itertools.islice(run_ids, MAX_NAMED_RUNS)],
             blocked_run_count=len(replica.blockers),

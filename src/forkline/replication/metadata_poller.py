@@ -72,6 +72,11 @@ class MetadataPoller:
             self._track_run(run)
         self._cursor_revision = cursor_revision
 
+    def resume_active_runs(self, runs: Iterable[Run]) -> None:
+        """Take over the `active_runs` of a predecessor whose disk was current."""
+        for run in runs:
+            self._track_run(run)
+
     async def poll_notifications(self) -> None:
         started_at = asyncio.get_running_loop().time()
         if not self._cursor_revision:

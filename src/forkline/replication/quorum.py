@@ -49,10 +49,16 @@ class ReplicaGroup(Protocol):
 class Epochs(dict[str, int]):
     """The newest known epoch of each node."""
 
+    def __init__(self, epochs: Mapping[str, int] = {}) -> None:
+        super().__init__(epochs)
+        self.change_listeners: list[Callable[[], None]] = []
+
     def observe(self, epochs: Mapping[str, int]) -> None:
         for node, epoch in epochs.items():
             if epoch > self.get(node, -1):
                 self[node] = epoch
+                for listener in self.change_listeners:
+                    listener()
 
     def is_current(self, node: str, reply: QuorumReply) -> bool:
         return reply.epochs[node] >= self[node]

@@ -2,11 +2,14 @@
 
 None of this is on the replica's disk. A stream is fenced in the metadata store before any replica
 hears of it, and a replica reads the store at every start, so no disk fault can lose a fence.
+A process that resumes without the store gets the whole table from its predecessor.
 """
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
+import msgspec
 from msgspec.structs import replace
 
 from forkline.batch_sets import BatchSet
@@ -28,6 +31,16 @@ class StreamState:
     is_evacuated: bool = False  # likewise
 
 
+class StreamTableImage(msgspec.Struct, frozen=True):
+    """The fields of a `StreamTable`."""
+
+    states: dict[str, StreamState]
+    applied_revision: int
+    history: DiskHistory
+    retired_ids: set[str]
+    recovered_ids: set[str]
+
+
 class StreamTable:
     """Holds only active streams, yet never mistakes a forgotten stream for a new one.
 
@@ -46,6 +59,18 @@ class StreamTable:
         self._fenced_ids: list[str] = []
         self._recovered_ids: set[str] = set()  # not yet in `history`
         self._store = store
+        # Called at each change that a reply can depend on, and that its request does not repeat.
+        self.change_listeners: list[Callable[[], None]] = []
+
+    def export_image(self) -> StreamTableImage:
+        """The image shares the table's containers, so encode it at once."""
+        return StreamTableImage(
+            self.states, self.applied_revision, self.history, self._retired_ids, self._recovered_ids
+        )
+
+    def import_image(self, image: StreamTableImage) -> None:
+        self.states, self.applied_revision = image.states, image.applied_revision
+        self._retired_ids, self._recovered_ids = image.retired_ids, image.recovered_ids
 
     def get_state(self, stream_id: str, revision: int) -> StreamState | None:
         """Return the state of a stream that was active at `revision`, or None if it is retired."""
@@ -58,6 +83,7 @@ class StreamTable:
         """Like `get_state`, and fence the stream unless `stream` shows it open."""
         state = self.get_state(stream.stream_id, stream.revision)
         if state is not None:
+            previous = state.is_fenced, state.placement_version, state.accepted_losses.copy()
             state.revision = max(state.revision, stream.revision)
             if stream.state != "open" and not state.is_fenced:
                 state.is_fenced = True
@@ -68,6 +94,8 @@ class StreamTable:
             state.placement_version = max(state.placement_version, stream.placement_version)
             for name, epoch in stream.accepted_losses.items():
                 state.accepted_losses[name] = max(epoch, state.accepted_losses.get(name, 0))
+            if previous != (state.is_fenced, state.placement_version, state.accepted_losses):
+                self._notify_listeners()
         return state
 
     def take_new_fences(self) -> list[str]:
@@ -89,6 +117,7 @@ class StreamTable:
 
     def advance_applied_revision(self, revision: int) -> None:
         """Every change of this node's streams up to `revision` has been applied."""
+        self._notify_listeners()
         self.applied_revision = max(self.applied_revision, revision)
         for stream_id in list(self._retired_ids):
             if self.states[stream_id].revision <= self.applied_revision:
@@ -99,6 +128,7 @@ class StreamTable:
         """Stop serving an archived or deleted stream."""
         if state := self.observe(stream):
             state.is_retired = True
+            self._notify_listeners()
             self._retired_ids.add(stream.stream_id)
 
     def get_trust(self, stream_id: str, opened_epochs: dict[str, int]) -> Trust:
@@ -131,6 +161,7 @@ class StreamTable:
     def add_recovery(self, stream_id: str) -> None:
         """The disk now holds the stream durably. A damaged one counts once that is stored."""
         self._recovered_ids.add(stream_id)
+        self._notify_listeners()
         self.has_recoveries.set()
         self._store.log.has_changed.set()
 
@@ -156,6 +187,7 @@ class StreamTable:
     def adopt_history(self, history: DiskHistory) -> None:
         """The result of `plan_history` is stored."""
         self.history = history
+        self._notify_listeners()
         self._recovered_ids = {
             stream_id
             for stream_id in self._recovered_ids & self.states.keys()
@@ -163,6 +195,10 @@ class StreamTable:
         }
         if not self._recovered_ids:
             self.has_recoveries.clear()
+
+    def _notify_listeners(self) -> None:
+        for listener in self.change_listeners:
+            listener()
 
     def _get_base_epoch(self, stream_id: str, opened_epochs: dict[str, int]) -> int:
         opened_epoch = opened_epochs[self._node_name]

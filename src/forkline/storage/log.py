@@ -132,10 +132,10 @@ class Log:
         if self._commit_memory:
             self._commit_memory.set_caught_up(is_caught_up)
 
-    def begin_epoch(self, memory: CommitMemory, absent: Iterable[SegmentPosition]) -> None:
-        """Record each later commit in `memory`. `absent` segments keep their numbers."""
+    def begin_epoch(self, memory: CommitMemory, used_numbers: Iterable[int]) -> None:
+        """Record each later commit in `memory`. New segments get numbers above `used_numbers`."""
         self._commit_memory = memory
-        self._next_number = max([self._next_number, *(position.number + 1 for position in absent)])
+        self._next_number = max([self._next_number, *(number + 1 for number in used_numbers)])
         self.first_new_number = self._next_number
         self.replayed_segments.clear()
 

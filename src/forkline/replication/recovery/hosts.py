@@ -4,6 +4,7 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
+from forkline.restart_memory import RestartMemory
 from forkline.storage.positions import CommitMemory
 
 
@@ -30,6 +31,7 @@ class Host(Protocol):
     """The machine as a starting replica sees it. `LinuxHost` implements it; tests simulate it."""
 
     commit_memory: CommitMemory
+    image_memory: RestartMemory  # see `forkline.replication.recovery.resumption`
 
     def identify_process(self) -> ProcessIdentity:
         """Describe the calling process. The data directory must have its identity file."""

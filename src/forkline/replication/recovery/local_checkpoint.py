@@ -149,6 +149,9 @@ class LocalCheckpoint:
             await self._disk.run(marker.remove_original)
             await self._disk.run(marker.remove_copies)
 
+    def get_checkpoint(self) -> Checkpoint | None:
+        return self._slot.checkpoint if self._slot else None
+
     def has_stopped_cleanly(self, stored: Checkpoint) -> bool:
         """Whether the disk's checkpoint is the final one of the process that wrote `stored`."""
         if self._slot is None or not (own := self._slot.checkpoint).is_final:

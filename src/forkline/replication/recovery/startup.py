@@ -84,7 +84,8 @@ async def begin_epoch(
     host.commit_memory.set_caught_up(False)
     host.commit_memory.set_epoch(checkpoint.epoch)
     store.log.begin_epoch(
-        host.commit_memory, [p for disk in history.list_absent_disks() for p in disk.positions]
+        host.commit_memory,
+        [p.number for disk in history.list_absent_disks() for p in disk.positions],
     )
     local_checkpoint.lost_batches = history.lost_batches
     host.commit_memory.set_admitted(witness.is_continuous or witness.is_admitted)

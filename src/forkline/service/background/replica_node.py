@@ -2,8 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from contextlib import AbstractAsyncContextManager
 
 from msgspec.structs import replace
 
@@ -12,23 +10,30 @@ from forkline.concurrency import Jobs, limit_duration, retry_until_available, wa
 from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
+from forkline.metadata.registry import CLUSTER_ID_KEY
+from forkline.metadata.unavailable_store import UnavailableStore
 from forkline.reconciliation.reconciler import Reconciler
 from forkline.replication.change_feed import ChangeFeed
 from forkline.replication.recovery.checkpoints import Checkpointer
 from forkline.replication.recovery.cluster_restore import detect_cluster_restore
 from forkline.replication.recovery.hosts import Host
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.recovery.resumption import (
+    ImageSaver,
+    ReplicaImage,
+    read_image,
+    resume_epoch,
+)
 from forkline.replication.recovery.startup import begin_epoch, load_storage, mark_superseded
 from forkline.replication.reducers import Reducers
 from forkline.replication.replica import Replica
 from forkline.replication.witness.handoff import Handoffs
-from forkline.replication.witness.metadata_recovery import open_witness
+from forkline.replication.witness.metadata_recovery import Serve, open_witness
 from forkline.replication.witness.run_recall import RunRecall
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import StaleMetadataError
 from forkline.replication.witness.witness_service import WitnessService
 from forkline.rpc.node_updates import NodeUpdateService
-from forkline.rpc.transport import Handlers
 from forkline.service.background.maintenance import Maintenance
 from forkline.service.background.node_replacer import NodeReplacer
 from forkline.service.background.retention import Retention
@@ -53,20 +58,30 @@ async def run_replica_node(
     log: Log,
     witness_table: SortedTable,
     reducers: Reducers,
-    serve: Callable[[Handlers], AbstractAsyncContextManager[object]],
+    serve: Serve,
     stop: asyncio.Event,
 ) -> None:
     """Recover, then answer peers inside `serve` until `stop` is set.
 
+    A process that has resumed its predecessor's epoch returns earlier, and must be restarted.
     Any exception means that the process must exit: its memory may no longer match its disk.
 
     Raises:
         SupersededError: another process has the node's name. This one must not be restarted.
     """
+    image = read_image(host)
     directory_id, store, archives = await load_storage(context, log)
     node = replace(node, directory_id=directory_id)
     local_checkpoint = LocalCheckpoint(log.disk)
     await local_checkpoint.load(host)
+    if image:
+        resumed = await resume_epoch(
+            context, host, image, store, archives, witness_table, local_checkpoint
+        )
+        host.image_memory.write_value(b"")
+        if resumed:
+            await _run_epoch(*resumed, host, reducers, serve, stop, image)
+            return
     if local_checkpoint.is_behind_memory:
         await wait_unless_stopped(detect_cluster_restore(context, local_checkpoint), stop)
         if stop.is_set():
@@ -86,21 +101,50 @@ async def run_replica_node(
     replica, checkpointer = await begin_epoch(
         context, host, node, store, archives, witness, local_checkpoint
     )
+    await _run_epoch(replica, checkpointer, witness, host, reducers, serve, stop, None)
+
+
+async def _run_epoch(
+    replica: Replica,
+    checkpointer: Checkpointer,
+    witness: Witness,
+    host: Host,
+    reducers: Reducers,
+    serve: Serve,
+    stop: asyncio.Event,
+    image: ReplicaImage | None,
+) -> None:
+    """Serve until `stop` is set or, after a resumption from `image`, until the store answers."""
+    log, registry = replica.store.log, replica.context.registry
+    metadata_store = registry.store
+    if image:
+        registry.store = UnavailableStore()
     try:
         async with asyncio.TaskGroup() as group:
             writer = group.create_task(log.run_writer())
             workers = [
                 group.create_task(checkpointer.run()),
                 group.create_task(checkpointer.record_attribute_changes(host)),
-                group.create_task(_serve_and_maintain(replica, host, witness, reducers, serve)),
+                group.create_task(
+                    _serve_and_maintain(replica, host, witness, reducers, serve, image)
+                ),
             ]
-            await stop.wait()
+            if image:
+                probes = retry_until_available(lambda: metadata_store.get(CLUSTER_ID_KEY))
+                await wait_unless_stopped(probes, stop)
+                logger.info("the resumed epoch ends; the next process begins a new one")
+            else:
+                await stop.wait()
             for worker in workers:
                 worker.cancel()
             await asyncio.wait(workers)
-            await _end_epoch(log, checkpointer)
+            host.image_memory.write_value(b"")
+            if stop.is_set():
+                await _end_epoch(log, checkpointer)
             writer.cancel()
-    except ExceptionGroup:
+    except ExceptionGroup as errors:
+        if errors.subgroup(NodeRestartError):
+            host.image_memory.write_value(b"")
         try:
             replica.require_current_epoch()
         except SupersededError:
@@ -131,14 +175,18 @@ async def _serve_and_maintain(
     host: Host,
     witness: Witness,
     reducers: Reducers,
-    serve: Callable[[Handlers], AbstractAsyncContextManager[object]],
+    serve: Serve,
+    image: ReplicaImage | None,
 ) -> None:
     lifecycle = Lifecycle(replica.context, reducers)
     async with asyncio.TaskGroup() as group:
         archiver = ArchiveManager(replica, lifecycle.quorums, lifecycle.runs, reducers)
         reconciler = Reconciler(replica, archiver, witness, lifecycle.runs, group)
         retention = Retention(lifecycle, replica, witness)
-        await retry_until_available(lambda: _load_first_metadata(reconciler))
+        if image:
+            reconciler.poller.resume_active_runs(image.active_runs)
+        else:
+            await retry_until_available(lambda: _load_first_metadata(reconciler))
         homes = lifecycle.runs.homes
         handoffs = Handoffs(homes, replica, witness, Jobs(group))
         services = (
@@ -159,6 +207,8 @@ async def _serve_and_maintain(
         parts = (replica, reconciler, retention, replacer, handoffs, updates, *meters, *services)
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
             group.create_task(updates.announce_start())
+            saver = ImageSaver(replica, witness, reconciler.poller, host)
+            group.create_task(saver.run(reconciler.compute_poll_interval))
             group.create_task(witness.run())
             group.create_task(handoffs.run())
             group.create_task(retention.run())

@@ -54,5 +54,6 @@ async def run_replica(
     log = Log(LocalDisk(settings.data_directory), context.rng)
     path = Path(settings.data_directory, WITNESS_FILE_NAME)
     with closing(SqliteTable(path)) as table:
-        await wait_unless_stopped(release_unused_directory(context, log.disk, table), stop)
+        if not host.image_memory.read_value():  # else the store is down, and the directory in use
+            await wait_unless_stopped(release_unused_directory(context, log.disk, table), stop)
         await run_replica_node(context, host, node, log, table, ReducerClient(context), serve, stop)

@@ -1,0 +1,20 @@
+"""A `KeyValueStore` for a process that must neither read nor change the metadata."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from typing import NoReturn
+
+from forkline.concurrency import MAX_RETRY_DELAY_SECONDS
+from forkline.errors import UnavailableError
+
+
+class UnavailableStore:
+    async def _fail_call(self, *arguments: object, **keywords: object) -> NoReturn:
+        await asyncio.sleep(MAX_RETRY_DELAY_SECONDS)
+        raise UnavailableError("the replica has resumed without the metadata store")
+
+    get = list_prefix = count_prefix = commit = compact = close = _fail_call
+    require_writable = require_headroom = read_usage = _fail_call
+
+    async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
+        yield await self._fail_call()
