@@ -88,9 +88,12 @@ class ArchiveTransfer:
         return False
 
     async def find_holders(self, stream: Stream) -> list[str]:
-        """Return the peers that have the archive."""
+        """Return the peers that have the archive. A replaced one is asked once it has rejoined."""
+        nodes = self._context.directory.nodes
         checks = {
-            peer: CheckArchive(stream) for peer in stream.replicas if peer != self._replica.name
+            peer: CheckArchive(stream)
+            for peer in stream.replicas
+            if peer != self._replica.name and not (peer in nodes and nodes[peer].is_replaced)
         }
         transport = self._context.transport
         return list(await call_replicas(transport, checks, QuorumReply, CHECK_TIMEOUT_SECONDS))
