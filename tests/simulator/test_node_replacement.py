@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from forkline.replication.witness.store_witness import Witness
 from forkline.service import roster
 from tests.simulator import progress
 from tests.simulator.client import read_export
@@ -288,3 +289,20 @@ def test_replacement_waits_for_the_store_but_not_for_one_controller():
         assert cluster.event_counts["drained_automatically"] == 1
 
     simulate_replacements(steps, 6)
+
+
+def test_joining_node_becomes_ready_if_its_first_sweep_ends_after_the_handoff(monkeypatch):
+    update_header = Witness.update_header
+
+    async def delay_outdated_slots(self, **fields):
+        if not any(fields.get("copied_slots", [1])):
+            await asyncio.sleep(3)
+        await update_header(self, **fields)
+
+    async def steps(cluster):
+        await create_sealed_run(cluster.machines[0])
+        monkeypatch.setattr(Witness, "update_header", delay_outdated_slots)
+        cluster.add_node()
+        await assert_full_membership(cluster)
+
+    simulate(steps, 5)

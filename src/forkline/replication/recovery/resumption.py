@@ -68,14 +68,17 @@ class ImageSaver:
 
     async def run(self, get_poll_interval: Callable[[], float]) -> NoReturn:
         witness, loop = self._witness, asyncio.get_running_loop()
+        write_count = witness.copies.header.write_count
         while True:
             is_outage = (
                 loop.time() > self._poller.polled_at + OUTAGE_POLL_COUNT * get_poll_interval()
             )
             if not (is_outage and witness.has_all_runs and witness.may_vote) or witness.refusal:
                 self._erase_image()
-            elif self._saved_write_count != witness.copies.header.write_count:
+            # While the count rises, the store answers and the poll is only slow.
+            elif self._saved_write_count != witness.copies.header.write_count == write_count:
                 self._save_image()
+            write_count = witness.copies.header.write_count
             await asyncio.sleep(SAVE_INTERVAL_SECONDS)
 
     def _save_image(self) -> None:

@@ -62,7 +62,7 @@ class Handoffs:
         self._witness = witness
         self._context = replica.context
         self._copy_jobs = jobs
-        self._followed_id: LayoutId | None = None
+        self._followed: tuple[LayoutId, bytes] | None = None  # with the disk's `copied_slots`
         self._copied_id: LayoutId | None = None  # of the last handoff whose copy is complete
         self._marked_homes: set[tuple[LayoutId, Names]] = set()
         # The layout that awaits a step, and since when. A node that starts has the first rank.
@@ -160,18 +160,19 @@ class Handoffs:
             raise UnavailableError(f"the node does not vote until {silent_names} answers")
 
     async def _follow_layout(self) -> None:
-        """Copy the slots of a handoff that has ended without this node."""
+        """Copy the slots of a handoff that has ended without this node.
+
+        A sweep or a copy that began under an earlier layout can overwrite `copied_slots` later.
+        """
         witness, layout = self._witness, self._witness.layout
-        if (
-            witness.has_all_runs
-            and layout.layout_id != self._followed_id
-            and not layout.source_groups
-        ):
+        view = layout.layout_id, witness.copies.header.copied_slots
+        if witness.has_all_runs and view != self._followed and not layout.source_groups:
             if not witness.has_copied_slots():
                 await witness.copy_slots()
             elif (slots := witness.build_slot_flags()) != witness.copies.header.copied_slots:
                 await witness.update_header(copied_slots=slots)
-            self._followed_id = layout.layout_id
+            else:
+                self._followed = view
 
     async def _advance_after_delay(self) -> None:
         layout, now = self._witness.layout, asyncio.get_running_loop().time()
