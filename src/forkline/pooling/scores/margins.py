@@ -28,10 +28,10 @@ from forkline.pooling.scores.group_spread import DEVIATION, minimize_variance
 # A sample that misses a long tail's mean also understates its skewness.
 _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
 # These are fitted, so that each bound misses in at most 3.5% of runs with the largest effects.
-_LONG_SIDE_SKEWNESS, _SHORT_SIDE_SKEWNESS, _NOISE_SHARE = 0.9, 2, 0.8
+_LONG_SIDE_SKEWNESS, _SHORT_SIDE_SKEWNESS, _NOISE_SHARE = 0.9, 2, 0.6
 _MAX_CANCELLED_SHARE, _SLOW_DECAY_GROUP_COUNT = 0.6, 12
 _MAX_OFFSET_GROUP_RATIO, _MIN_OFFSET_NOISE_SHARE = 26, 1 / 16
-_MIN_AGREEING_GROUP_COUNT, _AGREEING_OFFSET_SLOPE = 12, 0.2
+_MIN_AGREEING_GROUP_COUNT, _AGREEING_OFFSET_SLOPE = 20, 0.08
 # If few tests differ, and by the whole range, t is too narrow. The variance then has two more such
 # tests. They fade beyond this many that differ.
 _PSEUDO_DIFFERENCE_COUNT, _MAX_SPARSE_DIFFERENCE_COUNT = 2, 16
