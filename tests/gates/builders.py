@@ -9,10 +9,9 @@ from forkline.gates.completeness import Completeness
 from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.gate_schema import split_gate_arguments
 from forkline.gates.refusals import check_evidence
-from forkline.pooling.comparison import compare_stored
+from forkline.pooling.comparison import compare_stored, survey_reduction
 from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction, encode_records
-from forkline.pooling.record_survey import RecordSurvey
 from forkline.schema import PoolingOptions
 
 RANGE = (0, 1)
@@ -44,7 +43,9 @@ def build_gate(runs, missing_counts=(0, 0), state="sealed", **arguments):
         a = expect_workers(item.a, missing_counts[0], state)
         document = replace(item, a=a, b=expect_workers(item.b, missing_counts[1]))
     inputs = [
-        GateInput(name, Completeness(run_id=name), RecordSurvey(records).build_summary())
+        GateInput(
+            name, Completeness(run_id=name), survey_reduction(LocalReduction(records)).summary
+        )
         for name, records in zip("ab", stored, strict=False)
     ]
     return GateEvidence(document, options, inputs), gate

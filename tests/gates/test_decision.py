@@ -158,14 +158,27 @@ def test_declaration_of_one_run_does_not_waive_the_missing_workers_of_the_other(
         assert part.share == pytest.approx(0.05)
 
 
-def test_workers_of_retries_replace_no_expected_worker(client, run_id):
-    records = [item | {"trial": "0"} for item in build_records(BETTER, 100)[:80]]
+@pytest.mark.parametrize(("first_retry", "retry"), [(0, 1), (0, 0), (10**12, 10**12 + 1)])
+def test_workers_of_retries_replace_no_expected_worker(client, run_id, first_retry, retry):
+    declaration = {"trial": "0", "retry": first_retry}
+    records = [item | declaration for item in build_records(BETTER, 100)[:80]]
     retries = [
-        item | {"worker_id": f"retry-{n}", "retry": 1} for n, item in enumerate(records[:20])
+        item | {"worker_id": f"retry-{n}", "retry": retry} for n, item in enumerate(records[:20])
     ]
     create_run(client, run_id, records + retries, expected_workers=100)
     [part] = client.evaluate_gate(run_id, at_least=0.5).missing.parts
     assert part.share == pytest.approx(0.2)
+    assert (
+        client.evaluate_gate(run_id, run_id, at_least=0).completeness[1].missing_worker_count == 20
+    )
+    assert "80 of 100 workers" in str(next(iter(client.export_records(run_id))).metadata)
+
+
+def test_start_times_leave_no_expected_worker_missing(client, run_id):
+    records = build_records(BETTER, 100)
+    records = [item | {"trial": "0", "retry": 10**12 + n} for n, item in enumerate(records)]
+    create_run(client, run_id, records, expected_workers=100)
+    assert not client.evaluate_gate(run_id, at_least=0.5).missing.parts
 
 
 def test_pending_workers_are_not_random():

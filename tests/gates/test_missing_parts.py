@@ -3,8 +3,9 @@
 import pytest
 
 import forkline
+from forkline.gates.missing_parts import list_missing_parts
 from tests.cli.test_gates_on_missing_records import build_replicates, build_seeds
-from tests.gates.builders import gate_difference, gate_records
+from tests.gates.builders import build_gate, gate_difference, gate_records
 
 
 def build_single_task_records(test_count, trial_count, pass_period):
@@ -97,6 +98,13 @@ def test_retry_by_another_worker_lacks_nothing(test_count, options):
     scores = dict.fromkeys(list(epochs[0]["scores"])[:test_count], 1)
     retry = epochs[0] | {"worker_id": "other", "retry": 1, "scores": scores}
     assert not gate_difference([*epochs, retry], epochs, **options).parts
+
+
+@pytest.mark.parametrize("options", [{}, {"repeats": "planned"}])
+def test_open_run_may_still_send_the_trials_of_its_baseline(options):
+    epochs = [item | {"worker_id": "w"} for item in declare_trials(build_replicates(3))]
+    [part] = list_missing_parts(*build_gate([epochs[:1], epochs], state="provisional", **options))
+    assert part.description == "a lacks 800 attempts"
 
 
 def test_worker_should_have_its_expected_tests_in_each_trial():

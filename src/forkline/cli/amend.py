@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import itertools
 import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
@@ -33,7 +34,6 @@ MAX_NAMED_WORKERS = 10
 
 class _WorkerField(msgspec.Struct):
     worker_id: str
-    retry: int = 0
     metadata: dict[str, object] = {}
 
 
@@ -95,15 +95,22 @@ class Amendment:
         return result
 
     def _count_excluded_jobs(self) -> int:
-        """Count the excluded workers, without those that may only have retried another's job."""
+        """Count the excluded workers, as far as they count toward `expected_workers`."""
         excluded = self._excluded_workers
         if self._source.roster_digest or not excluded:
             return len(excluded)
-        if not (retry_count := self._client.get_survey(self._source.run_id).retry_worker_count):
+        if not self._client.get_survey(self._source.run_id).retry_worker_count:
             return len(excluded)
-        records = map(_WORKER_DECODER.decode, self._iterate_lines())
-        retrying = excluded - {record.worker_id for record in records if not record.retry}
-        return len(excluded) - min(retry_count, len(retrying))
+        from forkline.pooling.pool import LocalReduction
+        from forkline.pooling.record_survey import count_retry_workers
+        from forkline.records.record_files import parse_record_chunks
+
+        def count_retries(lines: Iterator[bytes]) -> int:
+            reduction = LocalReduction(parse_record_chunks(line + b"\n" for line in lines))
+            return reduction.run_rounds(count_retry_workers(reduction.columns))
+
+        kept_count = count_retries(itertools.filterfalse(self._is_excluded, self._iterate_lines()))
+        return max(0, len(excluded) - count_retries(self._iterate_lines()) + kept_count)
 
     def _build_roster(self) -> "Roster | None":
         """Return the source's roster without the excluded workers, unless nothing remains."""

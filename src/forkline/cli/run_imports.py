@@ -7,7 +7,8 @@ import msgspec
 
 from forkline.client import Client
 from forkline.errors import UnavailableError
-from forkline.importers.score_definition import ImportedRecords, may_be_imported
+from forkline.importers.score_definition import ImportedRecords
+from forkline.records.gate_metadata import may_be_imported
 from forkline.schema import RunInfo
 
 PROBED_RECORD_COUNT = 1000

@@ -7,7 +7,6 @@ from typing import Any
 import msgspec
 
 from forkline.cli.sources import (
-    FileSource,
     RunSource,
     Source,
     build_local_options,
@@ -56,45 +55,34 @@ def _collect_evidence(
     from forkline.pooling.comparison import add_per_test_estimates
 
     if len(sources) == 1:
-        [source] = sources
-        assert isinstance(source, FileSource)
-        result = source.pool_records(options)
-        return GateEvidence(result, options, [_build_input(source)])
+        return _pool_records(sources, [sources[0].iterate_records()], options)
     records = [list(source.iterate_records()) for source in sources]
-    comparison = _compare_records(sources, records, options)
-    evidence = GateEvidence(comparison, options, list(map(_build_input, sources)))
-    evidence = add_per_test_estimates(evidence, records)
+    evidence = add_per_test_estimates(_pool_records(sources, records, options), records)
     late = [[] if gate.allow_incomplete else source.read_late_records() for source in sources]
     if not any(late):
         return evidence
     try:
-        amended = _compare_records(sources, list(map(chain, records, late)), options)
+        amended = _pool_records(sources, list(map(chain, records, late)), options).document
     except (InvalidRecordError, InvalidRequestError):
         amended = None
     return evidence.add_amended_document(amended)
 
 
-def _compare_records(
+def _pool_records(
     sources: Sequence[Source], records: Sequence[Iterable[bytes]], options: PoolingOptions
-) -> Comparison:
-    from forkline.pooling.comparison import compare_stored
+) -> GateEvidence:
+    from forkline.pooling.comparison import pool_and_survey
 
     expects_workers = any(source.completeness.expected_workers for source in sources)
-    comparison = compare_stored(
-        records[0],
-        records[1],
-        options,
-        needs_worker_layout=expects_workers,
-        rosters=[source.roster for source in sources],
-    )
-    return msgspec.structs.replace(
-        comparison,
-        a=sources[0].add_source_fields(comparison.a),
-        b=sources[1].add_source_fields(comparison.b),
-    )
-
-
-def _build_input(source: Source) -> GateInput:
-    metrics = (item.get("metric") for item in source.list_declarations())
-    survey = source.survey.build_summary()
-    return GateInput(source.name, source.completeness, survey, next(filter(None, metrics), None))
+    rosters = [source.roster for source in sources]
+    document, surveys = pool_and_survey(records, options, rosters, expects_workers)
+    if isinstance(document, Comparison):
+        a, b = sources[0].add_source_fields(document.a), sources[1].add_source_fields(document.b)
+        document = msgspec.structs.replace(document, a=a, b=b)
+    else:
+        document = sources[0].add_source_fields(document)
+    inputs = []
+    for source, survey in zip(sources, surveys, strict=True):
+        metric = next(filter(None, (x.get("metric") for x in source.list_declarations())), None)
+        inputs.append(GateInput(source.name, source.completeness, survey.summary, metric))
+    return GateEvidence(document, options, inputs)

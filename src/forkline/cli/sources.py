@@ -38,8 +38,7 @@ from forkline.importers.file_reader import get_file_name
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.run_labels import apply_run_labels
-from forkline.importers.score_definition import DefinedScores
-from forkline.pooling.record_survey import RecordSurvey
+from forkline.importers.score_definition import DefinedScores, ImportedRecords
 from forkline.records.export_mark import OPTIONS_EXPORT_FIELD
 from forkline.records.placeholders import ValidRoster
 from forkline.records.record_files import parse_record_chunks
@@ -125,7 +124,6 @@ class FileSource:
         paths: Sequence[str | Path],
         options: ImportOptions,
         allow_unused_options: bool = False,
-        is_gated: bool = False,
         allow_unknown_gaps: bool = False,
     ) -> None:
         gc.set_threshold(GC_THRESHOLD)
@@ -138,9 +136,8 @@ class FileSource:
             allow_unused_options=allow_unused_options,
             allow_unknown_gaps=allow_unknown_gaps,
         )
-        self._paths, self._is_gated = paths, is_gated
+        self._paths = paths
         self.roster: ValidRoster | None = None  # what the files should report
-        self.survey = RecordSurvey()  # with `is_gated`, of the records that have been read
 
     def __enter__(self) -> "FileSource":
         return self
@@ -202,9 +199,13 @@ class FileSource:
         self, metric: str | None, allow_incomplete: bool
     ) -> list[DefinedScores]:
         """Return what the scores mean. That of record files is known once they have been read."""
-        imports = self.files.imported_records
-        check_complete(imports.list_gaps(), allow_incomplete)
-        return self.files.list_defined_scores() + imports.list_scores(metric or DEFAULT_METRIC)
+        name, imports = (
+            self.files.imported_records.name,
+            self.files.imported_records.build_summary(),
+        )
+        check_complete(imports.list_gaps(name), allow_incomplete)
+        scores = imports.list_scores(name, metric or DEFAULT_METRIC)
+        return self.files.list_defined_scores() + scores
 
     def describe_omitted_options(self, given: dict[str, Any], used: dict[str, Any]) -> str | None:
         """Return a sentence on the options of an exported run that were not `given` or `used`.
@@ -231,8 +232,6 @@ class FileSource:
             for count, stored in enumerate(self.files.iterate_records(), start=1):
                 if count % PROGRESS_INTERVAL == 0:
                     set_progress(count)
-                if self._is_gated:
-                    self.survey.add_record(stored)
                 yield stored
         if not (count or allow_empty):
             raise InvalidRecordError(f"no records in {self.name}")
@@ -243,13 +242,11 @@ class FileSource:
 
     def compute_result(self, arguments: dict[str, Any]) -> Result:
         """Pool the records with the keyword arguments of `pool`."""
-        return self.pool_records(build_pooling_options(**arguments))
-
-    def pool_records(self, options: PoolingOptions) -> Result:
-        """Pool the records."""
         from forkline.pooling.pool import pool_stored
 
-        result = pool_stored(self.iterate_records(), options, self.roster)
+        result = pool_stored(
+            self.iterate_records(), build_pooling_options(**arguments), self.roster
+        )
         return self.add_source_fields(result)
 
     def compute_explanation(self, arguments: dict[str, Any]) -> Explanation:
@@ -276,7 +273,7 @@ class RunSource:
 
     def __init__(self, client: Client, run: RunInfo) -> None:
         self.name, self.client, self.run = run.run_id, client, run
-        self.survey = RecordSurvey()  # of the records that `iterate_records` has downloaded
+        self._imports: ImportedRecords | None = None  # that `iterate_records` has downloaded
 
     @functools.cached_property
     def result(self) -> Result:
@@ -320,18 +317,19 @@ class RunSource:
         self, metric: str | None, allow_incomplete: bool
     ) -> list[DefinedScores]:
         """Return what the downloaded scores mean. A gate in the cluster checks its own runs."""
-        if not (imports := self.survey.collect_imports(f"run {self.name!r}")):
+        if not self._imports:
             return []
-        gaps = imports.list_gaps(self.result.worker_count, self.run.expected_workers)
-        check_complete(gaps, allow_incomplete)
-        return imports.list_scores(metric or self.result.metric or DEFAULT_METRIC)
+        name, imports = self._imports.name, self._imports.build_summary()
+        check_complete(imports.list_gaps(name, self.result), allow_incomplete)
+        return imports.list_scores(name, metric or self.result.metric or DEFAULT_METRIC)
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records."""
         chunks = map(b"".join, download_ndjson(self.client, self.run, for_gate=True))
+        self._imports = ImportedRecords(f"run {self.name!r}")
         # A small export, whose end is a chunk of its own, is then parsed without loading Numba.
         for stored in parse_record_chunks(chain([b"".join(islice(chunks, 8))], chunks)):
-            self.survey.add_record(stored)
+            self._imports.add_stored_record(stored)
             yield stored
 
     def read_late_records(self) -> list[bytes]:
@@ -540,7 +538,7 @@ def open_sources(
         for index in sorted(set(range(len(sides))) - runs.keys()):
             selector = selectors.pop(index, {})
             own = dataclasses.replace(options, where={**options.where, **selector})
-            source = FileSource(sides[index], own, allow_unused_options=True, is_gated=True)
+            source = FileSource(sides[index], own, allow_unused_options=True)
             files[index] = stack.enter_context(source)
             source.check_selector(selector)
         for selector in selectors.values():

@@ -178,7 +178,7 @@ class _ExportSummary:
 
     def list_omissions(self) -> list[str]:
         """Return a sentence for each thing that a gate would see in the run, and not in a table."""
-        omissions = self.imports.list_gaps()
+        omissions = self.imports.build_summary().list_gaps(self.imports.name)
         if count := self.counts[False]:
             omissions.append(f"{count:,} records have no scores, and have no row in the table")
         if self._has_altered_text:

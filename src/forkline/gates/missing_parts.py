@@ -97,10 +97,6 @@ class _RunCounts:
         self._has_planned_repeats = evidence.options.select_side(side).repeats == "planned"
         imputed_count = result.planned_missing_worker_count
         self._missing_count = max(0, count_missing_workers(result) - imputed_count)
-        if result.expected_workers and result.missing_worker_count is None:
-            # Without a roster, a worker that has only run retries would stand in for a missing one.
-            first_count = result.worker_count - self._input.survey.retry_worker_count
-            self._missing_count = max(self._missing_count, result.expected_workers - first_count)
         # This run's tests, those of either run, and those over which the estimate is a mean.
         self._test_count = self.named_test_count = self._gated_test_count = self._design.test_count
         self._omitted_count, self._omitted_share, self._has_own_tests = 0, 0.0, False
@@ -144,7 +140,7 @@ class _RunCounts:
         largest_size = max(self._input.survey.worker_counts_by_size, default=math.inf)
         if layout := self._result.worker_layout:
             weight = layout.largest_share if has_same_overlap else layout.largest_weight
-        else:  # With its retries, the run has seemed complete.
+        else:
             weight = largest_size / self._test_count / (self._overlap if has_same_overlap else 1)
         size_ratio = max(1.0, (self._options.expected_worker_tests or 0) / largest_size)
         return self._missing_count * weight * size_ratio * self._test_count / self._gated_test_count
@@ -257,10 +253,10 @@ class _RunCounts:
         """Count the (worker, test) pairs of a known suite that reported workers omit."""
         if self._result.has_planned_tests or self._options.expected_worker_tests:
             return None
-        if self._has_planned_repeats:
-            return None
         is_expected_suite = self._test_count <= (self._options.expected_tests or 0)
-        if self._is_scored and self._input.survey.has_trials:
+        if self._has_planned_repeats:
+            count = 0
+        elif self._is_scored and self._input.survey.has_trials:
             count = self._count_absent_trials(other, is_expected_suite)
         elif self._design.pair_count < 2 * self._result.worker_count:
             count = self._count_absent_workers(other, is_expected_suite)
@@ -268,6 +264,11 @@ class _RunCounts:
             # A design that samples its tests gives the same records, so only a suite shows a lack.
             is_other_suite = self._is_compared and other._is_balanced and not self._has_own_tests
             count = self._count_absent_pairs(other) if is_expected_suite or is_other_suite else 0
+        if self._is_paired and not self._is_closed:
+            # A worker that has reported may send further attempts at every test.
+            planned_ratio = 1 + self._missing_count / self._result.worker_count
+            expected_count = min(other._overlap, round(other._overlap)) * self._gated_test_count
+            count = max(count, round(expected_count - self._design.pair_count * planned_ratio))
         option = "--allow-different-tests" if self._is_compared else "--repeats planned"
         return self._build_attempt_part(count, option)
 

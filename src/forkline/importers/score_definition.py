@@ -28,12 +28,12 @@ from forkline.importers.imported_log import (
 )
 from forkline.importers.submitted_workers import SubmittedWorkers
 from forkline.records import Record
+from forkline.records.gate_metadata import IMPORT_FIELD as IMPORT_FIELD
+from forkline.records.gate_metadata import LEGACY_IMPORT_FIELD, may_be_imported
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import SURPLUS_EXPORT_FIELD
+from forkline.results import Result
 
-IMPORT_FIELD = "imported_from"  # a key of a record's metadata
-_LEGACY_FIELD = "left_out_count"  # in the metadata of a log that release 0.3.0 or earlier imported
-_ENCODED_FIELDS = [f'"{name}"'.encode() for name in (IMPORT_FIELD, _LEGACY_FIELD)]
 # These limits keep a record's metadata within its own.
 _MAX_NAME_COUNT = 100
 _MAX_SAMPLE_DIGEST_COUNT = 64
@@ -148,11 +148,6 @@ def define_log_scores(log: ImportedLog, options: ImportOptions) -> DefinedScores
     return DefinedScores(log.file_name, description.definition, test_ids, digests, log.metric)
 
 
-def may_be_imported(record: bytes) -> bool:
-    """Return False if a record, stored or as JSON, is certainly not from a log or table."""
-    return any(name in record for name in _ENCODED_FIELDS)
-
-
 def _define_legacy_metric(scorer: object, scores: Mapping[str, object]) -> dict[str, object]:
     """Return the fields of a definition that say which metric 0.3.0 copied to `DEFAULT_METRIC`."""
     values = (
@@ -176,11 +171,16 @@ def _define_legacy_metric(scorer: object, scores: Mapping[str, object]) -> dict[
 
 
 def read_import_description(
-    metadata: Mapping[str, Any], scores: Mapping[str, object]
+    metadata: Mapping[str, Any], scores: Collection[str]
 ) -> ImportDescription | None:
     """Return the description of a record, or None if it was not imported."""
     fields = metadata.get(IMPORT_FIELD)
-    if fields is None and _LEGACY_FIELD in metadata and metadata.keys() & {"reducer", "filter"}:
+    if (
+        fields is None
+        and LEGACY_IMPORT_FIELD in metadata
+        and metadata.keys() & {"reducer", "filter"}
+    ):
+        assert isinstance(scores, Mapping)
         definition = {
             "kind": "Inspect AI log" if "scorer" in metadata else "harness samples file",
             "is_task_certain": False,
@@ -198,14 +198,44 @@ def read_import_description(
         raise InvalidRecordError(f"metadata[{IMPORT_FIELD!r}] is invalid: {error}") from None
 
 
+class ImportSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """The outcome of `ImportedRecords`. The methods take the `name` of the run or the files."""
+
+    # A definition, its first worker, its tests and their digests.
+    groups: list[tuple[ScoreDefinition, str, set[str], set[tuple[str, str]]]] = []
+    unequal_trial_counts: tuple[int, int] | None = None
+    gap_predicates: list[str] = []
+    possible_reruns: list[tuple[str, str]] = []
+    marked_surplus_count: int | None = None  # the surplus workers of the run that was exported
+
+    def list_scores(self, name: str, metric: str) -> list[DefinedScores]:
+        """Return the scores of each definition, where `metric` is the one that is pooled."""
+        counts = self.unequal_trial_counts
+        return [
+            DefinedScores(f"{name} (worker {worker})", definition, tests, digests, metric, counts)
+            for definition, worker, tests, digests in self.groups
+        ]
+
+    def list_gaps(self, name: str, result: Result | None = None) -> list[str]:
+        """Return what the records lack. Only without a run do their marks count surplus workers."""
+        surplus_count = None if result and result.run_id else self.marked_surplus_count
+        if result and result.expected_workers:
+            surplus_count = max(0, result.worker_count - result.expected_workers)
+        gaps = [f"{name} {predicate}" for predicate in self.gap_predicates]
+        if surplus_count is not None and len(self.possible_reruns) > surplus_count:
+            gaps.append(
+                f"{name} may lack expected workers: {format_names(self.possible_reruns[0])} hold "
+                "the same tests, and without `runs submit --worker-id` they may be reruns of one "
+                "job"
+            )
+        return gaps
+
+
 class ImportedRecords:
-    """Collects the descriptions in the records of a run or of record files.
+    """Collects the descriptions in the records of a run or of record files."""
 
-    Only with `is_export` does a record's mark say how many workers are surplus. A run knows that.
-    """
-
-    def __init__(self, name: str, is_export: bool = True) -> None:
-        self._name, self._is_export = name, is_export
+    def __init__(self, name: str) -> None:
+        self.name = name
         self._surplus_counts: set[int] = set()
         # By encoded definition: the definition, its first worker, its tests and their digests.
         self._groups: dict[bytes, tuple[ScoreDefinition, str, set[str], set[tuple[str, str]]]] = {}
@@ -221,23 +251,27 @@ class ImportedRecords:
     def add_record(
         self,
         worker_id: str,
-        scores: Mapping[str, object],
+        scores: Collection[str],
         metadata: Mapping[str, Any],
         trial: str | None,
         retry: int,
+        further_digests: Iterable[tuple[str, str]] = (),
     ) -> None:
-        """Add a record, unless it was not imported."""
+        """Add a record, unless it was not imported.
+
+        `scores` is a mapping, or only the test IDs. `needs_scores` then says whether those suffice.
+        """
         if (description := read_import_description(metadata, scores)) is None:
             return
         mark = str(metadata.get(SURPLUS_EXPORT_FIELD))[:18]
-        if self._is_export and mark.isdecimal():
+        if mark.isdecimal():
             self._surplus_counts.add(int(mark))
         definition = description.definition
         _, _, all_test_ids, digests = self._groups.setdefault(
             msgspec.json.encode(definition), (definition, worker_id, set(), set())
         )
         all_test_ids.update(scores)
-        digests.update(description.sample_digests.items())
+        digests.update(description.sample_digests.items(), further_digests)
         self._workers.add_record(worker_id, scores, description, trial, retry)
         self._absent_logs.update(description.absent_logs)
         self._manifest_keys.update(description.manifest_keys)
@@ -254,52 +288,43 @@ class ImportedRecords:
             scores, metadata = record.scores or {}, record.metadata or {}
             self.add_record(record.worker_id, scores, metadata, record.trial, record.retry)
 
-    def list_scores(self, metric: str) -> list[DefinedScores]:
-        """Return the scores of each definition, where `metric` is the one that is pooled."""
-        trial_counts = self._workers.find_unequal_trial_counts()
-        return [
-            DefinedScores(
-                f"{self._name} (worker {worker_id})",
-                definition,
-                tests,
-                digests,
-                metric,
-                trial_counts,
-            )
-            for definition, worker_id, tests, digests in self._groups.values()
-        ]
+    @property
+    def needs_scores(self) -> bool:
+        """Whether a check depends on the scores, and not only on the test IDs."""
+        return self._workers.needs_scores
 
-    def list_gaps(self, worker_count: int = 0, expected_workers: int | None = None) -> list[str]:
-        """Return what the records lack. The arguments are those of their run, if any."""
+    def list_scores(self, metric: str) -> list[DefinedScores]:
+        """Return `ImportSummary.list_scores`."""
+        return self.build_summary().list_scores(self.name, metric)
+
+    def build_summary(self) -> ImportSummary:
+        """Return what gates check of the records so far."""
         gaps = [
-            f"{self._name} has {len(test_ids):,} of the {count:,} tests of worker {worker_id!r}"
+            f"has {len(test_ids):,} of the {count:,} tests of worker {worker_id!r}"
             for (worker_id, count, _), test_ids in self._split_workers.items()
             if len(test_ids) < count
         ]
         gaps += [
-            f"{self._name} has {len(found):,} of the {count:,} records of worker {worker_id!r}"
+            f"has {len(found):,} of the {count:,} records of worker {worker_id!r}"
             for (worker_id, count), found in self._executions.items()
             if len(found) < count
         ]
-        surplus_count = min(self._surplus_counts, default=None)
-        if expected_workers:
-            surplus_count = max(0, worker_count - expected_workers)
-        reruns = [] if surplus_count is None else self._workers.list_possible_reruns()
-        if len(reruns) > (surplus_count or 0):
-            gaps.append(
-                f"{self._name} may lack expected workers: {format_names(reruns[0])} hold the same "
-                "tests, and without `runs submit --worker-id` they may be reruns of one job"
-            )
         if worker_ids := self._workers.unnumbered_worker_ids:
             gaps.append(
-                f"{self._name} has the tables {format_names(worker_ids)}, which score the same "
+                f"has the tables {format_names(worker_ids)}, which score the same "
                 "test and trial differently. If they are repeats, submit them to a new run with "
                 "a trial column, or each with its own --worker-id"
             )
         absent_logs = (log for log in self._absent_logs if self._manifest_keys.isdisjoint(log.keys))
         if names := sorted({log.task for log in absent_logs}):
             gaps.append(
-                f"{self._name} lacks the logs of {format_names(names)}, which a manifest lists or "
+                f"lacks the logs of {format_names(names)}, which a manifest lists or "
                 "an unfinished evaluation has announced"
             )
-        return gaps
+        return ImportSummary(
+            groups=list(self._groups.values()),
+            unequal_trial_counts=self._workers.find_unequal_trial_counts(),
+            gap_predicates=gaps,
+            possible_reruns=self._workers.list_possible_reruns(),
+            marked_surplus_count=min(self._surplus_counts, default=None),
+        )

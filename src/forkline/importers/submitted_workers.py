@@ -2,7 +2,7 @@
 
 import sys
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -37,31 +37,41 @@ class SubmittedWorkers:
         self._trial_counters: dict[tuple[InputKind, str | None], TrialCounter] = {}
         # The first worker and the hash of its scores, by test ID, trial and retry.
         self._table_cells: dict[tuple[str, str | None, int], tuple[str, int]] = {}
+        self._table_worker_ids: set[str] = set()
+
+    @property
+    def needs_scores(self) -> bool:
+        """Whether tables may share cells, or the tests of a task differ in their trial counts."""
+        ranges = (counter.get_count_range() for counter in self._trial_counters.values())
+        return len(self._table_worker_ids) > 1 or any(low < high for low, high in ranges)
 
     def add_record(
         self,
         worker_id: str,
-        scores: Mapping[str, object],
+        scores: Collection[str],
         description: ImportDescription,
         trial: str | None,
         retry: int,
     ) -> None:
-        """Add one imported record."""
-        definition, test_ids = description.definition, list(map(sys.intern, scores))
+        """Add one imported record, as for `ImportedRecords.add_record`."""
+        definition = description.definition
+        if isinstance(scores, Mapping):
+            scores = dict(zip(map(sys.intern, scores), scores.values(), strict=True))
         if trial is not None and not description.has_planned_repeats:
             task = definition.kind, definition.task
             counter = self._trial_counters.setdefault(task, TrialCounter())
-            counter.add_trial(worker_id, trial, retry, {key: scores[key] for key in test_ids})
+            counter.add_trial(worker_id, trial, retry, scores)
         if not description.shard_hash:
             return
         worker = self._derived_workers.setdefault(worker_id, _DerivedWorker(worker_id))
-        worker.test_ids.update(test_ids)
+        worker.test_ids.update(scores)
         worker.trial_hashes.update(description.trial_hashes)
         has_undeclared_numbers = description.trial_hashes and trial is None
         if definition.kind != "table" or has_undeclared_numbers or description.table_count > 1:
             return
-        for test_id in test_ids:
-            cell = worker_id, hash(msgspec.json.encode(scores[test_id]))
+        self._table_worker_ids.add(worker_id)
+        for test_id, value in scores.items() if isinstance(scores, Mapping) else ():
+            cell = worker_id, hash(msgspec.json.encode(value))
             first_cell = self._table_cells.setdefault((test_id, trial, retry), cell)
             if first_cell[0] != cell[0] and first_cell[1] != cell[1]:
                 self.unnumbered_worker_ids = sorted([first_cell[0], worker_id])
@@ -77,7 +87,7 @@ class SubmittedWorkers:
         """Return each derived worker ID that may be surplus, with one that has all of its tests."""
         pairs = []
         holders: dict[str, list[_DerivedWorker]] = defaultdict(list)
-        workers = self._derived_workers.values()
+        workers = self._derived_workers.values() if len(self._derived_workers) > 1 else ()
         for worker in sorted(workers, key=lambda item: (-len(item.test_ids), item.worker_id)):
             candidates = min(map(holders.__getitem__, worker.test_ids), key=len, default=[])
             if other := next(filter(worker.may_be_part_of, candidates), None):

@@ -10,7 +10,7 @@ the scores tell the two apart. They may not choose which trials count, so such a
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from statistics import fmean, median, pstdev
 
 import msgspec
@@ -64,13 +64,15 @@ class TrialCounter:
         self._start_times: dict[str, int] = {}  # by source: its lowest retry
         # By test ID and by the sort key of its first two logs or table trials: the scores as JSON.
         self._first_scores: dict[str, dict[tuple[int, str], list[bytes]]] = defaultdict(dict)
+        self._counts: Counter[str] | None = None  # of `_count_trials`
 
-    def add_trial(self, source: str, trial: str, retry: int, scores: Mapping[str, object]) -> None:
-        """Add the scores of one record, by test ID."""
+    def add_trial(self, source: str, trial: str, retry: int, scores: Collection[str]) -> None:
+        """Add the scores of one record by test ID, or only the IDs if all counts will be equal."""
         self._tests[source, trial].update(scores)
         self._start_times[source] = min(retry, self._start_times.get(source, retry))
         rank = retry, "" if retry else trial  # The retry of each epoch is its log's start time.
-        for test_id, value in scores.items():
+        self._counts = None
+        for test_id, value in scores.items() if isinstance(scores, Mapping) else ():
             texts = self._first_scores[test_id]
             if len(texts) < 2 or rank <= max(texts):
                 texts.setdefault(rank, []).append(msgspec.json.encode(value))
@@ -90,7 +92,9 @@ class TrialCounter:
         return trials
 
     def _count_trials(self) -> Counter[str]:
-        return Counter(key for _, test_ids in self._list_trials() for key in test_ids)
+        if self._counts is None:
+            self._counts = Counter(key for _, tests in self._list_trials() for key in tests)
+        return self._counts
 
     def get_count_range(self) -> tuple[int, int]:
         """Return the lowest and the highest number of trials that a test has."""

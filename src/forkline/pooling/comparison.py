@@ -25,13 +25,12 @@ from forkline.pooling.pool import (
     run_rounds,
     validate_roster,
 )
-from forkline.pooling.record_survey import RecordSurvey, add_import_checks
-from forkline.records.encoding import Buffer, split_records
+from forkline.pooling.record_survey import RecordSurvey, add_import_checks, compute_survey
+from forkline.records.encoding import Buffer
 from forkline.records.ingest import RecordLike
 from forkline.records.placeholders import ValidRoster
-from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
 from forkline.records.roster_entries import RosterLike
-from forkline.results import Comparison
+from forkline.results import Comparison, Result
 from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
 
 
@@ -124,20 +123,14 @@ def _collect_evidence(
     gate: GateOptions,
     roster: RosterLike | None,
 ) -> GateEvidence:
-    first, *others = stored = [list(encode_records(records)) for records in runs]
-    valid = validate_roster(roster)
-    document = (
-        compare_stored(first, others[0], options, rosters=(valid, valid))
-        if others
-        else pool_stored(first, options, valid)
-    )
-    evidence, surveys = GateEvidence(document, options, ()), list(map(RecordSurvey, stored))
+    stored = [list(encode_records(records)) for records in runs]
+    document, surveys = pool_and_survey(stored, options, [validate_roster(roster)] * len(runs))
+    evidence = GateEvidence(document, options, ())
     inputs = []
     for side, (result, survey) in enumerate(zip(evidence.results, surveys, strict=True)):
-        marks = survey.list_marks(OPTIONS_EXPORT_FIELD)
-        omitted = tuple(list_omitted_options(marks, options, result.metric))
-        name = "AB"[side] if others else "the run"
-        inputs.append(GateInput(name, Completeness(partial_inputs=omitted), survey.build_summary()))
+        omitted = tuple(list_omitted_options(survey.option_marks, options, result.metric))
+        name = "AB"[side] if runs[1:] else "the run"
+        inputs.append(GateInput(name, Completeness(partial_inputs=omitted), survey.summary))
     evidence = add_per_test_estimates(replace(evidence, inputs=inputs), stored)
     return add_import_checks(evidence, surveys, gate, is_run_metric=options.metric is None)
 
@@ -151,6 +144,27 @@ def add_per_test_estimates(evidence: GateEvidence, runs: Sequence[Sequence[bytes
     return replace(evidence, inputs=inputs)
 
 
+def pool_and_survey(
+    runs: Sequence[Iterable[Buffer]],
+    options: PoolingOptions,
+    rosters: Sequence[ValidRoster | None],
+    needs_worker_layout: bool = False,
+) -> tuple[Result | Comparison, list[RecordSurvey]]:
+    """Return `pool_stored` of one run or `compare_stored` of two, and the survey of each."""
+    if len(runs) == 1:
+        side = LocalReduction(runs[0], options, roster=rosters[0])
+        return side.compute_result(options), [survey_reduction(side)]
+    comparison, sides = _compare_runs(
+        list(map(list, runs)), options, 1, needs_worker_layout, rosters
+    )
+    return comparison, list(map(survey_reduction, sides))
+
+
+def survey_reduction(reduction: LocalReduction) -> RecordSurvey:
+    """Return the survey of the records of `reduction`."""
+    return reduction.run_rounds(compute_survey(reduction.columns))
+
+
 def compare_stored(
     buffers_a: Iterable[Buffer],
     buffers_b: Iterable[Buffer],
@@ -161,16 +175,24 @@ def compare_stored(
 ) -> Comparison:
     """Compare stored records or record buffers that are valid, without the rule of gates."""
     runs = [list(buffers_a), list(buffers_b)]
+    return _compare_runs(runs, options, partition_count, needs_worker_layout, rosters)[0]
+
+
+def _compare_runs(
+    runs: list[list[Buffer]],
+    options: PoolingOptions,
+    partition_count: int,
+    needs_worker_layout: bool,
+    rosters: Sequence[ValidRoster | None],
+) -> tuple[Comparison, list[LocalReduction]]:
     sides = [
         LocalReduction(buffers, options.select_side(side), partition_count, rosters[side])
         for side, buffers in enumerate(runs)
     ]
     if (roster := rosters[1]) and roster.cell_count and not (rosters[0] and rosters[0].cell_count):
         borrowing = LocalReduction(runs[0], options.select_side(0), partition_count, roster)
-        status, survey = borrowing.roster_status, RecordSurvey(chain(*map(split_records, runs[0])))
-        if status and status.describes_run(
-            roster.cell_count, survey.build_summary().total_test_count
-        ):
+        status, summary = borrowing.roster_status, survey_reduction(borrowing).summary
+        if status and status.describes_run(roster.cell_count, summary.total_test_count):
             sides[0] = borrowing
     needs_worker_layout |= any(side.columns.needs_worker_layout for side in sides)
     a, b = (replace(side.columns, needs_worker_layout=needs_worker_layout) for side in sides)
@@ -181,6 +203,5 @@ def compare_stored(
     partitions = zip(*(side.snapshots for side in sides), strict=True)
     snapshots = [PairSnapshot(*partition) for partition in partitions]
     item = run_rounds(compute_comparison(a, b, union, options), snapshots)
-    return msgspec.structs.replace(
-        item, a=sides[0].add_roster_fields(item.a), b=sides[1].add_roster_fields(item.b)
-    )
+    result_a, result_b = sides[0].add_roster_fields(item.a), sides[1].add_roster_fields(item.b)
+    return msgspec.structs.replace(item, a=result_a, b=result_b), sides[:2]

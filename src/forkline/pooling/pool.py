@@ -110,10 +110,7 @@ def pool_stored(
     roster: ValidRoster | None = None,
 ) -> Result:
     """Pool stored records or record buffers that Forkline has already validated."""
-    reduction = LocalReduction(buffers, options, roster=roster)
-    result = reduction.run_rounds(compute_result(reduction.columns, options))
-    check_metric(result)
-    return reduction.add_roster_fields(result)
+    return LocalReduction(buffers, options, roster=roster).compute_result(options)
 
 
 def explain_stored(
@@ -171,6 +168,12 @@ class LocalReduction:
             self.roster_status = work.compute_status()
             needs_layout = bool(roster.worker_ids)
             self.columns = dataclasses.replace(self.columns, needs_worker_layout=needs_layout)
+
+    def compute_result(self, options: PoolingOptions) -> Result:
+        """Pool the records."""
+        result = self.run_rounds(compute_result(self.columns, options))
+        check_metric(result)
+        return self.add_roster_fields(result)
 
     def add_roster_fields(self, result: Result) -> Result:
         """Return `result` with what the records lack of the roster, if there is one."""

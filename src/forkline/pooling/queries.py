@@ -19,6 +19,7 @@ from typing import Any, TypeAlias, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from forkline.pooling.index.copy_table import CopySet
 from forkline.pooling.index.fork_tree import NodeNames
 from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.scores.metric_columns import MetricColumns
@@ -90,7 +91,9 @@ class RecordColumns:
     node_indexes: Integers  # the tree node of each record's path
     node_parents: Integers  # -1 for node 0
     node_names: NodeNames
+    trial_names: NodeNames  # by the numbers in `trial_indexes`
     metrics: MetricColumns
+    copies: CopySet  # Only a survey reads them. Unlike the other fields, they have an order.
     # If the roster lists tests: the columns of these records and of its placeholders.
     with_placeholders: "RecordColumns | None" = None
     # Of `with_placeholders`. For each placeholder: the cells that its owner lacks, and its repeats.

@@ -1,13 +1,12 @@
-"""What a gate must know of a run's records, and no result holds. Needs no NumPy."""
+"""What a gate must know of a run's records, and no result holds. It comes from their index."""
 
 import math
-import struct
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from itertools import compress
-from statistics import StatisticsError, correlation
-from typing import NamedTuple
+from typing import Any
+
+import msgspec
+import numpy as np
 
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.gates.bounds import get_metric
@@ -15,170 +14,157 @@ from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
 from forkline.importers.definition_checks import check_compared_scores, check_pooled_scores
 from forkline.importers.import_options import ImportOptions
-from forkline.importers.score_definition import ImportedRecords, may_be_imported
-from forkline.records import canonical
-from forkline.records.encoding import rank_metadata
-from forkline.records.export_ids import ExportCounter
-from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, read_export_marks
-from forkline.records.record_layout import KEY_SIZE, RECORD_ID_SIZE, TEST_CASE_MASK
-from forkline.records.record_limits import MAX_IDS_PER_RECORD
+from forkline.importers.score_definition import ImportSummary
+from forkline.pooling.import_survey import summarize_imports
+from forkline.pooling.index import copy_table
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.copy_table import FIELDS, METADATA_SIZE, NOTE, TEST_COUNT, CopySet
+from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.structure.declared_trials import find_first_executions
+from forkline.records.export_ids import ExportCounter, format_export_id
+from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
+from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
+from forkline.records.set_digest import hash_sorted_ids
 from forkline.results import SurveySummary
 
-_OTHER_MASKS = bytes(mask for mask in range(256) if not mask & TEST_CASE_MASK)
-_IS_TEST_BY_MASK = bytes(mask & TEST_CASE_MASK for mask in range(256))
+
+class RecordSurvey(msgspec.Struct, frozen=True):
+    """Of the copies of a record, it describes the one that a run exports."""
+
+    summary: SurveySummary = SurveySummary()
+    option_marks: list[str] = []  # the distinct values of OPTIONS_EXPORT_FIELD
+    imports: ImportSummary | None = None
+    import_error: str | None = None  # why a record's description is invalid
+
+    def get_imports(self) -> ImportSummary:
+        """Return `imports`, which may be empty, or raise `InvalidRecordError`."""
+        if self.import_error:
+            raise InvalidRecordError(self.import_error)
+        return self.imports or ImportSummary()
 
 
-def _count_test_masks(masks: bytes) -> int:
-    return len(masks.translate(None, _OTHER_MASKS)) or len(masks)
+def compute_survey(
+    columns: RecordColumns, *, is_stored_run: bool = False, has_order: bool = True
+) -> Rounds[RecordSurvey]:
+    """Return the survey of `columns`. It takes at most one round."""
+    if not len(columns.record_ids):
+        return RecordSurvey()
+    positions, copies = columns.copies.list_copies()
+    kept = copies.take(_find_kept_copies(columns.copies, positions, copies), axis=0)
+    is_first = yield from find_first_executions(columns, kept[:, TEST_COUNT])
+    summary = _count_tests(columns, kept.T.astype(np.int64), is_first)
+    if has_order:
+        summary = msgspec.structs.replace(summary, order_z_score=_score_order(columns, positions))
+    if copies[:, NOTE].max() < 0:
+        return RecordSurvey(summary)
+    groups = list(_group_by_marks(columns.copies, np.arange(len(kept)), kept))
+    exports = ExportCounter()
+    # An archive has only the kept copies, and archiving must not change a gate's decision.
+    for marks, keys in (
+        groups if is_stored_run else _group_by_marks(columns.copies, positions, copies)
+    ):
+        exports.add_items(marks.get(ID_EXPORT_FIELD, ""), keys)
+    exports.accept_export(format_export_id(len(kept), hash_sorted_ids(columns.record_ids.data)))
+    gaps = exports.describe_partial_exports()
+    gaps += list_marked_gaps(marks for marks, keys in groups if marks for _ in keys)
+    imports = import_error = None
+    try:
+        imports = summarize_imports(columns, kept[:, NOTE])
+    except InvalidRecordError as error:
+        import_error = str(error)
+    has_imports = bool(imports or import_error)
+    options = {marks[OPTIONS_EXPORT_FIELD] for marks, _ in groups if OPTIONS_EXPORT_FIELD in marks}
+    summary = msgspec.structs.replace(summary, marked_gaps=gaps, has_imports=has_imports)
+    return RecordSurvey(summary, sorted(options), imports, import_error)
 
 
-def _read_test_keys(keys: bytes, masks: bytes) -> set[tuple[bytes]]:
-    """Return the keys of a record's tests, or else of all its IDs."""
-    items = list(struct.iter_unpack(f"{KEY_SIZE}s", keys))
-    return set(compress(items, masks.translate(_IS_TEST_BY_MASK))) or set(items)
+def count_retry_workers(columns: RecordColumns) -> Rounds[int]:
+    """Return only the `retry_worker_count` of the survey."""
+    if columns.trial_indexes.max(initial=-1) < 0:
+        return 0
+    (positions, copies), test_counts = columns.copies.list_copies(), np.empty_like(columns.retries)
+    test_counts[positions] = copies[:, TEST_COUNT]
+    return _count_other_workers(columns, (yield from find_first_executions(columns, test_counts)))
 
 
-def count_mean_samples(sections: canonical.Sections) -> int:
-    """Return how many tests a record's mean can cover. Scores cover every test that they name."""
-    return MAX_IDS_PER_RECORD if sections.scores else sections.sample_count
+def _count_other_workers(columns: RecordColumns, is_first: Array) -> int:
+    return int(np.sum(np.bincount(columns.worker_indexes, is_first) == 0))
 
 
-class _Row(NamedTuple):
-    path: bytes
-    trial: str | None
-    retry: int
-    key_hash: int
-    has_unscored_flat_ids: bool
-    test_count: int
-    sample_count: int
-    metadata_rank: tuple[int, bytes]
-    marks: tuple[tuple[str, str], ...]
-    imported_record: bytes | None
+def _find_kept_copies(copy_set: CopySet, positions: Array, copies: Array) -> Array:
+    """Return each record's copy with the shortest metadata, and then the lowest fields."""
+    ranks, is_noted = copies[:, METADATA_SIZE].astype(np.int64) << 32, copies[:, NOTE] >= 0
+    texts, indexes = np.unique(copy_set.notes[copies[is_noted, NOTE], FIELDS], return_inverse=True)
+    order = sorted(range(len(texts)), key=lambda index: copy_set.get_text(texts[index]))
+    ranks[is_noted] += 1 + np.argsort(order)[indexes]
+    lowest, kept = np.full((2, positions.max() + 1), ranks.max())
+    np.minimum.at(lowest, positions, ranks)
+    candidates = np.flatnonzero(ranks == lowest[positions])
+    kept[positions[candidates]] = candidates
+    return np.asarray(kept)
 
 
-class RecordSurvey:
-    """Reads stored records once. Of the copies of a record, it keeps the one that a run exports."""
+def _group_by_marks(
+    copy_set: CopySet, positions: Array, copies: Array
+) -> Iterator[tuple[dict[str, str], list[int]]]:
+    """Yield export marks, and the record positions of those `copies` that have them."""
+    is_noted = copies[:, NOTE] >= 0
+    texts = copy_set.notes[copies[is_noted, NOTE], FIELDS]
+    distinct, counts = np.unique(texts, return_counts=True)
+    groups = np.split(positions[is_noted][np.argsort(texts)], np.cumsum(counts))
+    for text, group in zip(distinct, groups, strict=False):
+        yield select_export_marks(copy_set.get_text(text)), group.tolist()
 
-    def __init__(self, records: Iterable[bytes] = (), *, is_stored_run: bool = False) -> None:
-        self._is_stored_run = is_stored_run
-        self._exports = ExportCounter()  # of all copies
-        self._rows: dict[bytes, _Row] = {}
-        self._estimates: dict[bytes, float] = {}  # of each worker's first record, in that order
-        self._first_keys, self._has_equal_tests = b"", True
-        self._first_tests: set[tuple[bytes]] = set()
-        for stored in records:
-            self.add_record(stored)
 
-    def add_record(self, stored: bytes) -> None:
-        """Add a stored record."""
-        sections, record_id = canonical.split_sections(stored), stored[:RECORD_ID_SIZE]
-        marks, is_imported = read_export_marks(stored), may_be_imported(sections.metadata)
-        if ID_EXPORT_FIELD in marks:
-            self._exports.add_item(marks[ID_EXPORT_FIELD], record_id)
-        size, text = rank_metadata(sections.metadata)
-        rank = size, text if marks or is_imported else b""
-        self._estimates.setdefault(sections.path, sections.estimate)
-        if not self._rows:
-            self._first_keys = sections.keys
-            self._first_tests = _read_test_keys(sections.keys, sections.masks)
-        elif self._has_equal_tests and sections.keys != self._first_keys:
-            tests = _read_test_keys(sections.keys, sections.masks)
-            self._has_equal_tests = tests == self._first_tests
-        if record_id not in self._rows or rank < self._rows[record_id].metadata_rank:
-            self._rows[record_id] = _Row(
-                sections.path,
-                *canonical.decode_declaration(sections.declaration),
-                hash(sections.keys),
-                count_mean_samples(sections) < len(sections.masks)
-                and not sections.masks.translate(None, _OTHER_MASKS),
-                _count_test_masks(sections.masks),
-                count_mean_samples(sections),
-                rank,
-                tuple(marks.items()),
-                stored if is_imported else None,
-            )
+def _reduce_groups(function: Any, groups: Array, values: Array) -> Array:
+    """Return the sum or the maximum of each group's positive `values`, without empty groups."""
+    results = np.zeros(groups.max() + 1, np.int64)
+    function.at(results, groups, values)
+    return results[results > 0]
 
-    def build_summary(self) -> SurveySummary:
-        """Return what a gate needs of records that were not imported."""
-        sizes: dict[bytes, int] = {}
-        sample_counts: dict[bytes, int] = {}
-        totals = Counter[bytes]()
-        for row in (rows := self._rows.values()):
-            totals[row.path] += row.test_count
-            sizes[row.path] = max(sizes.get(row.path, 0), row.test_count)
-            count = min(row.sample_count, row.test_count)
-            sample_counts[row.path] = max(sample_counts.get(row.path, 0), count)
-        trial_sizes = self._sum_trial_sizes()
-        return SurveySummary(
-            marked_gaps=self._describe_partial_exports()
-            + list_marked_gaps(dict(row.marks) for row in rows if row.marks),
-            has_imports=any(row.imported_record for row in rows),
-            min_worker_test_count=min(sizes.values(), default=0),
-            total_test_count=totals.total(),
-            total_sample_count=sum(sample_counts.values()),
-            unscored_id_count=sum(sizes.values()) - sum(sample_counts.values()),
-            has_unscored_ids=any(row.has_unscored_flat_ids for row in rows)
-            and any(row.sample_count > 1 for row in rows),
-            has_equal_tests=bool(rows) and self._has_equal_tests,
-            has_equal_worker_totals=len(set(totals.values())) == 1,
-            has_trials=bool(rows) and all(row.trial for row in rows),
-            worker_counts_by_size=dict(sorted(Counter(trial_sizes.values()).items())),
-            retry_worker_count=len(sizes) - len({path for path, _ in trial_sizes}),
-            order_z_score=self._compute_order_z_score(),
-        )
 
-    def _describe_partial_exports(self) -> list[str]:
-        exports = self._exports
-        if self._is_stored_run:
-            # An archive has only the kept copies, and archiving must not change a gate's decision.
-            exports = ExportCounter()
-            for record_id, row in self._rows.items():
-                if row.marks:
-                    exports.add_item(dict(row.marks).get(ID_EXPORT_FIELD, ""), record_id)
-        exports.accept_record_set(self._rows)
-        return exports.describe_partial_exports()
+def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> SurveySummary:
+    tests, samples, paths = kept[TEST_COUNT], kept[copy_table.SAMPLE_COUNT], columns.node_indexes
+    sizes, totals = _reduce_groups(np.maximum, paths, tests), _reduce_groups(np.add, paths, tests)
+    scored_tests = np.minimum(tests, samples)
+    sample_count = int(_reduce_groups(np.maximum, paths, scored_tests).sum())
+    # If every record is one sample, a sample is an episode that covers all of its tests.
+    has_episodes = samples.max() == 1
+    jobs = np.unique(paths << 32 | columns.trial_indexes + 1, return_inverse=True)[1]
+    test_sets, indexes = np.unique(jobs << 32 | columns.test_set_indexes, return_inverse=True)
+    set_sizes = _reduce_groups(np.maximum, indexes, tests if has_episodes else scored_tests)
+    job_sizes = _reduce_groups(np.add, test_sets >> 32, set_sizes)[np.bincount(jobs, is_first) > 0]
+    size_counts = np.column_stack(np.unique(job_sizes, return_counts=True))
+    return SurveySummary(
+        min_worker_test_count=int(sizes.min()),
+        total_test_count=int(totals.sum()),
+        total_sample_count=sample_count,
+        unscored_id_count=int(sizes.sum()) - sample_count,
+        has_unscored_ids=not has_episodes and bool(kept[copy_table.IS_FLAT, samples < tests].any()),
+        has_equal_tests=not np.ptp(columns.test_set_indexes),
+        has_equal_worker_totals=not np.ptp(totals),
+        has_trials=bool(columns.trial_indexes.min() >= 0),
+        worker_counts_by_size=dict(size_counts.tolist()),
+        retry_worker_count=_count_other_workers(columns, is_first),
+    )
 
-    def _sum_trial_sizes(self) -> dict[tuple[bytes, str | None], int]:
-        """Return the tests of each worker's path and trial, unless it has only retried them."""
-        rows, first_retries = self._rows.values(), dict[str | None, int]()
-        for row in rows:
-            first_retries[row.trial] = min(row.retry, first_retries.get(row.trial, row.retry))
-        # If every record is one sample, a sample is an episode that covers all of its tests.
-        has_episodes = all(row.sample_count == 1 for row in rows)
-        sizes, totals = dict[tuple[bytes, str | None, int], int](), {}
-        for row in rows:
-            size = row.test_count if has_episodes else min(row.test_count, row.sample_count)
-            key = row.path, row.trial, row.key_hash
-            sizes[key] = max(sizes.get(key, 0), size)
-            # The retry of an imported log is its start time, which shows no second execution.
-            if not row.trial or row.imported_record or row.retry == first_retries[row.trial]:
-                totals[row.path, row.trial] = 0
-        for (path, trial, _), size in sizes.items():
-            if (path, trial) in totals:
-                totals[path, trial] += size
-        return totals
 
-    def _compute_order_z_score(self) -> float:
-        """Return, in standard errors, how well a worker's position predicts its score."""
-        estimates = list(self._estimates.values())
-        try:
-            trend = correlation(range(len(estimates)), estimates)
-            serial = correlation(estimates[:-1], estimates[1:])
-        except StatisticsError:  # The estimates are too few, or equal.
-            return 0.0
-        return max(abs(trend), serial) * math.sqrt(len(estimates) - 1)
+def _score_order(columns: RecordColumns, positions: Array) -> float:
+    """Return, in standard errors, how well the arrival of a worker predicts its first score."""
+    arrivals = np.unique(columns.node_indexes[positions], return_index=True)[1]
+    estimates = columns.estimates[positions[np.sort(arrivals)]]
+    if len(estimates) < 3:
+        return 0.0
+    estimates = estimates / (np.abs(estimates).max() or 1)
+    trend = _compute_correlation(np.arange(len(estimates)), estimates)
+    serial = _compute_correlation(estimates[:-1], estimates[1:])
+    return max(abs(trend), serial) * math.sqrt(len(estimates) - 1)
 
-    def list_marks(self, field: str) -> list[str]:
-        """Return the distinct values of the export mark `field`."""
-        marks = {mark for row in self._rows.values() for mark in row.marks}
-        return sorted(text for name, text in marks if name == field)
 
-    def collect_imports(self, name: str, is_export: bool = False) -> ImportedRecords:
-        """Return the descriptions of the imported records. `name` is that of their run."""
-        imports = ImportedRecords(name, is_export)
-        for stored in sorted(filter(None, (row.imported_record for row in self._rows.values()))):
-            imports.add_stored_record(stored)
-        return imports
+def _compute_correlation(first: Array, second: Array) -> float:
+    first, second = first - first.mean(), second - second.mean()
+    norm = math.sqrt(np.square(first).sum() * np.square(second).sum())
+    return float((first * second).sum()) / norm if norm else 0.0
 
 
 def add_import_checks(
@@ -201,11 +187,10 @@ def add_import_checks(
         sides = zip(evidence.inputs, evidence.results, surveys, strict=True)
         for side, (run, result, survey) in enumerate(sides):
             name = f"run {run.name!r}" if run.name == result.run_id else run.name
-            imports = survey.collect_imports(name, is_export=result.run_id is None)
-            partial_inputs = imports.list_gaps(result.worker_count, result.expected_workers)
-            completeness = run.completeness.add_partial_inputs(partial_inputs)
+            imports = survey.get_imports()
+            completeness = run.completeness.add_partial_inputs(imports.list_gaps(name, result))
             inputs.append(replace(run, completeness=completeness))
-            scores = imports.list_scores(get_metric(evidence))
+            scores = imports.list_scores(name, get_metric(evidence))
             is_planned = evidence.options.select_side(side).repeats == "planned"
             check_pooled_scores(scores, replace(options, has_planned_repeats=is_planned))
             all_scores += scores

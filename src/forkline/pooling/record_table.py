@@ -7,7 +7,8 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, load_word, prefetch
 from forkline.pooling.index.arrays import Array, GrowingArray
-from forkline.pooling.index.fork_tree import ForkTree, list_texts
+from forkline.pooling.index.copy_table import CopySet
+from forkline.pooling.index.fork_tree import ForkTree, NodeNames, list_texts
 from forkline.pooling.index.key_table import KEY_WORDS, KeyTable, TextTable, intern_text_inline
 from forkline.pooling.index.record_chunk import (
     HEADER_OFFSET,
@@ -168,19 +169,21 @@ class RecordTable:
         return counts, repeats
 
     def build_columns(
-        self, rows: Array, record_ids: Array, metrics: MetricColumns
+        self, rows: Array, record_ids: Array, metrics: MetricColumns, copies: CopySet
     ) -> RecordColumns:
         """Return the columns of `rows`, which are in the order of `record_ids`."""
         columns, table = np.empty((_COLUMN_COUNT, len(rows)), np.int64), self._rows.values
         _gather_columns(table, table.view(np.int64), rows, columns)
         set_words = self._evidence_sets.keys.values[:, 0].view(np.int64)
         test_set_words, evidence_set_words = set_words[columns[[_TEST_SET, _EVIDENCE_SET]]]
-        trial_indexes = self._trial_indexes.values[rows].astype(np.int64)
+        trial_indexes = (trial_texts := self._trial_indexes.values[rows]).astype(np.int64)
         retries = self._retries.values[rows]
         is_placeholder = retries == PLACEHOLDER_RETRY
         for column in columns[_WORKER], columns[_EVIDENCE_SET], columns[_TEST_SET], trial_indexes:
             _renumber_by_first_appearance(column, np.zeros(2 * len(table), np.int32))
         node_parents, node_names = self._tree.extract_subtree(columns[_NODE])
+        trials = np.empty(len(self._trials) + 1, np.int32)
+        trials[trial_indexes] = trial_texts
         return RecordColumns(
             record_ids=record_ids,
             estimates=columns[_ESTIMATE].view(np.float64),
@@ -198,7 +201,9 @@ class RecordTable:
             node_indexes=columns[_NODE],
             node_parents=node_parents,
             node_names=node_names,
+            trial_names=NodeNames(self._trials.data.values, self._trials.bounds.values, trials),
             metrics=metrics,
+            copies=copies,
             count_missing_cells=(
                 partial(self._count_cells_by_placeholder, rows) if is_placeholder.any() else None
             ),

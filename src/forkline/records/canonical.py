@@ -343,13 +343,17 @@ def decode_evidence(sections: Sections) -> list[str] | dict[str, list[str]]:
 
 def decode_scores(sections: Sections) -> dict[str, Any]:
     """Return the JSON form of `scores`, in key order. A single repeat is given without a list."""
-    ids = decode_ids(sections)
+    return label_scores(sections.scores, sections.masks, decode_ids(sections))
+
+
+def label_scores(section: bytes, masks: bytes, ids: list[str]) -> dict[str, Any]:
+    """Return `decode_scores` of a scores section whose keys have `masks` and `ids`."""
     scores_by_metric = {
         column.metric: {
             ids[index]: repeats[0] if len(repeats) == 1 else list(repeats)
             for index, repeats in column.restore_nulls().iterate_repeats()
         }
-        for column in score_columns.decode_columns(sections.scores, sections.masks)
+        for column in score_columns.decode_columns(section, masks)
     }
     if scores_by_metric.keys() == {DEFAULT_METRIC}:
         return scores_by_metric[DEFAULT_METRIC]

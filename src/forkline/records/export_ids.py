@@ -10,7 +10,6 @@ from collections import defaultdict
 from collections.abc import Collection, Hashable
 
 from forkline.records.record_limits import ID_EXPORT_FIELD
-from forkline.records.set_digest import hash_sorted_ids
 
 _DIGEST_LENGTH = 16
 _ID_PATTERN = re.compile(rf"v1-([0-9]{{1,18}})-[0-9a-f]{{{_DIGEST_LENGTH}}}")
@@ -38,11 +37,14 @@ class ExportCounter:
         for export_id in mark.split():
             self._keys[export_id].add(key)
 
-    def accept_record_set(self, record_ids: Collection[bytes]) -> None:
-        """Count the export of exactly these distinct records as whole, whatever their marks."""
-        if self._keys:
-            digest = hash_sorted_ids(b"".join(sorted(record_ids)))
-            self._keys.pop(format_export_id(len(record_ids), digest), None)
+    def add_items(self, mark: str, keys: Collection[Hashable]) -> None:
+        """Call `add_item` for each of `keys`."""
+        for export_id in mark.split():
+            self._keys[export_id].update(keys)
+
+    def accept_export(self, export_id: str) -> None:
+        """Count an export as whole, whatever the marks of its items."""
+        self._keys.pop(export_id, None)
 
     def describe_partial_exports(self) -> list[str]:
         """Return a sentence, which names `ID_EXPORT_FIELD`, for each export that is not whole."""

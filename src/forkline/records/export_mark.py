@@ -113,7 +113,12 @@ def _encode_line(fields: Mapping[str, object], metadata: Mapping[str, object]) -
 
 def read_export_marks(stored: bytes) -> dict[str, str]:
     """Return the marks that `add_export_marks` gave a stored record."""
-    if _ENCODED_PREFIX not in (encoded := get_metadata(stored)):
+    return select_export_marks(get_metadata(stored))
+
+
+def select_export_marks(encoded: bytes) -> dict[str, str]:
+    """Return the marks among the `encoded` metadata."""
+    if _ENCODED_PREFIX not in encoded:
         return {}
     metadata = msgspec.json.decode(encoded)
     return {name: str(metadata[name]) for name in EXPORT_FIELDS if metadata.get(name) is not None}

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from forkline.pooling.comparison import compare
+from forkline.pooling.comparison import compare, survey_reduction
 from forkline.pooling.index import holder_lists
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import (
@@ -32,6 +32,9 @@ def load_kernels() -> None:
     explain(record | {"worker_id": str(i), "evidence": [str(i), "ab"[i % 2]]} for i in range(4))
     holder_lists.load_kernels()
     read_ranges([])
+    # Workers that share a trial, with metadata that gates read.
+    marked = record | {"evidence": ["a"], "trial": "0", "metadata": {"forkline_options": "{}"}}
+    survey_reduction(LocalReduction(encode_records([marked, marked | {"worker_id": "v"}])))
     runs = [
         [
             {

@@ -33,7 +33,7 @@ MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
     "poll": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 1},
     "seal": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 2},
     "comparison": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
-    "survey": {"small": 2, "unindexed": 2},  # streams the records
+    "survey": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
     "progress": {"small": 16, "indexed": 4, "unindexed": 1, "partitioned": 1},
     "tail": {"indexed": 2},
 }
@@ -43,6 +43,8 @@ SLACK_SECONDS: dict[tuple[Purpose, CostClass], float] = {
     ("seal", "indexed"): -0.15,
     ("comparison", "small"): -0.15,
     ("comparison", "indexed"): -0.15,
+    ("survey", "small"): -0.15,
+    ("survey", "indexed"): -0.15,
     ("progress", "small"): -0.15,  # it takes about a millisecond
     ("poll", "small"): 0.02,
     ("poll", "indexed"): 0.05,

@@ -26,9 +26,10 @@ from forkline.pooling.queries import (
 from forkline.pooling.structure.holder_queries import (
     SET_HASH_BITS,
     LargestSetsQuery,
+    NewTestsQuery,
     SetMembersQuery,
 )
-from forkline.records.record_layout import ALL_KINDS_MASK
+from forkline.records.record_layout import ALL_KINDS_MASK, TEST_CASE_MASK
 
 _Layout: TypeAlias = LogReplay | HolderLists
 
@@ -89,6 +90,13 @@ class EvidenceSnapshot:
         offsets = np.where(is_selected, np.searchsorted(query.keys, keys) * self._record_count, -1)
         pair_count = int((keys[is_selected] >> SET_HASH_BITS).sum())
         return query.merge_answers([self._replay.list_holders(positions, offsets, pair_count)])
+
+    def find_new_tests(self, query: NewTestsQuery) -> Integers:
+        """Return this partition's part of the answer to `query`. Thread-safe."""
+        ranks = np.full(self._record_count + 1, -1)
+        ranks[query.rows] = np.arange(len(query.rows))
+        positions = ranks[self._get_view_positions(TEST_CASE_MASK)]
+        return self._replay.count_new_classes(positions, np.array(query.groups))
 
     def _compute_set_keys(self, query: LargestSetsQuery) -> tuple[Array, Integers]:
         """Return the positions of the segments that `query` covers, and the key of each class."""

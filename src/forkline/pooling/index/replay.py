@@ -75,6 +75,15 @@ class LogReplay:
         _list_holders(self.log, self._links, positions, offsets, classes, pairs)
         return pairs
 
+    def count_new_classes(self, positions: Array, groups: Array) -> Array:
+        """Return each record's classes that no lower position of its sorted `groups` holds."""
+        segments = np.flatnonzero(positions >= 0)
+        order = segments[np.argsort(positions[segments])], positions, groups
+        classes = np.empty(int(self.log[0][:, ID_COUNT].max()), np.uint32)
+        last_groups, counts = np.full(len(self.class_sizes), -1), np.zeros_like(groups)
+        _count_new_classes(self.log, self._links, order, classes, last_groups, counts)
+        return counts
+
     @cached_property
     def _links(self) -> tuple[Array, Array]:
         last_children, previous_siblings = np.zeros((2, len(self.class_sizes)), np.uint32)
@@ -203,6 +212,22 @@ def _list_holders(
                 if offsets[classes[entry]] >= 0:
                     pairs[pair_count] = offsets[classes[entry]] + positions[segment]
                     pair_count += 1
+
+
+@compile_kernel
+def _count_new_classes(
+    log: Any, links: Any, order: Any, classes: Any, last_groups: Any, counts: Any
+) -> None:
+    (segments, held_classes, _), (sorted_segments, positions, groups) = log, order
+    for segment in sorted_segments:
+        end = _expand_segment(log, links, segment, classes, np.uint64(0))
+        for entry in range(*_get_singles(segments, segment)):
+            classes[end], end = held_classes[entry], end + _ONE
+        group, count = groups[positions[segment]], 0
+        for entry in range(end):
+            count += last_groups[classes[entry]] != group
+            last_groups[classes[entry]] = group
+        counts[positions[segment]] += count
 
 
 @compile_kernel

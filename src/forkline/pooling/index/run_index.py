@@ -1,6 +1,6 @@
 """Everything that one reducer knows about a run: record IDs, one partition of the IDs, columns."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -9,6 +9,7 @@ import numpy as np
 
 from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.chunk_keys import intern_chunk_keys
+from forkline.pooling.index.copy_table import CopySet, CopyTable
 from forkline.pooling.index.evidence_index import EvidenceIndex
 from forkline.pooling.index.evidence_snapshot import EvidenceSnapshot
 from forkline.pooling.index.kept_tables import KeptTables
@@ -20,7 +21,11 @@ from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.queries import MergedQuery, PlannedEvidenceQuery, Query, RecordColumns
 from forkline.pooling.record_table import RecordTable
 from forkline.pooling.scores.metric_columns import build_metric_columns
-from forkline.pooling.structure.holder_queries import LargestSetsQuery, SetMembersQuery
+from forkline.pooling.structure.holder_queries import (
+    LargestSetsQuery,
+    NewTestsQuery,
+    SetMembersQuery,
+)
 from forkline.records.encoding import Buffer
 from forkline.records.record_layout import PLACEHOLDER_RETRY
 from forkline.records.set_digest import hash_sorted_ids
@@ -32,12 +37,14 @@ _RESERVED_KEYS_PER_KEY = 15
 _MAX_RESERVED_KEY_COUNT = 2**24
 
 
-@dataclass(frozen=True)
+@dataclass
 class RecordOrder:
     """Distinct records in record ID order."""
 
     rows: Array
     record_ids: Array  # (record_count, 32)
+    # Returns the numbers of their selected copies in the order of arrival. None selects all.
+    list_copies: Callable[[], Array] | None = None
 
     @cached_property
     def digest(self) -> str:
@@ -61,6 +68,8 @@ class RunSnapshot:
             return self.evidence.list_largest_sets(query)
         if isinstance(query, SetMembersQuery):
             return self.evidence.list_set_members(query)
+        if isinstance(query, NewTestsQuery):
+            return self.evidence.find_new_tests(query)
         if isinstance(query, MergedQuery):
             return self.scores.answer_query(query)
         return self.evidence.answer_query(query)
@@ -85,6 +94,8 @@ class RunIndex:
         self._record_ids = KeyTable()
         self._is_placeholder = GrowingArray(np.bool_, is_append_only=True)  # by row
         self.table = RecordTable(fixed_mask, has_placeholders) if partition == 0 else None
+        self.copy_rows = GrowingArray(np.uint32, is_append_only=True)  # by the copy's number
+        self._copies = CopyTable()  # empty without `table`
         self.keys = KeyTable()
         self.evidence = EvidenceIndex(fixed_mask)
         self._scores = ScoreIndex(self.keys, fixed_mask)
@@ -101,10 +112,10 @@ class RunIndex:
 
     @property
     def size_bytes(self) -> int:
-        table_bytes = self.table.size_bytes if self.table else 0
+        table_bytes = self.table.size_bytes + self._copies.size_bytes if self.table else 0
         partition_bytes = self.keys.size_bytes + self.evidence.size_bytes + self._scores.size_bytes
         row_bytes = self._record_ids.size_bytes + self._is_placeholder.size_bytes
-        return row_bytes + table_bytes + partition_bytes
+        return row_bytes + self.copy_rows.size_bytes + table_bytes + partition_bytes
 
     @property
     def divisible_bytes(self) -> int:
@@ -135,6 +146,9 @@ class RunIndex:
     def _add_chunk(self, chunk: RecordChunk) -> Array:
         first_row = self.row_count
         rows = self._record_ids.intern(chunk.record_ids)
+        self.copy_rows.extend(rows)
+        if self.table:
+            self._copies.add_records(chunk)
         if self.row_count == first_row:
             return rows
         if self.row_count < first_row + len(rows):
@@ -172,7 +186,8 @@ class RunIndex:
         is_reported = ~self._is_placeholder.values[order.rows]
         if is_reported.all():
             return order
-        return RecordOrder(order.rows[is_reported], np.compress(is_reported, order.record_ids, 0))
+        record_ids = np.compress(is_reported, order.record_ids, 0)
+        return RecordOrder(order.rows[is_reported], record_ids, order.list_copies)
 
     def build_columns(self, order: RecordOrder) -> RecordColumns:
         """Return the method's input for `order`."""
@@ -185,7 +200,14 @@ class RunIndex:
         assert self.table, "only partition 0 has a record table"
         positions = self._find_positions(order)
         metrics = build_metric_columns(self._scores.get_log(), positions, len(order.rows))
-        return self.table.build_columns(order.rows, order.record_ids, metrics)
+        copies = self.select_copies(order, positions)
+        return self.table.build_columns(order.rows, order.record_ids, metrics, copies)
+
+    def select_copies(self, order: RecordOrder, row_positions: Array | None = None) -> CopySet:
+        """Return `RecordColumns.copies`."""
+        if row_positions is None:
+            row_positions = self._find_positions(self.omit_placeholders(order))
+        return self._copies.select_copies(self.copy_rows.values, order.list_copies, row_positions)
 
     def count_workers(self, order: RecordOrder) -> int:
         """Return the number of distinct worker IDs in `order`."""

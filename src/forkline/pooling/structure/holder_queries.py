@@ -40,3 +40,12 @@ class SetMembersQuery(MergedQuery):
     def merge_answers(self, answers: Sequence[Integers]) -> Integers:
         pairs = np.sort(np.concatenate(answers))
         return pairs[np.diff(pairs, prepend=-1) > 0]
+
+
+@register_query_type
+@dataclass(frozen=True)
+class NewTestsQuery(MergedQuery):
+    """answer[i] > 0 if record `rows[i]` has a test that no earlier one of `groups[i]` has."""
+
+    rows: Integers
+    groups: Integers  # sorted, and not negative

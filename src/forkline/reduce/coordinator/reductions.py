@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from forkline.errors import LimitExceededError
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
+from forkline.pooling.methods import needs_union
 from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
 from forkline.pooling.shared_evidence import (
@@ -21,8 +22,10 @@ from forkline.pooling.shared_evidence import (
     merge_shared_evidence,
     select_most_shared,
 )
+from forkline.records.canonical import split_sections
+from forkline.records.encoding import split_records
 from forkline.records.formats.roster_format import iterate_paths
-from forkline.reduce.local_storage import iterate_all_buffers
+from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.memory.reservations import combine_snapshots
@@ -207,6 +210,26 @@ class Reductions:
         finally:
             await self._tree.release_snapshots(reduction)
 
+    async def run_paired_method(
+        self, reduction: Reduction, method: Callable[[list[RecordColumns]], Rounds[T]]
+    ) -> T:
+        """Index two runs side by side if both have scores, and otherwise into one index.
+
+        In the second case, `method` also gets the columns of their union.
+        """
+
+        def run_if_scored(columns: list[RecordColumns]) -> Rounds[list[T]]:
+            return [] if needs_union(*columns) else [(yield from method(columns))]
+
+        part = max(reduction.selections[0].parts, key=lambda part: bool(part.batches))
+        first_batch = next(split_batches(part.batches, 1))
+        may_have_scores = self._cache.has_scores(reduction) or await self._reader.read_stream(
+            part, first_batch, _starts_with_scores
+        )
+        if may_have_scores and (values := await self.run_method(reduction, run_if_scored)):
+            return values[0]
+        return await self.run_method(replace(reduction, is_joint=True), method)
+
     async def _run_tree_rounds(
         self, reduction: Reduction, rounds: Rounds[T], mapped_files: dict[bytes, Endpoint]
     ) -> T:
@@ -243,6 +266,11 @@ class Reductions:
         read_root = functools.partial(self._cache.read_indexes, partition=0, read=read)
         [value] = await self.run_reduction("seal", selection.config, [selection], read_root)
         return value
+
+
+def _starts_with_scores(files: StreamFiles) -> bool:
+    records = (stored for buffer in files.iterate_buffers() for stored in split_records(buffer))
+    return any(split_sections(stored).scores for stored in itertools.islice(records, 1))
 
 
 def _compute_priority(purpose: Purpose, record_count: int) -> float:

@@ -19,12 +19,11 @@ from forkline.gates.refusals import check_metric_of_means
 from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.pooling import methods
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
-from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.queries import RecordColumns, Rounds, route_queries
+from forkline.pooling.record_survey import count_retry_workers
 from forkline.pooling.roster_status import (
     keep_own_workers,
 )
-from forkline.records.canonical import split_sections
-from forkline.records.encoding import split_records
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.coordinator.finite_documents import require_finite
@@ -32,7 +31,6 @@ from forkline.reduce.coordinator.reductions import Reductions, store_temporarily
 from forkline.reduce.coordinator.run_gates import RunGates
 from forkline.reduce.coordinator.run_rosters import RunRosters
 from forkline.reduce.coordinator.stored_id_lister import StoredIdLister
-from forkline.reduce.local_storage import StreamFiles, split_batches
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.partitions.partition_placement import (
@@ -52,7 +50,6 @@ from forkline.reduce.reducer_messages import (
 from forkline.reduce.scheduling import (
     PollMerger,
     Purpose,
-    ReduceQueues,
 )
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
@@ -78,7 +75,6 @@ class Root:
         reader: StreamReader,
         stored_ids: StoredIdLister,
         cache: IndexCache,
-        queues: ReduceQueues,
         reductions: Reductions,
         rosters: RunRosters,
     ) -> None:
@@ -93,9 +89,7 @@ class Root:
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
         self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
-        self.gates = RunGates(
-            self._pool_selections, reductions.read_buffers, reductions.count_stored, queues
-        )
+        self.gates = RunGates(self._pool_selections, reductions)
         self._polls = PollMerger()
         self._queues = queues
         self._advance_reduces = BackgroundTasks()
@@ -206,7 +200,7 @@ class Root:
             return await complete_result(result, selections[0])
         own, b = selections
         a = await self._apply_baseline_roster(own, b)
-        compute = functools.partial(self._compute_comparison, a, b, options)
+        compute = functools.partial(self._compute_comparison, own, a, b, options)
         item = await self._comparisons.get(_compute_key(options, a, b), compute)
         result_a = await complete_result(item.a, a)
         if a is not own:
@@ -226,7 +220,7 @@ class Root:
         )
         borrowing = replace(a, config=config, roster=b.roster, sealed_missing_count=None)
         status = await self._rosters.get_status(borrowing)
-        attempt_count = (await self.gates.get_summary(a)).total_test_count
+        attempt_count = (await self.gates.get_summary(borrowing)).total_test_count
         if not status.describes_run(config.planned_cell_count, attempt_count):
             return a
         # Without expected workers, the reduce would omit the layout of those that `a` lacks.
@@ -265,7 +259,7 @@ class Root:
         stored = len(record_ids) // RECORD_ID_SIZE, hash_sorted_ids(record_ids)
         if (indexed := (counts.record_count, counts.record_set_digest)) != stored:
             self._cache.discard_indexes(selection.stream.stream_id)
-            for owner in self, self._rosters, self._stored_ids:
+            for owner in self, self._rosters, self._stored_ids, self.gates:
                 for memo in vars(owner).values():
                     if isinstance(memo, Memo):
                         memo.discard_values()
@@ -280,6 +274,7 @@ class Root:
         self, result: Result, selection: Selection, state: ResultState
     ) -> Result:
         missing_count = selection.sealed_missing_count
+        missing_count = result.missing_worker_count if missing_count is None else missing_count
         progress = Progress(result.record_count, result.worker_count, missing_count)
         # If a roster that lists tests is lost, nothing shows that its cells are reported.
         config = selection.config
@@ -332,7 +327,7 @@ class Root:
             result = yield from methods.compute_result(
                 _request_layout(columns[0], selection), options
             )
-            return _add_sample_ratio(result, columns[0])
+            return (yield from _add_worker_counts(result, columns[0], selection))
 
         key = _compute_key(options, selection)
         # A seal takes a poll's result, but does not wait for it in the queue of the polls.
@@ -353,7 +348,8 @@ class Root:
             explanation = yield from methods.compute_explanation(
                 _request_layout(columns[0], selection), options
             )
-            return replace(explanation, result=_add_sample_ratio(explanation.result, columns[0]))
+            result = yield from _add_worker_counts(explanation.result, columns[0], selection)
+            return replace(explanation, result=result)
 
         async def run_explanation(reduction: Reduction) -> Explanation:
             explanation = await self._reductions.run_method(reduction, explain)
@@ -363,34 +359,21 @@ class Root:
         return await self._reductions.run_reduction("poll", options, [selection], run_explanation)
 
     async def _compute_comparison(
-        self, a: Selection, b: Selection, options: PoolingOptions
+        self, own: Selection, a: Selection, b: Selection, options: PoolingOptions
     ) -> Comparison:
-        """Index the runs side by side if both have scores, and otherwise into one index."""
+        """`a` is `own`, or that with the roster of `b`."""
 
-        def compare(columns: list[RecordColumns]) -> Rounds[Comparison | None]:
+        def compare(columns: list[RecordColumns]) -> Rounds[Comparison]:
             columns_a, columns_b, *union = columns
-            if not union and methods.needs_union(columns_a, columns_b):
-                return None
             union_columns = union[0] if union else None
             item = yield from methods.compute_comparison(
                 _request_layout(columns_a, a), _request_layout(columns_b, b), union_columns, options
             )
-            return replace(
-                item, a=_add_sample_ratio(item.a, columns_a), b=_add_sample_ratio(item.b, columns_b)
-            )
+            result_a = yield from route_queries(0, _add_worker_counts(item.a, columns_a, own))
+            result_b = yield from route_queries(1, _add_worker_counts(item.b, columns_b, b))
+            return replace(item, a=result_a, b=result_b)
 
-        async def run_comparison(reduction: Reduction) -> Comparison:
-            comparison = None
-            part = max(a.parts, key=lambda part: bool(part.batches))
-            first_batch = next(split_batches(part.batches, 1))
-            if await self._reader.read_stream(part, first_batch, _starts_with_scores):
-                comparison = await self._reductions.run_method(reduction, compare)
-            comparison = comparison or await self._reductions.run_method(
-                replace(reduction, is_joint=True), compare
-            )
-            assert comparison is not None
-            return comparison
-
+        run_comparison = functools.partial(self._reductions.run_paired_method, method=compare)
         return await self._reductions.run_reduction("comparison", options, [a, b], run_comparison)
 
 
@@ -403,19 +386,19 @@ def _request_layout(columns: RecordColumns, selection: Selection) -> RecordColum
     return dataclasses.replace(columns, needs_worker_layout=bool(selection.config.expected_workers))
 
 
-def _add_sample_ratio(result: Result, columns: RecordColumns) -> Result:
-    if not (counts := columns.sample_counts.tolist()):
+def _add_worker_counts(result: Result, columns: RecordColumns, run: Selection) -> Rounds[Result]:
+    """Without a roster, a worker that has only repeated others would replace a missing one."""
+    if not len(counts := columns.sample_counts):
         return result
-    return replace(result, max_sample_ratio=max(counts) * len(counts) / sum(counts))
+    expected_count = run.config.expected_workers
+    if expected_count and not run.roster and (count := (yield from count_retry_workers(columns))):
+        missing_count = max(0, expected_count - result.worker_count + count)
+        result = replace(result, missing_worker_count=missing_count or None)
+    return replace(result, max_sample_ratio=int(counts.max()) * len(counts) / sum(counts.tolist()))
 
 
 def _get_state(selection: Selection) -> ResultState:
     return "sealed" if selection.stream.is_final else "provisional"
-
-
-def _starts_with_scores(files: StreamFiles) -> bool:
-    records = (stored for buffer in files.iterate_buffers() for stored in split_records(buffer))
-    return any(split_sections(stored).scores for stored in itertools.islice(records, 1))
 
 
 def _count_records(index: RunIndex, order: RecordOrder) -> RecordCounts:

@@ -1,10 +1,9 @@
-"""Gates and verdicts on runs. Their evidence comes from the root's reduces, and from its disk."""
+"""Gates and verdicts on runs. Their evidence comes from reduces, which read no record."""
 
 import asyncio
 import dataclasses
 import functools
-from collections.abc import Awaitable, Callable, Iterator, Sequence
-from typing import Any
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -13,15 +12,14 @@ from forkline.gates.completeness import Completeness
 from forkline.gates.decision import evaluate_gate
 from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.verdicts import decide_verdicts
-from forkline.pooling.record_survey import RecordSurvey, add_import_checks
-from forkline.records.encoding import split_records
+from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
+from forkline.pooling.record_survey import RecordSurvey, add_import_checks, compute_survey
+from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.memo import Memo
-from forkline.reduce.partitions.partition_placement import SMALL_RECORD_COUNT
 from forkline.reduce.reducer_messages import EvaluateGate, SurveySelection
-from forkline.reduce.scheduling import CostClass, ReduceQueues, pause_for_urgent_work
 from forkline.replication.reducers import GateRequest, Selection
 from forkline.results import Comparison, Result, SurveySummary
-from forkline.schema import PoolingOptions
+from forkline.schema import MethodOptions, PoolingOptions
 
 
 @dataclasses.dataclass
@@ -30,13 +28,10 @@ class RunGates:
 
     # Returns the result of one selection, or the comparison of two, with the fields of their runs.
     pool_selections: Callable[[Sequence[Selection], PoolingOptions], Awaitable[Result | Comparison]]
-    read_buffers: Callable[[Selection, Callable[[Iterator[memoryview]], Any]], Awaitable[Any]]
-    count_records: Callable[[Selection], Awaitable[int]]
-    queues: ReduceQueues
+    reductions: Reductions
 
     def __post_init__(self) -> None:
-        self._surveys: Memo[SurveySummary] = Memo(expiry_seconds=3600, max_value_count=128)
-        self._evidence: Memo[GateEvidence] = Memo(expiry_seconds=3600, max_value_count=128)
+        self._surveys: Memo[list[RecordSurvey]] = Memo(expiry_seconds=600, max_value_count=32)
 
     async def evaluate_gate(self, message: EvaluateGate) -> bytes:
         request = message.request
@@ -49,15 +44,15 @@ class RunGates:
 
     async def _collect_evidence(self, request: GateRequest) -> GateEvidence:
         selections = request.selections
-        document, summaries = await asyncio.gather(
-            self._read_document(request), asyncio.gather(*map(self.get_summary, selections))
+        document, surveys = await asyncio.gather(
+            self._read_document(request), self._get_surveys(selections, request.options)
         )
         evidence, inputs = GateEvidence(document, request.options, ()), []
         for side, selection in enumerate(selections):
             run = GateInput(
                 "AB"[side] if request.needs_verdicts_only else selection.run_id,
                 request.completeness.get(selection.run_id, Completeness()),
-                summaries[side],
+                surveys[side].summary,
                 selection.config.get_pooling_options().metric,
             )
             if evidence.needs_per_test_estimate(side):
@@ -66,9 +61,10 @@ class RunGates:
                 run = dataclasses.replace(run, per_test_estimate=alone.estimate)
             inputs.append(run)
         evidence = dataclasses.replace(evidence, inputs=inputs)
-        if any(summary.has_imports for summary in summaries):
-            check = functools.partial(self._check_imports, evidence, request)
-            evidence = await self._evidence.get(_compute_import_key(request), check)
+        if any(survey.summary.has_imports for survey in surveys):
+            evidence = await asyncio.to_thread(
+                add_import_checks, evidence, surveys, request.gate, request.is_run_metric
+            )
         return await self._add_late_records(evidence, request)
 
     async def _read_document(self, request: GateRequest) -> Result | Comparison:
@@ -94,46 +90,28 @@ class RunGates:
             amended = None
         return evidence.add_amended_document(amended)
 
-    async def _check_imports(self, evidence: GateEvidence, request: GateRequest) -> GateEvidence:
-        surveys = [await self._survey_records(selection) for selection in request.selections]
-        return await asyncio.to_thread(
-            add_import_checks, evidence, surveys, request.gate, request.is_run_metric
+    async def get_summary(self, selection: Selection) -> SurveySummary:
+        [survey] = await self._get_surveys([selection], selection.config)
+        return survey.summary
+
+    async def _get_surveys(
+        self, selections: Sequence[Selection], options: MethodOptions
+    ) -> list[RecordSurvey]:
+        """Survey one run or two on the indexes that their document uses."""
+
+        def survey_runs(columns: list[RecordColumns]) -> Rounds[list[RecordSurvey]]:
+            tasks = list(map(_survey_run, selections, columns))
+            return gather_rounds(map(route_queries, (0, 1), tasks) if tasks[1:] else tasks)
+
+        reductions = self.reductions
+        run_method = reductions.run_paired_method if selections[1:] else reductions.run_method
+        operation = functools.partial(run_method, method=survey_runs)
+        return await self._surveys.get(
+            (options.fixed_kinds, *((x.compute_key(), x.stream.is_final) for x in selections)),
+            lambda: reductions.run_reduction("survey", options, list(selections), operation),
         )
 
-    async def get_summary(self, selection: Selection) -> SurveySummary:
-        async def summarize_records() -> SurveySummary:
-            return await asyncio.to_thread((await self._survey_records(selection)).build_summary)
 
-        return await self._surveys.get(selection.compute_key(), summarize_records)
-
-    async def _survey_records(self, selection: Selection) -> RecordSurvey:
-        is_small = await self.count_records(selection) < SMALL_RECORD_COUNT
-        cost_class: CostClass = "small" if is_small else "unindexed"
-        async with self.queues.admit("survey", cost_class, selection.stream.stream_id):
-            survey: RecordSurvey = await self.read_buffers(selection, _survey_buffers)
-        return survey
-
-
-def _survey_buffers(buffers: Iterator[memoryview]) -> RecordSurvey:
-    survey = RecordSurvey(is_stored_run=True)
-    for buffer in buffers:
-        pause_for_urgent_work()
-        for stored in split_records(buffer):
-            survey.add_record(stored)
-    return survey
-
-
-def _compute_import_key(request: GateRequest) -> tuple[object, ...]:
-    """Return a key that is equal for requests with equal evidence, apart from late records."""
-    gate, selection_keys = request.gate, (item.compute_key() for item in request.selections)
-    fields = (
-        request.options,
-        request.completeness,
-        request.is_run_metric,
-        request.needs_verdicts_only,
-        gate.allow_mixed_models,
-        gate.allow_mixed_scoring,
-        gate.test_id,
-        [(item.stream.is_final, item.lost_disks) for item in request.selections],
-    )
-    return msgspec.json.encode(fields), *selection_keys
+def _survey_run(selection: Selection, columns: RecordColumns) -> Rounds[RecordSurvey]:
+    """An archive has the order of one replica, so only an open run has an `order_z_score`."""
+    return compute_survey(columns, is_stored_run=True, has_order=not selection.stream.is_final)

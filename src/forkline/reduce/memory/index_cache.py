@@ -300,6 +300,11 @@ class IndexCache:
             for key, _ in _list_keys(reduction, 0)
         )
 
+    def has_scores(self, reduction: Reduction) -> bool:
+        """Return whether partition 0 of the first selection is in memory, and has scores."""
+        entry = self.indexes.get(_list_keys(reduction, 0)[0][0])
+        return bool(entry and entry.index.has_scores)
+
     async def extend_index(self, reduction: Reduction, partition: int) -> None:
         """Index a run's batches ahead of a reduce, if the index is likely to be kept."""
         [(key, [selection])] = _list_keys(reduction, partition)

@@ -117,7 +117,7 @@ class StreamIndex:
         self.is_stream_open = True
         self.is_archived = False
         self.size_bytes = 0
-        self._streams: defaultdict[str, _StreamRows] = defaultdict(_StreamRows)
+        self._streams: defaultdict[str, _StreamCopies] = defaultdict(_StreamCopies)
 
     @property
     def has_overflowed(self) -> bool:
@@ -218,19 +218,19 @@ class StreamIndex:
         self.is_spilled = self.is_spill_current = False
 
     def _measure_size(self) -> int:
-        copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
+        copies_bytes = sum(copies.size_bytes for copies in self._streams.values())
         order_bytes = self.index.row_count * _ORDER_BYTES
         roster_bytes = self.roster.size_bytes if self.roster else 0
         return self.index.size_bytes + copies_bytes + order_bytes + roster_bytes - self.mapped_bytes
 
     async def _add_part(self, reader: StreamReader, selection: Selection) -> None:
         stream = selection.stream
-        stream_rows = self._streams[stream.stream_id]
-        if stream.state == "archived" and stream_rows.batches and stream_rows.all_rows is None:
-            await asyncio.to_thread(self._adopt_logged_rows, stream_rows, stream.record_set_digest)
-        if stream.is_final and stream_rows.all_rows is not None:
+        copies = self._streams[stream.stream_id]
+        if stream.state == "archived" and copies.batches and copies.final_numbers is None:
+            await asyncio.to_thread(self._adopt_logged_copies, copies, stream.record_set_digest)
+        if stream.is_final and copies.final_numbers is not None:
             return
-        missing = subtract_batches(selection.batches, stream_rows.batches)
+        missing = subtract_batches(selection.batches, copies.batches)
 
         def add_files(files: StreamFiles) -> None:
             path = files.archive_path
@@ -245,27 +245,29 @@ class StreamIndex:
                 chunks = _iterate_ahead(buffers)
             with self._thread_lock, closing(chunks):
                 initial_count, self.is_spill_current = self.copy_count, False
-                add_chunk = functools.partial(self._add_chunk, initial_count + int(count))
                 selected = _select_placeholders(chunks) if stream.kind == "roster" else chunks
+                first_number = self.index.copy_rows.length
                 try:
-                    rows = [np.empty(0, np.uint32), *map(add_chunk, selected)]
+                    for chunk in selected:
+                        self._add_chunk(initial_count + int(count), chunk)
                 except AdmissionRequiredError:
                     self.copy_count = initial_count  # the next attempt adds all of them again
                     raise
+                numbers = np.arange(first_number, self.index.copy_rows.length, dtype=np.uint32)
                 if path or stream.kind == "roster":
-                    stream_rows.all_rows = np.concatenate(rows)
+                    copies.final_numbers = numbers
                 else:
-                    stream_rows.add_rows(missing, files, np.concatenate(rows))
+                    copies.add_copies(missing, files, numbers)
 
         if missing or stream.state == "archived":
             await reader.read_stream(selection, missing, add_files)
 
-    def _adopt_logged_rows(self, stream_rows: "_StreamRows", digest: str | None) -> None:
+    def _adopt_logged_copies(self, copies: "_StreamCopies", digest: str | None) -> None:
         """Spare a stream that was indexed from the log a read of its archive."""
         with self._thread_lock:
-            order = self.index.sort_records(stream_rows.copy_rows.values)
+            order = self.index.sort_records(self.index.copy_rows.values[copies.numbers.values])
         if order.digest == digest:
-            stream_rows.all_rows = order.rows.astype(np.uint32)
+            copies.final_numbers = copies.numbers.values
 
     def get_record_set(self, order: RecordOrder) -> IndexedSet:
         """Return the previous call's value if that has the same records. Blocks."""
@@ -274,15 +276,18 @@ class StreamIndex:
             item = self.record_set = None  # frees its memory first
             columns, snapshot = self.index.build_columns(order), self.index.take_snapshot(order)
             item = self.record_set = IndexedSet(order.rows, columns, snapshot)
-        return item
+            return item
+        copies = self.index.select_copies(order)
+        return item._replace(columns=dataclasses.replace(item.columns, copies=copies))
 
     def narrow_selection(self, selection: Selection, record_ids: set[bytes]) -> Selection:
         """Return `selection` with only the batches that hold `record_ids`, if known. Blocks."""
         order, id_type = self._get_order(selection), f"S{RECORD_ID_SIZE}"
         queried_ids = np.frombuffer(b"".join(record_ids), id_type)
         rows = order.rows[order.record_ids.view(id_type).ravel().searchsorted(queried_ids)]
+        mask = np.isin(self.index.copy_rows.values, rows)
         first, *others = (
-            replace(part, batches=self._streams[part.stream.stream_id].find_batches(part, rows))
+            replace(part, batches=self._streams[part.stream.stream_id].find_batches(part, mask))
             for part in selection.parts
         )
         return replace(first, others=tuple(others))
@@ -302,10 +307,11 @@ class StreamIndex:
         return self._last_order[1]
 
     def _sort_selection(self, selection: Selection) -> RecordOrder:
-        part_rows = []
+        part_rows, sorters, order, copy_rows = [], [], None, self.index.copy_rows.values
         if selection.has_placeholders:
             roster = selection.select_roster()
-            part_rows.append(self._streams[roster.stream.stream_id].select_rows(roster))
+            numbers, _ = self._streams[roster.stream.stream_id].select_copies(roster)
+            part_rows.append(copy_rows.take(numbers))
             # An accepted loss of disks can leave a roster short, which would hide missing scores.
             count = np.count_nonzero(np.bincount(part_rows[0]))
             if count != selection.config.planned_entry_count:
@@ -314,8 +320,10 @@ class StreamIndex:
                     f"expected {selection.config.planned_entry_count}"
                 )
         for part in selection.parts:
-            stream = part.stream
-            part_rows.append(self._streams[stream.stream_id].select_rows(part))
+            stream, copies = part.stream, self._streams[part.stream.stream_id]
+            numbers, sort_numbers = copies.select_copies(part)
+            part_rows.append(copy_rows.take(numbers))
+            sorters.append(sort_numbers)
             if stream.is_final and stream.record_set_digest is not None:
                 order = self.index.sort_records(part_rows[-1])
                 if order.digest != stream.record_set_digest:
@@ -323,11 +331,13 @@ class StreamIndex:
                         f"{stream.stream_id!r} has digest {order.digest}, not "
                         f"{stream.record_set_digest}"
                     )
-                if not (selection.others or selection.has_placeholders):
-                    return order
-        return self.index.sort_records(np.concatenate(part_rows))
+                copies.final_numbers = numbers  # The log can also hold unacknowledged copies.
+        if order is None or len(part_rows) > 1:
+            order = self.index.sort_records(np.concatenate(part_rows))
+        order.list_copies = lambda: np.concatenate([sort() for sort in sorters])
+        return order
 
-    def _add_chunk(self, final_copy_count: int, chunk: RecordChunk) -> Array:
+    def _add_chunk(self, final_copy_count: int, chunk: RecordChunk) -> None:
         self._require_capacity()  # another part of the addition may have filled the index
         pause_for_urgent_work()
         factor = final_copy_count / max(1, self.copy_count)
@@ -343,7 +353,6 @@ class StreamIndex:
         except OSError as error:
             factor = FILE_GROWTH_FACTOR * max(1, final_copy_count / max(1, self.copy_count))
             self._fail_on_disk_error(error, factor * (self.size_bytes + self.mapped_bytes))
-        return rows
 
     def enforce_size_limit(self, entries: Sequence["StreamIndex"]) -> None:
         """If `entries`, which include this one, exceed the limit together, overflow or map arrays.
@@ -403,42 +412,51 @@ class StreamIndex:
         )
 
 
-class _StreamRows:
-    """The index's row of each stored copy of a stream's records."""
+class _StreamCopies:
+    """The number in the index of each stored copy of a stream's records."""
 
     def __init__(self) -> None:
         self.batches: BatchSet = {}
-        self.all_rows: Array | None = None  # of a final stream that was indexed at once
+        self.final_numbers: Array | None = None  # of exactly the copies of a final stream
         self._origin_indexes: dict[bytes, int] = {}
-        self._copy_batch_numbers = GrowingArray(np.int64)
-        self.copy_rows = GrowingArray(np.uint32)
+        self._batch_numbers = GrowingArray(np.int64)
+        self.numbers = GrowingArray(np.uint32)
 
     @property
     def size_bytes(self) -> int:
-        return self._copy_batch_numbers.size_bytes + self.copy_rows.size_bytes
+        return self._batch_numbers.size_bytes + self.numbers.size_bytes
 
-    def add_rows(self, batches: BatchSet, files: StreamFiles, rows: Array) -> None:
-        """Note that `files`, which hold `batches`, were indexed as `rows`."""
+    def add_copies(self, batches: BatchSet, files: StreamFiles, numbers: Array) -> None:
+        """Note that `files`, which hold `batches`, were indexed as `numbers`."""
         record_counts = _get_record_counts(files)
-        if record_counts.sum() != len(rows):
-            raise CorruptDataError(f"expected {record_counts.sum()} records, read {len(rows)}")
+        if record_counts.sum() != len(numbers):
+            raise CorruptDataError(f"expected {record_counts.sum()} records, read {len(numbers)}")
         batch_numbers = np.concatenate([np.arange(*pair) for pair in self._number_ranges(batches)])
-        self._copy_batch_numbers.extend(np.repeat(batch_numbers, record_counts))
-        self.copy_rows.extend(rows)
+        self._batch_numbers.extend(np.repeat(batch_numbers, record_counts))
+        self.numbers.extend(numbers)
         self.batches = unite_batches([self.batches, batches])
 
-    def select_rows(self, selection: Selection) -> Array:
-        if selection.stream.is_final and self.all_rows is not None:
-            return self.all_rows
+    def select_copies(self, selection: Selection) -> tuple[Array, Callable[[], Array]]:
+        """Return the selected numbers, and a function that sorts them by origin and batch."""
+        if selection.stream.is_final and self.final_numbers is not None:
+            return self.final_numbers, self.final_numbers.view
         bounds = np.sort(self._number_ranges(selection.batches), axis=None)
-        is_selected = np.searchsorted(bounds, self._copy_batch_numbers.values, "right") % 2 == 1
-        return np.compress(is_selected, self.copy_rows.values)
+        batch_numbers, origins = self._batch_numbers.values, list(self._origin_indexes)
+        is_selected = np.searchsorted(bounds, batch_numbers, "right") % 2 == 1
+        numbers = np.compress(is_selected, self.numbers.values)
 
-    def find_batches(self, selection: Selection, rows: Array) -> BatchSet:
-        """Return the batches of `selection`, without the indexed ones that have none of `rows`."""
+        def sort_numbers() -> Array:
+            indexes, sequence_numbers = np.divmod(batch_numbers[is_selected], 2**_SEQUENCE_BITS)
+            ranks = np.argsort(sorted(range(len(origins)), key=origins.__getitem__))
+            return numbers.take(np.lexsort((sequence_numbers, ranks[indexes])))
+
+        return numbers, sort_numbers
+
+    def find_batches(self, selection: Selection, is_queried: Array) -> BatchSet:
+        """Return the batches of `selection`, without the indexed ones that have no queried copy."""
         holding: BatchSet = {}
         origins = list(self._origin_indexes)
-        numbers = self._copy_batch_numbers.values[np.isin(self.copy_rows.values, rows)]
+        numbers = self._batch_numbers.values[is_queried[self.numbers.values]]
         for number in np.unique(numbers).tolist():
             add_batch(holding, origins[number >> _SEQUENCE_BITS], number % 2**_SEQUENCE_BITS)
         return subtract_batches(selection.batches, subtract_batches(self.batches, holding))
