@@ -68,7 +68,7 @@ async def run_reducer(
     reductions = Reductions(reader, cache, tree, queues, roots, settings.reduce_fan_in)
     rosters = RunRosters(reader, cache, queues, reductions)
     stored_ids = StoredIdLister(context, slot, reader, dispatcher, queues)
-    root = Root(reader, stored_ids, cache, reductions, rosters)
+    root = Root(reader, stored_ids, cache, queues, reductions, rosters)
     progress = ProgressCounter(reader, cache, queues, settings.max_open_runs, rosters.count_cells)
 
     async def set_open_streams(request: reducer_messages.SetOpenStreams) -> None:

@@ -218,8 +218,8 @@ class Reductions:
         In the second case, `method` also gets the columns of their union.
         """
 
-        def run_if_scored(columns: list[RecordColumns]) -> Rounds[list[T]]:
-            return [] if needs_union(*columns) else [(yield from method(columns))]
+        def run_if_scored(columns: list[RecordColumns]) -> Rounds[tuple[T, ...]]:
+            return () if needs_union(*columns) else ((yield from method(columns)),)
 
         part = max(reduction.selections[0].parts, key=lambda part: bool(part.batches))
         first_batch = next(split_batches(part.batches, 1))

@@ -20,7 +20,7 @@ from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.pooling import methods
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.queries import RecordColumns, Rounds, route_queries
-from forkline.pooling.record_survey import count_retry_workers
+from forkline.pooling.record_survey import RecordSurvey, count_retry_workers
 from forkline.pooling.roster_status import (
     keep_own_workers,
 )
@@ -28,7 +28,7 @@ from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.coordinator.finite_documents import require_finite
 from forkline.reduce.coordinator.reductions import Reductions, store_temporarily
-from forkline.reduce.coordinator.run_gates import RunGates
+from forkline.reduce.coordinator.run_gates import RunGates, SurveyedDocument, survey_run
 from forkline.reduce.coordinator.run_rosters import RunRosters
 from forkline.reduce.coordinator.stored_id_lister import StoredIdLister
 from forkline.reduce.memo import Memo
@@ -50,6 +50,7 @@ from forkline.reduce.reducer_messages import (
 from forkline.reduce.scheduling import (
     PollMerger,
     Purpose,
+    ReduceQueues,
 )
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
@@ -60,6 +61,7 @@ from forkline.schema import (
 )
 
 C = TypeVar("C", RecordCounts, Result)
+_SurveyedComparison = tuple[Comparison, list[RecordSurvey]]
 
 # A seal follows its `PrepareSeal` within milliseconds, unless it is refused.
 PREPARATION_EXPIRY_SECONDS = 10
@@ -75,6 +77,7 @@ class Root:
         reader: StreamReader,
         stored_ids: StoredIdLister,
         cache: IndexCache,
+        queues: ReduceQueues,
         reductions: Reductions,
         rosters: RunRosters,
     ) -> None:
@@ -87,7 +90,7 @@ class Root:
         self._part_counts: Memo[list[RecordCounts]] = Memo(expiry_seconds=3600, max_value_count=256)
         self._results: Memo[Result] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
-        self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
+        self._comparisons: Memo[_SurveyedComparison] = Memo(expiry_seconds=3600, max_value_count=32)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self.gates = RunGates(self._pool_selections, reductions)
         self._polls = PollMerger()
@@ -186,7 +189,7 @@ class Root:
 
     async def _pool_selections(
         self, selections: Sequence[Selection], options: PoolingOptions
-    ) -> Result | Comparison:
+    ) -> SurveyedDocument:
         """Return the result of one selection, or the comparison of two without a gate's rule."""
 
         def complete_result(result: Result, selection: Selection) -> Awaitable[Result]:
@@ -197,15 +200,15 @@ class Root:
             result = await self._get_result(selections[0], options, "comparison")
             if options != selections[0].config.get_pooling_options():
                 methods.check_metric(result)
-            return await complete_result(result, selections[0])
+            return await complete_result(result, selections[0]), []
         own, b = selections
         a = await self._apply_baseline_roster(own, b)
         compute = functools.partial(self._compute_comparison, own, a, b, options)
-        item = await self._comparisons.get(_compute_key(options, a, b), compute)
+        item, surveys = await self._comparisons.get(_compute_key(options, a, b), compute)
         result_a = await complete_result(item.a, a)
         if a is not own:
             result_a = keep_own_workers(result_a, await complete_result(item.a, own))
-        return replace(item, a=result_a, b=await complete_result(item.b, b))
+        return replace(item, a=result_a, b=await complete_result(item.b, b)), surveys
 
     async def _apply_baseline_roster(self, a: Selection, b: Selection) -> Selection:
         """Return `a` with the roster of `b`, if only that lists tests and `a` follows it."""
@@ -360,10 +363,10 @@ class Root:
 
     async def _compute_comparison(
         self, own: Selection, a: Selection, b: Selection, options: PoolingOptions
-    ) -> Comparison:
+    ) -> _SurveyedComparison:
         """`a` is `own`, or that with the roster of `b`."""
 
-        def compare(columns: list[RecordColumns]) -> Rounds[Comparison]:
+        def compare(columns: list[RecordColumns]) -> Rounds[_SurveyedComparison]:
             columns_a, columns_b, *union = columns
             union_columns = union[0] if union else None
             item = yield from methods.compute_comparison(
@@ -371,7 +374,9 @@ class Root:
             )
             result_a = yield from route_queries(0, _add_worker_counts(item.a, columns_a, own))
             result_b = yield from route_queries(1, _add_worker_counts(item.b, columns_b, b))
-            return replace(item, a=result_a, b=result_b)
+            survey_a = yield from route_queries(0, survey_run(a, columns_a))
+            survey_b = yield from route_queries(1, survey_run(b, columns_b))
+            return replace(item, a=result_a, b=result_b), [survey_a, survey_b]
 
         run_comparison = functools.partial(self._reductions.run_paired_method, method=compare)
         return await self._reductions.run_reduction("comparison", options, [a, b], run_comparison)

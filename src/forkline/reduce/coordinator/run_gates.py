@@ -12,7 +12,7 @@ from forkline.gates.completeness import Completeness
 from forkline.gates.decision import evaluate_gate
 from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.verdicts import decide_verdicts
-from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
+from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.record_survey import RecordSurvey, add_import_checks, compute_survey
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.memo import Memo
@@ -21,17 +21,20 @@ from forkline.replication.reducers import GateRequest, Selection
 from forkline.results import Comparison, Result, SurveySummary
 from forkline.schema import MethodOptions, PoolingOptions
 
+SurveyedDocument = tuple[Result | Comparison, list[RecordSurvey]]
+
 
 @dataclasses.dataclass
 class RunGates:
     """Answers `EvaluateGate` and `SurveySelection` with these operations of the root."""
 
     # Returns the result of one selection, or the comparison of two, with the fields of their runs.
-    pool_selections: Callable[[Sequence[Selection], PoolingOptions], Awaitable[Result | Comparison]]
+    # A comparison comes with the surveys of its runs.
+    pool_selections: Callable[[Sequence[Selection], PoolingOptions], Awaitable[SurveyedDocument]]
     reductions: Reductions
 
     def __post_init__(self) -> None:
-        self._surveys: Memo[list[RecordSurvey]] = Memo(expiry_seconds=600, max_value_count=32)
+        self._surveys: Memo[RecordSurvey] = Memo(expiry_seconds=600, max_value_count=32)
 
     async def evaluate_gate(self, message: EvaluateGate) -> bytes:
         request = message.request
@@ -44,9 +47,8 @@ class RunGates:
 
     async def _collect_evidence(self, request: GateRequest) -> GateEvidence:
         selections = request.selections
-        document, surveys = await asyncio.gather(
-            self._read_document(request), self._get_surveys(selections, request.options)
-        )
+        document, surveys = await self._read_document(request)
+        surveys = surveys or [await self._get_survey(selections[0], request.options)]
         evidence, inputs = GateEvidence(document, request.options, ()), []
         for side, selection in enumerate(selections):
             run = GateInput(
@@ -56,7 +58,9 @@ class RunGates:
                 selection.config.get_pooling_options().metric,
             )
             if evidence.needs_per_test_estimate(side):
-                alone = await self.pool_selections([selection], request.options.select_side(side))
+                alone, _ = await self.pool_selections(
+                    [selection], request.options.select_side(side)
+                )
                 assert isinstance(alone, Result)
                 run = dataclasses.replace(run, per_test_estimate=alone.estimate)
             inputs.append(run)
@@ -67,9 +71,9 @@ class RunGates:
             )
         return await self._add_late_records(evidence, request)
 
-    async def _read_document(self, request: GateRequest) -> Result | Comparison:
+    async def _read_document(self, request: GateRequest) -> SurveyedDocument:
         if request.sealed_result:
-            return msgspec.json.decode(request.sealed_result, type=Result)
+            return msgspec.json.decode(request.sealed_result, type=Result), []
         return await self.pool_selections(request.selections, request.options)
 
     async def _add_late_records(self, evidence: GateEvidence, request: GateRequest) -> GateEvidence:
@@ -85,33 +89,24 @@ class RunGates:
             for item in request.selections
         ]
         try:
-            amended = await self.pool_selections(selections, request.options)
+            amended, _ = await self.pool_selections(selections, request.options)
         except (InvalidRecordError, InvalidRequestError):
             amended = None
         return evidence.add_amended_document(amended)
 
     async def get_summary(self, selection: Selection) -> SurveySummary:
-        [survey] = await self._get_surveys([selection], selection.config)
-        return survey.summary
+        return (await self._get_survey(selection, selection.config)).summary
 
-    async def _get_surveys(
-        self, selections: Sequence[Selection], options: MethodOptions
-    ) -> list[RecordSurvey]:
-        """Survey one run or two on the indexes that their document uses."""
-
-        def survey_runs(columns: list[RecordColumns]) -> Rounds[list[RecordSurvey]]:
-            tasks = list(map(_survey_run, selections, columns))
-            return gather_rounds(map(route_queries, (0, 1), tasks) if tasks[1:] else tasks)
-
-        reductions = self.reductions
-        run_method = reductions.run_paired_method if selections[1:] else reductions.run_method
-        operation = functools.partial(run_method, method=survey_runs)
+    async def _get_survey(self, selection: Selection, options: MethodOptions) -> RecordSurvey:
+        operation = functools.partial(
+            self.reductions.run_method, method=lambda columns: survey_run(selection, *columns)
+        )
         return await self._surveys.get(
-            (options.fixed_kinds, *((x.compute_key(), x.stream.is_final) for x in selections)),
-            lambda: reductions.run_reduction("survey", options, list(selections), operation),
+            (options.fixed_kinds, selection.compute_key(), selection.stream.is_final),
+            lambda: self.reductions.run_reduction("survey", options, [selection], operation),
         )
 
 
-def _survey_run(selection: Selection, columns: RecordColumns) -> Rounds[RecordSurvey]:
+def survey_run(selection: Selection, columns: RecordColumns) -> Rounds[RecordSurvey]:
     """An archive has the order of one replica, so only an open run has an `order_z_score`."""
     return compute_survey(columns, is_stored_run=True, has_order=not selection.stream.is_final)
