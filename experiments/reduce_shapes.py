@@ -2,7 +2,7 @@
 
     python experiments/reduce_shapes.py CACHE_DIRECTORY [SHAPE...]
 
-The undeclared shapes also run on release 0.4.0. journal/cells-with-null-counts.md has the figures.
+Each reduce but the first follows NEW_RECORD_COUNT further records. journal/kept-sums.md explains.
 """
 
 import sys
@@ -22,7 +22,7 @@ from forkline.pooling.pool import LocalReduction, QuerySource, encode_records
 from forkline.pooling.queries import Rounds, merge_answers
 from forkline.reduce.reduce_warmup import load_kernels
 
-WORKER_COUNT = 40_000
+WORKER_COUNT, NEW_RECORD_COUNT = 40_000, 300
 
 
 def generate_sharded(
@@ -115,12 +115,18 @@ def main() -> None:
             stored, start = path.read_bytes(), time.process_time()
             sides.append(LocalReduction([stored], options))
         print(f"{shape} index: {time.process_time() - start:.2f} s")
-        (a, b), partitions = (side.columns for side in sides), [x.partitions[0] for x in sides]
-        snapshots = [index.take_snapshot(order) for index, order in partitions * 2]
-        measure_rounds("  result", methods.compute_result(a, options), snapshots.pop(0))
-        measure_rounds("  explanation", methods.compute_explanation(b, options), snapshots.pop(0))
-        pair = PairSnapshot(*snapshots)
-        measure_rounds("  comparison", methods.compute_comparison(a, b, None, options), pair)
+        (index, _), baseline = sides[0].partitions[0], sides[1]
+        baseline.run_rounds(methods.compute_result(baseline.columns, options))
+        for step, label in enumerate(("first result", "result", "explanation", "comparison")):
+            order = index.sort_records(np.arange(index.row_count - (3 - step) * NEW_RECORD_COUNT))
+            columns, snapshot = index.build_columns(order), index.take_snapshot(order)
+            if label == "comparison":
+                rounds = methods.compute_comparison(columns, baseline.columns, None, options)
+                measure_rounds(label, rounds, PairSnapshot(snapshot, baseline.snapshots[0]))
+            elif label == "explanation":
+                measure_rounds(label, methods.compute_explanation(columns, options), snapshot)
+            else:
+                measure_rounds(label, methods.compute_result(columns, options), snapshot)
 
 
 if __name__ == "__main__":

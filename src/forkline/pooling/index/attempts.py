@@ -16,9 +16,11 @@ from forkline.pooling.index.slots import NO_TIES, number_slots
 from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.scores.score_queries import Grouping
 
-MAX_DRAWN_COUNT = 100
+_MAX_DRAWN_COUNT = 100  # the largest k of `pass_rates.py`
 # The *outcome* of a slot counts its failures, passes and nulls in so many bits each.
 _COUNT_BITS = 21
+# Columns of a tied slot, after those of `TiedSlotTable.sums`. The outcome starts as three counts.
+_OUTCOME, _KEY = 4, 7
 _ONE = 2**36  # a weight of 1 in fixed point
 
 
@@ -42,16 +44,12 @@ class Attempts:
 
         The rates are indexed by profile, whether all must pass, and k up to the key's count.
         """
-        attempts, words = (
-            (self.counts, self._pass_counts, *self._mixed),
-            np.zeros((len(self.counts), KEY_WORDS)),
-        )
+        attempts = self.counts, self._pass_counts, *self._mixed
+        words = np.zeros((len(self.counts), KEY_WORDS))
         _describe_attempts(attempts, words)
         profiles = (table := KeyTable()).intern(words.view(np.uint64)).astype(np.int64)
-        tests, size = (
-            np.empty(len(table), np.int64),
-            min(MAX_DRAWN_COUNT, self.counts.max(initial=0)) + 1,
-        )
+        tests = np.empty(len(table), np.int64)
+        size = min(_MAX_DRAWN_COUNT, self.counts.max(initial=0)) + 1
         tests[profiles], rates = np.arange(len(profiles)), np.zeros((len(tests), 2, size))
         _rate_attempts(tests, attempts, np.empty((4, size)), rates)
         return profiles, rates
@@ -79,15 +77,13 @@ class TiedSlotTable(KeptTable):
         all_keys, all_sums, indexes = [self.keys], [self.sums], self.outcome_indexes
         for entries, rows, units, sign in self.list_steps(request, changes):
             numbers = number_slots(entries, rows, units)
-            slots = np.zeros((numbers.slot_count, 8), np.int64)
+            slots = np.zeros((numbers.slot_count, _KEY + 1), np.int64)
             _sum_ties(entries.get_reader(), rows, numbers, slots)
             slots = slots[slots[:, 0] > 0]
-            outcomes, inverse = np.unique(slots[:, 4], return_inverse=True)
-            outcomes[:] = [
-                indexes.setdefault(outcome, len(indexes)) for outcome in outcomes.tolist()
-            ]
-            all_keys.append(slots[:, 7] << 32 | outcomes[inverse])
-            all_sums.append(sign * slots[:, :4])
+            outcomes, inverse = np.unique(slots[:, _OUTCOME], return_inverse=True)
+            outcomes[:] = [indexes.setdefault(x, len(indexes)) for x in outcomes.tolist()]
+            all_keys.append(slots[:, _KEY] << 32 | outcomes[inverse])
+            all_sums.append(sign * slots[:, :_OUTCOME])
         if len(keys := np.concatenate(all_keys)) > len(self.keys):
             order = np.argsort(keys)
             starts = np.flatnonzero(np.diff(keys[order], prepend=-1))
@@ -104,10 +100,8 @@ def get_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> Att
 
 def _count_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> Attempts:
     selection, table = grouping.limited_selection, get_table(scores, metric, grouping)
-    codes, units = (
-        table.entries.state.codes,
-        scores.get_executions(selection.executions).trial_units,
-    )
+    codes = table.entries.state.codes
+    units = scores.get_executions(selection.executions).trial_units
     has_ties = (codes >= 2 * NO_TIES) | (codes & access.HAS_TIE_LIST > 0)
     labels = np.where(has_ties & (table.groups.groups >= 0), units, np.int32(-1))
     name = table.groups.worker_digest, identify_entries(selection)
@@ -124,30 +118,26 @@ def _count_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> 
 
 @compile_kernel
 def _sum_ties(reader: Any, rows: Any, numbers: Any, slots: Any) -> None:
-    """Give each tied slot a row of `TiedSlotTable.sums`, its outcome, two zeros and its key."""
+    """Fill the row of each tied slot."""
     for index, row in enumerate(rows):
         attempt = 0
         for i in range(access.load_keys(reader, row, 0)):
             for repeat in range(access.get_repeat_count(reader, row, i)):
                 weight = access.get_attempt_weight(reader, row, attempt)
                 if 0 < weight < 1 and repeat < reader.rule.repeat_limit:
-                    score, slot = (
-                        access.get_score(reader, row, attempt),
-                        slots[numbers.slots[numbers.starts[index] + attempt]],
-                    )
-                    column, slot[0], slot[7] = (
-                        2 if np.isnan(score) else int(score > 0),
-                        1,
-                        reader.keys[i],
-                    )
+                    score = access.get_score(reader, row, attempt)
+                    slot = slots[numbers.slots[numbers.starts[index] + attempt]]
+                    column = 2 if np.isnan(score) else int(score > 0)
+                    slot[0] = 1
+                    slot[_KEY] = reader.keys[i]
                     slot[1 + column] += int(weight * _ONE)
-                    slot[4 + column] += 1
+                    slot[_OUTCOME + column] += 1
                 attempt += 1
     for slot in slots:
-        divisor = 1 + (max(slot[4], slot[5], slot[6]) >> _COUNT_BITS)  # Only the ratios matter.
+        divisor = 1 + (slot[_OUTCOME:_KEY].sum() >> _COUNT_BITS)  # Only the ratios matter.
         for column in range(3):
-            count, slot[4 + column] = slot[4 + column] // divisor, 0
-            slot[4] |= count << column * _COUNT_BITS
+            count, slot[_OUTCOME + column] = slot[_OUTCOME + column] // divisor, 0
+            slot[_OUTCOME] |= count << column * _COUNT_BITS
 
 
 @compile_kernel
@@ -158,11 +148,9 @@ def _merge_attempts(key_sums: Any, ties: Any, null_scores: Any, counts: Any, mix
     null_factor, null_score = (0.0, 0.0) if np.isnan(null_score) else (1.0, null_score)
     counts[2, 0], mask = 0, 2**_COUNT_BITS - 1
     for key in range(key_sums.shape[1]):
-        passes, count, mixed_count = (
-            key_sums[access.TOTAL, key],
-            key_sums[access.SCORE_WEIGHT, key],
-            0,
-        )
+        passes = key_sums[access.TOTAL, key]
+        count = key_sums[access.SCORE_WEIGHT, key]
+        mixed_count = 0
         if not np.isnan(imputed_score):
             passes += imputed_score * key_sums[access.NULL_WEIGHT, key]
             count += key_sums[access.NULL_WEIGHT, key]
@@ -182,15 +170,13 @@ def _merge_attempts(key_sums: Any, ties: Any, null_scores: Any, counts: Any, mix
         # `_sum_ties` ignores that omitted repeats may displace a tied slot from the repeat limit.
         counts[0, key] = max(mixed_count, int(np.rint(count + added_count / _ONE)))
         pass_count = int(np.rint(passes + added_passes / _ONE))
-        counts[1, key], counts[2, key + 1] = (
-            min(max(0, pass_count), counts[0, key] - mixed_count),
-            end,
-        )
+        counts[1, key] = min(max(0, pass_count), counts[0, key] - mixed_count)
+        counts[2, key + 1] = end
 
 
 @compile_inline_helper
 def _insert_rate(mixed: Any, start: Any, end: Any, rate: float, slot_count: Any) -> Any:
-    """Add to the rows from `start` to `end`, whose rates ascend, and return the new rows."""
+    """Add to the rows from `start` to `end`, whose rates ascend, and count the new rows."""
     while start < end and mixed[start, 0] < rate:
         start += 1
     if start < end and mixed[start, 0] == rate:
@@ -232,10 +218,8 @@ def _rate_attempts(tests: Any, attempts: Any, scratch: Any, rates: Any) -> None:
     in the product of (1 + chance of a hit * x), over the same with certain hits. To keep both
     finite, x is divided by the number of attempts.
     """
-    (counts, pass_counts, bounds, mixed), (chances, factors, divisors, previous) = (
-        attempts,
-        (scratch[0], scratch[1], scratch[2], scratch[3]),
-    )
+    counts, pass_counts, bounds, mixed = attempts
+    chances, factors, divisors, previous = scratch[0], scratch[1], scratch[2], scratch[3]
     for profile, test in enumerate(tests):
         rows, size = mixed[bounds[test] : bounds[test + 1]], min(len(chances), counts[test] + 1)
         unit, fail_count = 1 / max(1, counts[test]), counts[test] - pass_counts[test]

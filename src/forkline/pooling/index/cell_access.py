@@ -305,12 +305,10 @@ def _sum_lists(reader: Any, row: Any, first: Any, key_count: Any) -> None:
     list without a score is null in each of them. If missing scores are left out, they do not count
     toward the repeat limit.
     """
-    rule, code, columns, factors = (
-        reader.rule,
-        reader.codes[row],
-        reader.columns,
-        reader.key_factors,
-    )
+    rule = reader.rule
+    code = reader.codes[row]
+    columns = reader.columns
+    factors = reader.key_factors
     (min_length, max_length), start = get_list_lengths(reader, row), 0
     for i in range(first):
         start += get_repeat_count(reader, row, i)
@@ -322,10 +320,8 @@ def _sum_lists(reader: Any, row: Any, first: Any, key_count: Any) -> None:
         omitted_count *= rule.imputes_repeats or not has_score
         omitted_weight = omitted_count * get_attempt_weight(reader, row, start)
         total, score_weight, null_weight = 0.0, 0.0, omitted_weight * (not has_score)
-        attempt_count, remaining = (
-            omitted_count * (null_weight > 0),
-            rule.repeat_limit - omitted_count,
-        )
+        attempt_count = omitted_count * (null_weight > 0)
+        remaining = rule.repeat_limit - omitted_count
         for attempt in range(start, start + count):
             if remaining <= 0:
                 break
@@ -456,11 +452,9 @@ def load_group(cells: Any, group: Any) -> Any:
             prefetch(cells.keys, offset)
             prefetch(cells.terms, TOTAL * len(cells.keys) + offset)
             prefetch(cells.terms, SCORE_WEIGHT * len(cells.keys) + offset)
-        scale, has_fractions, has_nulls = (
-            cells.scale,
-            cells.has_fractions,
-            imputation.null_factor > 0,
-        )
+        scale = cells.scale
+        has_fractions = cells.has_fractions
+        has_nulls = imputation.null_factor > 0
         for i in range(count):
             sums = convert_terms(cells.terms, np.uint64(start + i), scale, has_fractions, has_nulls)
             columns[VALUE, i], columns[WEIGHT, i] = _impute_scores(imputation, sums)

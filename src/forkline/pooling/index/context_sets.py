@@ -38,10 +38,8 @@ def rank_context(scores: SelectedScores, query: ContextQuery) -> Array:
     keys = np.flatnonzero(labels > 0)
     labels[keys] *= np.isin(labels[keys], query.labels)
     answer = np.zeros((scores.record_count, 2 * query.set_count), np.int64)
-    test_counts, arrays = (
-        np.array(query.test_counts, np.int64),
-        (log.segments, log.keys, log.subjects),
-    )
+    test_counts = np.array(query.test_counts, np.int64)
+    arrays = log.segments, log.keys, log.subjects
     _rank_labels(arrays, segments, positions, labels, test_counts, answer)
     return answer
 

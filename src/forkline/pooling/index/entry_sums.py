@@ -218,10 +218,8 @@ def _sum_by_key(reader: Any, order: Any, scale: Any, sign: int, output: Any) -> 
 def _convert_key_sums(reader: Any, rows: Any, output: Any) -> None:
     (sums, worker_counts, scale), terms, ratios = output, rows.T, reader.imputation.unplaced_ratios
     for key in range(sums.shape[1]):
-        totals, attempt_count = (
-            access.convert_terms(terms, key, scale, True, True),
-            rows[key, _ATTEMPT_COUNT] / scale.one,
-        )
+        totals = access.convert_terms(terms, key, scale, True, True)
+        attempt_count = rows[key, _ATTEMPT_COUNT] / scale.one
         for side, sign in enumerate((1, -1)):
             score = sign * access.restore_float(rows[key, _LOWEST + 2 * side])
             if len(ratios):
@@ -243,10 +241,8 @@ def _count_repeats(reader: Any, rows: Any, one: float, sign: int, sums: Any) -> 
         for i in range(access.load_keys(reader, row, 0)):
             count, counts = access.get_repeat_count(reader, row, i), sums[reader.keys[i]]
             weight, length = access.get_attempt_weight(reader, row, start), max(count, min_length)
-            slot_count, omitted = (
-                weight * (length - count),
-                int(sign * one * weight * (max_length - length)),
-            )
+            slot_count = weight * (length - count)
+            omitted = int(sign * one * weight * (max_length - length))
             for attempt in range(start, start + count):
                 slot_count += access.get_attempt_weight(reader, row, attempt)
             counts[SLOT_COUNT] += int(sign * one * slot_count)
@@ -274,9 +270,7 @@ def _sum_by_record(reader: Any, rows: Any, scaling: Any, sums: Any) -> None:
             scored_count += has_score
             total += int(np.rint(residual * scale))
             squares += int(np.rint(residual * residual * scale))
-        sums[row, 0], sums[row, 1], sums[row, 2], sums[row, 3] = (
-            test_count,
-            scored_count,
-            total,
-            squares,
-        )
+        sums[row, 0] = test_count
+        sums[row, 1] = scored_count
+        sums[row, 2] = total
+        sums[row, 3] = squares

@@ -35,10 +35,8 @@ class GroupedScores:
         selection, self._tables = grouping.limited_selection, scores.tables
         self.entries = entries = scores.get_entries(metric, selection)
         self.groups = groups = scores.get_row_groups(grouping)
-        self._positions, name = (
-            (scores.row_positions, scores.record_count),
-            identify_entries(selection),
-        )
+        self._positions = scores.row_positions, scores.record_count
+        name = identify_entries(selection)
         self.key_sums, self._worker_counts, scale = scores.cache.get_or_build(
             key := ("sums", metric, groups.worker_digest, name),
             lambda: scores.sum_by_key(metric, entries, groups.workers, key),

@@ -26,6 +26,7 @@ _MIN_TABLE_COUNT = 6  # what one metric's fit uses stays, whatever its size
 _MAX_IDLE_SNAPSHOT_COUNT = 64
 _TABLE_OVERHEAD_BYTES = 2**11
 _LOCK_COUNT = 8
+_DAMAGED = object()  # the request of a table whose update has not finished
 _NO_ROWS = np.empty(0, np.int64)
 
 
@@ -218,9 +219,6 @@ class SnapshotTables:
                     return table, changes
         table = request.create_table()
         return table, table.find_changes(request)
-
-
-_DAMAGED = object()
 
 
 def _invalidate_codes(old: EntryState, entries: Entries, is_selected: Array) -> Array:

@@ -38,9 +38,7 @@ def answer_sample_query(subset: SampleCells, query: queries.SampleQuery) -> Any:
             return _sum_joint_weights(subset, query)
         case queries.RecordSharesQuery():
             shares, keys = np.zeros(subset.scores.key_count, np.int64), subset.list_keys()
-            shares[keys] = queries.TEST_SHARE_SCALE // subset.table.worker_counts[keys].astype(
-                np.int64
-            )
+            shares[keys] = np.int64(queries.TEST_SHARE_SCALE) // subset.table.worker_counts[keys]
             return subset.table.sum_by_record(shares)
         case queries.BranchPairsQuery():
             return _count_branch_pairs(subset)

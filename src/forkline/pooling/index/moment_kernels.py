@@ -128,10 +128,8 @@ def sum_residuals(is_selected: Any, columns: Any, centering: Any, sums: Any) -> 
         weighted_total += fixed_residual * worker_count
         shared_total += fixed_residual if worker_count > 1 else 0
         shared_squares += fixed_square if worker_count > 1 else 0
-    sums[queries.WEIGHT_SQUARES], sums[queries.WEIGHT_FOURTH_POWERS] = (
-        weight_squares,
-        weight_fourths,
-    )
+    sums[queries.WEIGHT_SQUARES] = weight_squares
+    sums[queries.WEIGHT_FOURTH_POWERS] = weight_fourths
     sums[queries.TEST_WEIGHT], sums[queries.FOURTH_POWERS] = weight_sum, fourths
     sums[queries.SQUARES], sums[queries.CUBES] = squares, cubes
     sums[queries.WORKER_WEIGHTED_SUM] = weighted_total
@@ -207,10 +205,8 @@ def sum_branches(
             key, value = keys[i], loaded[VALUE, i]
             weight, test_mean, count = weights[key], means[key], np.float64(group_counts[key])
             is_cell = (weight > 0) & (loaded[WEIGHT, i] > 0)
-            weight, residual = (
-                _mask(weight, is_cell),
-                _mask(values[key] - mean, is_cell) * inverse_unit,
-            )
+            weight = _mask(weight, is_cell)
+            residual = _mask(values[key] - mean, is_cell) * inverse_unit
             distance = _mask(value - test_mean, is_cell) * inverse_unit
             is_private = (count <= 1) | (count <= max_copy_count) & is_at_mean(value, test_mean)
             ratio = weight / (count * (count - 1))
@@ -257,10 +253,8 @@ def sum_parts(
         for i in range(count):
             weight, value = factors[keys[i]] * loaded[WEIGHT, i] * scale, loaded[VALUE, i]
             residual = _mask(value - offsets[keys[i]], weight > 0) * inverse_unit
-            weight_sum, residual_sum = (
-                weight_sum + int(weight),
-                residual_sum + int(weight * residual),
-            )
+            weight_sum = weight_sum + int(weight)
+            residual_sum = residual_sum + int(weight * residual)
             own_sum += int(weight * (_mask(value - own_mean, weight > 0) * inverse_unit))
         sums[0, part], sums[1, part], sums[2, part] = weight_sum, residual_sum, own_sum
         for i in range(count if len(cell_keys) else 0):

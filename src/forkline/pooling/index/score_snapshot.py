@@ -116,7 +116,7 @@ class ScoreSnapshot:
 
     def _select_tests(self, sample: Sample) -> SampleCells:
         scores, tables, masks = self.selection, self._get_tables(sample), self._get_masks(sample)
-        if len(scores.log.passes) + len(scores.log.values) < MIN_SLICED_SCORE_COUNT:
+        if scores.score_count < MIN_SLICED_SCORE_COUNT:
             return SampleCells(scores, tables, None, masks[1] & self._match_tags(sample))
         max_cell_count = scores.sample_cache.max_bytes // SLICED_CELL_BYTES
         if len(sample.slice_tags) == 1:  # The other slices of the tag will follow.

@@ -10,7 +10,7 @@ import numpy as np
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index import entry_sums
 from forkline.pooling.index.arrays import Array, GrowingArray, hash_array
-from forkline.pooling.index.cell_access import Imputation, Rule
+from forkline.pooling.index.cell_access import UNPLACED_PLACEHOLDER, Imputation, Rule
 from forkline.pooling.index.entries import NO_KEY_FACTORS, Entries, EntryState, MetricRows
 from forkline.pooling.index.entry_sums import OMITTED_COUNT, SLOT_COUNT, KeySums
 from forkline.pooling.index.kept_tables import (
@@ -35,7 +35,7 @@ from forkline.pooling.scores.score_queries import Executions, Grouping, ScoreSel
 # Below this, building a table takes about as long as finding its changes.
 MIN_KEPT_SCORE_COUNT = 2**14
 _MIN_CACHE_BYTES = 2**22
-_CACHE_BYTES_PER_LOG_BYTE, _KEPT_BYTES_PER_CACHE_BYTE = 2, 2
+_CACHE_BYTES_PER_LOG_BYTE, _KEPT_BYTES_PER_SCORE = 2, 32
 # The segments of about 8 metrics. Those of more can exceed memory, and do not enlarge the cache.
 _MAX_SEGMENT_BYTES_PER_RECORD = 2**11
 _COUNT_DECIMALS = 6  # sums of the weights of tied attempts are whole numbers up to rounding
@@ -74,9 +74,11 @@ class SelectedScores:
         max_bytes = max(_MIN_CACHE_BYTES, _CACHE_BYTES_PER_LOG_BYTE * log_bytes)
         # The many arrays of slices are used briefly, and must not evict the tables that they need.
         self.cache, self.sample_cache = TableCache(max_bytes), TableCache(max_bytes // 2)
-        if len(log.passes) + len(log.values) < MIN_KEPT_SCORE_COUNT:
+        self.score_count = len(log.passes) + len(log.values)  # in the whole index
+        if self.score_count < MIN_KEPT_SCORE_COUNT:
             kept = KeptTables()
-        self.tables = SnapshotTables(kept, _KEPT_BYTES_PER_CACHE_BYTE * max_bytes)
+        score_bytes = _KEPT_BYTES_PER_SCORE * self.score_count
+        self.tables = SnapshotTables(kept, max(2 * max_bytes, score_bytes))
         self._latest_log = kept.share_log(log)
 
     def pair_with(self, other: "SelectedScores") -> "SelectedScores":
@@ -90,10 +92,8 @@ class SelectedScores:
         """By row: a segment that lists the record's tests."""
 
         def find_segments() -> Array:
-            selected, segments = (
-                np.flatnonzero(self.log.subjects >= 0),
-                np.full(len(self.row_positions), -1),
-            )
+            selected = np.flatnonzero(self.log.subjects >= 0)
+            segments = np.full(len(self.row_positions), -1)
             segments[self.log.rows.take(selected)] = selected
             return segments
 
@@ -135,19 +135,16 @@ class SelectedScores:
 
     def get_row_groups(self, grouping: Grouping) -> RowGroups:
         """Return `grouping` by row."""
-        return self.cache.get_or_build(
-            ("groups", grouping.digest), lambda: self._group_rows(grouping)
-        )
+        key = "groups", grouping.digest, grouping.selection.executions.digest
+        return self.cache.get_or_build(key, lambda: self._group_rows(grouping))
 
     def get_slots(self, metric: str, selection: ScoreSelection) -> Slots:
         """Return the attempts that count in each slot."""
         key, name = ("slots", selection.replaces_nulls), selection.executions.digest
 
         def select_slots() -> Slots:
-            executions, create = (
-                self.get_executions(selection.executions),
-                partial(SlotTable, key[1]),
-            )
+            executions = self.get_executions(selection.executions)
+            create = partial(SlotTable, key[1])
             entries = self._get_unselected_entries(metric, selection.executions)
             request = TableRequest(
                 metric, key, create, entries, executions.units, 0, name, executions
@@ -176,12 +173,10 @@ class SelectedScores:
 
     def sum_by_record(self, query: queries.RecordSumsQuery) -> Array:
         """Return this partition's answer to `query`."""
-        entries, name = (
-            self.get_entries(query.metric, query.selection),
-            identify_entries(query.selection),
-        )
+        entries = self.get_entries(query.metric, query.selection)
+        name = identify_entries(query.selection)
         scaling = float(query.lowest), float(query.unit), float(queries.RECORD_SUM_SCALE)
-        labels = self.row_positions >> 31
+        labels = np.minimum(self.row_positions, 0)
         request = build_request(
             entry_sums.RecordSumTable, scaling, query.metric, entries, labels, name
         )
@@ -195,7 +190,7 @@ class SelectedScores:
         def count_repeats() -> Array:
             entries = self._select_attempts(metric, selection)
             is_placeholder = entries.state.codes & access.KIND_MASK >= access.PLACEHOLDER
-            labels, scale = self.row_positions >> 31, entries.choose_scale(self.rows)
+            labels, scale = np.minimum(self.row_positions, 0), entries.choose_scale(self.rows)
             labels[is_placeholder] = -1
             request = build_request(
                 entry_sums.RepeatTable, scale._replace(magnitude=1.0), metric, entries, labels, name
@@ -206,22 +201,21 @@ class SelectedScores:
         return self.cache.get_or_build(name, count_repeats)
 
     def _group_rows(self, grouping: Grouping) -> RowGroups:
-        groups, rows = (
-            np.full(len(self.row_positions), -1, np.int32),
-            self.rows.take(grouping.positions),
-        )
+        groups = np.full(len(self.row_positions), -1, np.int32)
+        rows = self.rows.take(grouping.positions)
         groups[rows], sole_rows = grouping.groups, np.full(grouping.group_count, -1)
-        is_alone, summed_groups = (
-            (np.bincount(grouping.groups) == 1).take(grouping.groups),
-            groups.copy(),
-        )
+        is_alone = (np.bincount(grouping.groups) == 1).take(grouping.groups)
+        summed_groups = groups.copy()
         sole_rows[grouping.groups[is_alone]], summed_groups[rows[is_alone]] = rows[is_alone], -1
-        workers = np.arange(len(groups), dtype=np.int32) | groups >> 31
+        workers = np.arange(len(groups), dtype=np.int32)
+        workers[groups < 0] = -1
         units = self.get_executions(grouping.selection.executions).trial_units
-        if len(rows := np.flatnonzero(groups | units >= 0)):
+        if len(rows := np.flatnonzero((groups >= 0) & (units >= 0))):
             rows = rows[(np.bincount(units[rows]) > 1).take(units[rows])]
             _, firsts, pairs = np.unique(
-                units[rows].astype(np.int64) << 32 | groups[rows], True, True
+                units[rows].astype(np.int64) << 32 | groups[rows],
+                return_index=True,
+                return_inverse=True,
             )
             workers[rows] = rows[firsts[pairs]]
         rows = np.flatnonzero(groups >= 0)
@@ -234,30 +228,20 @@ class SelectedScores:
             rows = MetricRows.from_log(self.log, metric, self.test_segments)
             codes, is_selected = self.get_executions(executions).codes, self.row_positions >= 0
             kinds, is_scored = codes.astype(np.uint8) & access.KIND_MASK, rows.ranges[0] < np.inf
-            if len(self.log.repeats):  # A placeholder has its lists in every metric.
-                segments = rows.segments[kinds > 0]
-                rows.list_lengths[kinds > 0] = self.log.summaries[segments, MAX_REPEAT_COUNT]
+            if len(placeholders := np.flatnonzero(is_selected & (kinds > 0))):
+                segments = rows.segments[placeholders]  # They have their lists in every metric.
+                rows.list_lengths[placeholders] = self.cache.get_or_build(
+                    "planned lengths", lambda: self.log.summaries[segments, MAX_REPEAT_COUNT]
+                )
             # Unless a roster says how many, a record without a score has as many repeats as others.
             lengths = rows.list_lengths[is_scored & is_selected]
-            min_length = (
-                int(lengths.min()) if len(lengths) and not (kinds * is_selected).any() else 1
-            )
-            is_padded = ~is_scored & (min_length > 1)
-            is_complex = (
-                is_padded | (rows.list_lengths > 1) | (kinds == access.UNPLACED_PLACEHOLDER)
-            )
-            flags = is_padded * np.uint8(access.IS_PADDED) | is_complex * np.uint8(
-                access.IS_COMPLEX
-            )
-            flags |= (~rows.has_metric & (kinds == 0)) * np.uint8(access.LACKS_METRIC)
+            min_length = int(lengths.min()) if len(lengths) and not len(placeholders) else 1
+            flags = (~rows.has_metric & (kinds == 0)) * np.uint8(access.LACKS_METRIC)
+            flags[~is_scored & (min_length > 1)] |= access.IS_PADDED | access.IS_COMPLEX
+            flags[(rows.list_lengths > 1) | (kinds == UNPLACED_PLACEHOLDER)] |= access.IS_COMPLEX
             state = EntryState(rows.segments, codes | flags, NO_KEY_FACTORS)
-            return Entries(
-                self._latest_log,
-                rows,
-                state,
-                _NO_TIE_COUNTS,
-                Rule(0, min_length, False, 0.0, False),
-            )
+            rule = Rule(0, min_length, False, 0.0, False)
+            return Entries(self._latest_log, rows, state, _NO_TIE_COUNTS, rule)
 
         return self.cache.get_or_build(("records", metric, executions.digest), build_entries)
 
@@ -292,10 +276,10 @@ class SelectedScores:
         entries = entries._replace(state=entries.state._replace(key_factors=factors))
         if not has_unplaced:
             return entries
-        is_unplaced, weights = codes & access.KIND_MASK == access.UNPLACED_PLACEHOLDER, []
+        is_unplaced, weights = codes & access.KIND_MASK == UNPLACED_PLACEHOLDER, []
         for side in True, False:
-            workers = np.arange(len(codes), dtype=np.int32) | self.row_positions >> 31
-            workers[is_unplaced != side] = -1
+            workers = np.arange(len(codes), dtype=np.int32)
+            workers[(is_unplaced != side) | (self.row_positions < 0)] = -1
             name = side, identify_entries(selection)
             sums = self.sum_by_key(metric, entries, workers, name).sums
             weights.append(sums[access.SCORE_WEIGHT] + sums[access.NULL_WEIGHT])

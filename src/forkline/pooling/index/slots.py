@@ -89,10 +89,8 @@ def number_slots(entries: Entries, rows: Array, trials: Array) -> SlotNumbers:
     """Number the slots of `rows`, which are sorted by their `trials`."""
     reader, starts = entries.get_reader(), np.zeros(len(rows) + 1, np.int64)
     _count_attempts(reader, rows, starts)
-    slots, states = (
-        np.empty(starts[-1], np.int32),
-        allocate_zeros((entries.log.key_count, 3), np.int64),
-    )
+    slots = np.empty(starts[-1], np.int32)
+    states = allocate_zeros((entries.log.key_count, 3), np.int64)
     return SlotNumbers(starts, slots, *_number_slots(reader, rows, trials, states, slots))
 
 
@@ -123,11 +121,7 @@ class SlotTable(KeptTable):
         return self.slots.nbytes + self.slots.tie_counts.size_bytes + self._row_counts.size_bytes
 
     def apply_changes(self, request: TableRequest[Any], changes: Changes) -> None:
-        entries, executions, (old_ties, tie_counts, totals) = (
-            request.entries,
-            request.argument,
-            self.slots,
-        )
+        entries, (old_ties, tie_counts, totals) = request.entries, self.slots
         added, reader = changes.added, entries.get_reader()
         counts = self._row_counts.pad_to(max(len(old_ties), len(request.labels)))
         totals, codes = totals - counts[changes.removed].sum(axis=0), entries.state.codes[added]
@@ -137,28 +131,36 @@ class SlotTable(KeptTable):
         _count_attempts(reader, added, starts)
         counts[added, 0] = np.diff(starts) * (codes & (_HAS_UNIT | _IS_PLANNED) == 0)
         if len(rows := added[codes & _HAS_UNIT > 0]):
-            rows, trials = sort_rows(rows, executions.trials[rows])
-            numbers = number_slots(entries, rows, trials)
-            new_ties = allocate_zeros(numbers.slots.shape, np.int32)
-            states = np.empty((numbers.max_trial_slot_count, 4))
-            _count_ties(
-                reader, (rows, trials), numbers, self._replaces_nulls, states, (new_ties, counts)
-            )
-            workers = executions.workers[rows]
-            if len(indexes := np.flatnonzero(workers >= 0)):
-                kinds = entries.state.codes[rows[indexes]] & KIND_MASK
-                order = rows, workers, indexes[np.lexsort((kinds, workers[indexes]))]
-                marks = (
-                    np.full(numbers.slot_count, -1, np.int32),
-                    allocate_zeros((entries.log.key_count, 2), np.int32),
-                )
-                _meet_worker_plans(reader, order, numbers, marks, (new_ties, counts))
-            _encode_ties(rows, numbers.starts, new_ties, tie_counts.storage, ties)
-            is_listed, sizes = ties[rows] < 0, np.diff(numbers.starts)
-            starts = tie_counts.length + np.cumsum(sizes[is_listed]) - sizes[is_listed]
-            ties[rows[is_listed]] = starts << TIES_SHIFT | access.HAS_TIE_LIST
-            tie_counts.extend(new_ties[np.repeat(is_listed, sizes)])
+            self._select_attempts(request, rows, ties, counts)
         self.slots = Slots(ties, tie_counts, totals + counts[added].sum(axis=0))
+
+    def _select_attempts(
+        self, request: TableRequest[Any], rows: Array, ties: Array, counts: Array
+    ) -> None:
+        """Write the tie fields and the slot counts of `rows`, which are whole units."""
+        entries, executions = request.entries, request.argument
+        reader, tie_counts = entries.get_reader(), self.slots.tie_counts
+        rows, trials = sort_rows(rows, executions.trials[rows])
+        numbers = number_slots(entries, rows, trials)
+        new_ties = allocate_zeros(numbers.slots.shape, np.int32)
+        states = np.empty((numbers.max_trial_slot_count, 4))
+        _count_ties(
+            reader, (rows, trials), numbers, self._replaces_nulls, states, (new_ties, counts)
+        )
+        workers = executions.workers[rows]
+        if len(indexes := np.flatnonzero(workers >= 0)):
+            kinds = entries.state.codes[rows[indexes]] & KIND_MASK
+            order = rows, workers, indexes[np.lexsort((kinds, workers[indexes]))]
+            marks = (
+                np.full(numbers.slot_count, -1, np.int32),
+                allocate_zeros((entries.log.key_count, 2), np.int32),
+            )
+            _meet_worker_plans(reader, order, numbers, marks, (new_ties, counts))
+        _encode_ties(rows, numbers.starts, new_ties, tie_counts.storage, ties)
+        is_listed, sizes = ties[rows] < 0, np.diff(numbers.starts)
+        starts = tie_counts.length + np.cumsum(sizes[is_listed]) - sizes[is_listed]
+        ties[rows[is_listed]] = starts << TIES_SHIFT | access.HAS_TIE_LIST
+        tie_counts.extend(new_ties[np.repeat(is_listed, sizes)])
 
 
 @compile_inline_helper

@@ -25,20 +25,16 @@ def count_min_holders(scores: SelectedScores, query: MinHoldersQuery) -> Array:
     """Return this partition's answer to `query`."""
     table = get_table(scores, query.sample.metric, query.sample.grouping)
     counts = np.full((2, scores.record_count), NO_HOLDER_COUNT, np.int32)
-    columns, order = (
-        (table.averages.means, table.worker_counts),
-        (table.groups.rows, scores.row_positions),
-    )
+    columns = table.averages.means, table.worker_counts
+    order = table.groups.rows, scores.row_positions
     _count_min_holders(table.entries.get_reader(), order, columns, counts)
     return counts
 
 
 def count_new_scores(scores: SelectedScores, query: NewScoresQuery) -> Array:
     """Return this partition's answer to `query`."""
-    entries, positions = (
-        scores.get_entries(query.metric, query.order.selection),
-        query.order.positions,
-    )
+    entries = scores.get_entries(query.metric, query.order.selection)
+    positions = query.order.positions
     order = scores.rows[positions], np.array(positions), np.array(query.order.groups)
     filters = allocate_zeros((scores.key_count, 3), np.int64)
     counts = np.zeros(scores.record_count, np.int64)
