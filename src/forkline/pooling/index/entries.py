@@ -19,8 +19,10 @@ from forkline.pooling.index.score_index import COMMON_COUNT, COMMON_START, KEY_C
 NO_KEY_FACTORS = np.empty((0, 2))
 NO_IMPUTATION = Imputation(1.0, 0.0, 0.0, np.empty(0))
 _MIN_MAGNITUDE = 2.0**-960  # the unit of its fixed point must be a normal float
-# The bits of a sum that are reserved for its number of slots. They grow in steps, because a table
-# is rebuilt if they change. With 20, a score is exact unless it is below 2**-31 of the largest.
+# The bits of a sum that are reserved for its number of slots, and the exponent of its magnitude,
+# grow in steps, because a table is rebuilt if either changes. With 20 bits, a score is exact unless
+# it is below 2**-24 of the largest.
+_EXPONENT_STEP = 8
 _COUNT_BITS = 12, *range(20, 60, 4)
 
 
@@ -100,7 +102,7 @@ class Entries(NamedTuple):
         magnitude = max(_MIN_MAGNITUDE, max(magnitude, abs(self.rule.null_score)) or 1.0)
         count_bits = next(bits for bits in _COUNT_BITS if slot_count < 2**bits)
         exponent = math.frexp(math.nextafter(magnitude, 0))[1]
-        return FixedPoint(2.0 ** (62 - count_bits), 2.0**exponent)
+        return FixedPoint(2.0 ** (62 - count_bits), 2.0 ** (exponent + -exponent % _EXPONENT_STEP))
 
     def sum_key_values(self, rows: Array, values: Array, needs_value: bool = True) -> Array:
         """Return, for each of `rows`, the sum of the non-negative integer `values` of its keys.

@@ -23,7 +23,7 @@ from forkline.pooling.index.entries import NO_KEY_FACTORS, Entries, EntryState, 
 from forkline.pooling.index.score_index import ScoreLog
 
 _MIN_TABLE_COUNT = 6  # what one metric's fit uses stays, whatever its size
-_MAX_IDLE_SNAPSHOT_COUNT = 64
+_MAX_IDLE_SNAPSHOT_COUNT = 16
 _TABLE_OVERHEAD_BYTES = 2**11
 _LOCK_COUNT = 8
 _DAMAGED = object()  # the request of a table whose update has not finished

@@ -80,7 +80,9 @@ def build_sums_query(
     limits = [] if selection.null_score is None else [selection.null_score]
     limits += column.traits.observed_range if column else ()
     lowest, highest = min(limits, default=0.0), max(limits, default=0.0)
-    return RecordSumsQuery(metric, selection, lowest, compute_unit(lowest, highest))
+    unit = compute_unit(lowest, highest)
+    # The partitions keep these sums only while the origin stays, so it is a multiple of the unit.
+    return RecordSumsQuery(metric, selection, lowest // unit * unit, unit)
 
 
 def describe_scores(
