@@ -25,6 +25,8 @@ def create_private_network() -> Network:
     if not os.environ.get("BENCHMARK_HAS_NAMESPACE"):
         environment = os.environ | {"BENCHMARK_HAS_NAMESPACE": "1"}
         command = [*UNSHARE_COMMAND, sys.executable, *sys.orig_argv[1:]]
+        if os.geteuid() == 0:  # In a user namespace, the nodes could not throttle their reducers.
+            command.remove("--map-root-user")
         os.execvpe(command[0], command, environment)
     network = Network()
     # The local cluster's metadata store listens only on the router's loopback address.

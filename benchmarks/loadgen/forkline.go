@@ -134,7 +134,7 @@ func checkStatus(status int, body []byte) error {
 	switch status {
 	case http.StatusOK, http.StatusCreated:
 		return nil
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	case http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		return refusal("HTTP " + strconv.Itoa(status))
 	}
 	log.Fatalf("unexpected HTTP status %d: %s", status, body)

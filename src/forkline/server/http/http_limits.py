@@ -41,8 +41,8 @@ class ConnectionLimits:
     # Once the queueing delay has exceeded its target for `burst_seconds`, a request gets 429 after
     # the maximum delay, or after twice the target if its run is over its share. A shorter wait
     # costs its client less than `Retry-After` does: journal/failure-at-peak.md.
-    target_queue_delay_seconds: float = 0.2
-    max_queue_delay_seconds: float = 0.5
+    target_queue_delay_seconds: float = 0.4
+    max_queue_delay_seconds: float = 1.0
     burst_seconds: float = 0.5
     max_refusal_ratio: float = math.inf  # see `NodeSettings`
 
