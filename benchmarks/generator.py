@@ -78,7 +78,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     run_prefix: str
     seed: int
     duration_seconds: float
-    connection_count: int  # for each URL
+    connection_count: int  # for each URL; with the client "python", the calls in flight
     keep_alive: bool
     streams: list[Stream]
     submit_tokens: str = "none"  # or a token for each "run" or "worker", signed with `secret`

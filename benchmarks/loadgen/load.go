@@ -103,7 +103,7 @@ func newLoad(plan *Plan) *load {
 	for range 1 + plan.ConnectionCount/callsPerClient {
 		l.clients = append(l.clients, newClient(l.network, l.recorder))
 	}
-	l.callSlots = make(chan struct{}, max(plan.ConnectionCount-1, 1)) // A probe needs a connection too.
+	l.callSlots = make(chan struct{}, plan.ConnectionCount)
 	return l
 }
 
@@ -124,7 +124,7 @@ func (l *load) execute() {
 	}
 	creations.Wait()
 	// A node closes a new connection that sends nothing, so none is opened before a wait for StartAt.
-	if l.plan.KeepAlive && l.plan.StartAt == 0 && !l.plan.ConnectsOnDemand {
+	if l.plan.KeepAlive && l.plan.StartAt == 0 && !l.plan.ConnectsOnDemand && l.plan.Client != "python" {
 		l.network.openConnections()
 	}
 	emitEvent("connected", map[string]any{})

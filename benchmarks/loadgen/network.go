@@ -24,6 +24,7 @@ const (
 	probeInterval       = time.Second
 	dialConcurrency     = 16              // for each endpoint, before the load
 	connectTimeout      = 5 * time.Second // of the Python client, without the TLS handshake
+	maxIdleTime         = time.Minute     // likewise
 	ipBindAddressNoPort = 24              // <linux/in.h>
 )
 
@@ -51,6 +52,7 @@ type connection struct {
 	net.Conn
 	reader     *bufio.Reader
 	resetCount int64 // of its endpoint when it connected
+	idleSince  time.Time
 }
 
 // endpoint is one node. After a connection failure it gets one request every probeInterval.
@@ -60,6 +62,8 @@ type endpoint struct {
 	unusedCount     atomic.Int64     // connections that ConnectsOnDemand has yet to add
 	nextProbe       atomic.Int64     // Unix nanoseconds; 0 while the node is healthy
 	resetCount      atomic.Int64     // connections that the node has ended; older idle ones are stale
+	mutex           sync.Mutex
+	idleStack       []*connection // replaces connections if Plan.Client is "python"
 	pinnedTLSConfig atomic.Pointer[tls.Config]
 }
 
@@ -146,6 +150,27 @@ func (e *endpoint) acquireConnection() *connection {
 		c.disconnect()
 	}
 	return c
+}
+
+// popIdleConnection returns the most recently used connection, or else a disconnected one.
+func (e *endpoint) popIdleConnection() *connection {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.idleStack) == 0 {
+		return &connection{reader: bufio.NewReader(nil)}
+	}
+	c := e.idleStack[len(e.idleStack)-1]
+	e.idleStack = e.idleStack[:len(e.idleStack)-1]
+	if c.resetCount != e.resetCount.Load() || time.Since(c.idleSince) > maxIdleTime {
+		c.disconnect()
+	}
+	return c
+}
+
+func (e *endpoint) pushIdleConnection(c *connection) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	c.idleSince, e.idleStack = time.Now(), append(e.idleStack, c)
 }
 
 func (c *connection) disconnect() {
@@ -310,8 +335,8 @@ func (n *network) exchange(e *endpoint, c *connection, r *run, workers []int, de
 
 // useConnection runs exchange on a connection to e. The end of ctx closes that connection.
 func (n *network) useConnection(ctx context.Context, e *endpoint, exchange func(*connection) error, setStage func(int32)) error {
-	c := e.acquireConnection()
-	defer func() { e.connections <- c }()
+	c := e.popIdleConnection()
+	defer e.pushIdleConnection(c)
 	if c.Conn == nil {
 		if err := n.connect(ctx, e, c, setStage); err != nil {
 			return err

@@ -48,8 +48,7 @@ def main() -> None:
         plan = replace(
             build_plan(options, system, 1),
             streams=[stream] * run_count,
-            connection_count=(stream.worker_count + 1) * run_count,
-            connects_on_demand=True,
+            connection_count=stream.worker_count * run_count,
             duplicate_fraction=0,
             duration_seconds=2 * options.seconds,  # Random arrivals can take a little longer.
             max_backlog_seconds=300,
