@@ -1,1 +1,58 @@
 # A failure at peak traffic
+
+## Problem
+
+With one of three nodes dead at 60% to 70% of the peak rate, acknowledgements took seconds, and still did half a minute after the node's return. The goals: a p99 of 250 ms during any
+fault and its catch-up at 60% of the peak; normal latency within 5 s of the return at 70%; and 90% of the peak served at three times the capacity.
+
+All figures are single trials on three nodes of two cores with pass/fail scores, on a virtual machine of 32 cores that ran other work. The speed of a core varied by a quarter
+within minutes, so only large differences count. The peak was 39,000 records a second at the start, and 41,000 to 43,000 at the end. The *eager* generator retries at once.
+The other follows the Python client's rules.
+
+**Roofline.** A record costs the ingress 62 to 75 us, each replica 11, the reducers 55 to 70 and the archiver 15. A node of two cores has one ingress process, which sets the peak. At 60% of it, the two
+remaining ones are at 90% of their capacity, and all processes together need about four cores: all that two nodes have. At 70% they are above their capacity. So acknowledgements stay fast only if reduces wait.
+
+## Causes
+
+The catch-up itself was a wrong guess. It adds 12% to 25% of a core at one source replica for 5 to 15 s, and is unchanged. It only started failures that then sustained themselves.
+
+| Observation | Cause | Change | Effect by itself |
+|---|---|---|---|
+| The returned node's ingress used no CPU time | The generator failed one probe a second on each of its 1,024 dead connections | It drops them together | The node gets its share. Every row below has this fix on both sides |
+| 912,000 refusals in 45 s | After 0.5 s of queueing, a wait of 0.1 s got 429. A refusal costs a fifth of a record, and its request returns | Refuse after 1 s (0.5 s in this trial), and at most one request in eleven | Eager, kill at 27,000/s: p99 from 2,975 to 1,026 ms in the fault, and from 4,298 to 255 ms after it |
+| Ingress and replica summed to one core, while the reducers had the other | Wakeups put both on the same core, because no core was idle | [Throttle](#cpu-priority) the reducers and the archiver | Eager, kill at 27,300/s: 136 ms in the fault and 205 ms after it. The reducers changed too, but not their CPU time |
+| Saturated by clients that hedge, the cluster served 32,600/s, with 73,000 hedges in 10 s. After one slow second with a node down, it stayed at 17,000/s | A busy node lost races and was avoided. That overloaded the next one, and hedged all requests in flight outside the budget | Choose the node with the fewest requests in flight. A lost race counts only if the node answered nothing meanwhile | 38,300/s and 3,800 hedges |
+| A rolling restart at 23,400/s had a p99 of 6 s with those clients, and 108 ms with eager ones | Clients avoided a node until it was ready, which is when the next one stops | `/readyz` says `is_catching_up`, and clients then return | 84 ms. The same trial shortened the throttle's pauses from 50 to 25 ms |
+| (From the code) a hedged request was parsed twice | A closed connection was dropped only in a standing queue | Drop it after a wait of 50 ms | Not isolated |
+| Opening descriptors stalled for 19 to 35 ms at 256, 512 and each further power of two | Linux waits for an RCU grace period when a threaded process doubles its descriptor table. A failover opens thousands of connections | Grow the table at the start | Not isolated |
+
+## CPU priority
+
+Two nodes, with each setting applied from outside for 12 to 16 s of one load. Ranges are over windows of 4 s.
+
+| Setting for reducers and archiver | p99 at 24,000/s, ms | Time that the ingress waits for a core | Verdict |
+|---|--:|--:|---|
+| Niceness 2 and 10, as before | 127-293 | 8-24% | |
+| Niceness 8 and 12 | 153-262 | 17-26% | No gain |
+| The same with `SCHED_BATCH` | 238-320 | 11-23% | No gain |
+| Niceness 19 | 101-147 | 7-15% | Any other busy process would stop the seals |
+| They and the replica confined to one core, and the ingress to the other | 71-82 | 0% | Needs no privilege. But it left a fifth of a core idle, and a larger node has no such split: its replica needs a core |
+| `SCHED_IDLE` | 54-70 | 2-3% | Chosen, but only while an ingress process starves |
+
+Also tried, at 26,000/s: pinning only the ingress and the replica (p99 of 0.9 to 2 s), or only the background processes (0.7 to 2.4 s), and suspending those for half of the time with `SIGSTOP`
+(`experiments/suspended_reducers.patch`, 3 s). The suspended reducers used as much CPU time as before, probably by running several threads at once when they resumed.
+
+A permanent `SCHED_IDLE` would stop seals beside any busy process of the same cgroup, and in a burst of TLS handshakes. So an ingress process that has had a backlog and under 90% of a core for 15 ms
+signals the supervisor, which sets that policy for 0.2 s and then lifts it for at least 25 ms. Lifting it needs `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20. A node that has neither never throttles.
+We ran it with the capability and with neither. The limit's effect is from the kernel's source.
+
+**Cost.** Reads and seals wait instead. With a node down at these rates, the slowest took 3 to 14 s, against 1.5 to 4 s before.
+
+## Overload
+
+[Prompt refusal](ingress-admission.md) of all excess cannot serve 90% of the peak. Leaving it unread is free, and runs still take turns, so requests now wait and the two modes of refusal are one.
+A client with a pool then queues its own calls. How soon latency recovers depends on that queue: it takes about the clients' timeout.
+
+## Results
+
+RESULTS

@@ -66,5 +66,26 @@ CPU time of one handshake in ms, with OpenSSL 3.0.19 configured to prefer P-384:
 | The client offers only X25519; only P-256 | 0.68; 0.71 | 0.28; 0.34 |
 | The node accepts only X25519; only P-256 | 1.69; 1.60 | 0.33; 0.37 |
 
-Python 3.11 can only restrict a context to one group. That refuses peers without it, and would turn off hybrid post-quantum groups, so the
-system's choice stays. Cheaper handshakes would also only have moved the collapse to a larger burst.
+100,000 sandboxes on the eight cores of two remaining nodes need 36 s for handshakes of 2.9 ms alone, and their timeout is 30 s.
+
+| Option | Outcome |
+|---|---|
+| Restrict the node or the client to X25519 | Python 3.11 takes only one group. That refuses peers without it, and turns off post-quantum groups |
+| Prefer X25519 in the node's list, through `ctypes` | Not built. OpenSSL 3.0 accepts any key share in its list |
+| Try the cheap context, and the system's if that fails | Not built. It also turns off post-quantum groups, and fails on a ClientHello in two segments |
+| Read the groups of the ClientHello, and choose a context | Chosen: `server/http/key_exchange.py`. It also serves curl and earlier clients |
+
+Side by side on a busier machine, a client that prefers P-384 cost the node 4.77 ms before and 0.69 ms now, and itself 5.67 and 2.94 ms. It pays one more round trip. A client that
+starts with X25519 costs the node 0.60 ms. A group that the system's configuration omits is never chosen.
+
+### 100,000 sandboxes
+
+`benchmarks.scenarios.tls_burst`: all arrive within 10 s, one of three nodes is killed after 2 s, and the generator follows the Python client's rules with X25519. The handshake is 53% of the ingress's
+time, so at 0.6 ms it bounds eight cores at 13,000 sandboxes a second. A whole sandbox costs 1.4 ms, which gives 5,700.
+
+| Nodes | Sandboxes | Failed | Slowest | Handshakes each | CPU time each |
+|---|--:|--:|--:|--:|--:|
+| Three of two cores | 50,000 | 0 | 9.2 s | 1.11 | 1.4 ms |
+| Three of four cores, while the host withheld 7 of the machine's 32 cores | 100,000 | 0 | 22.2 s | 1.16 | 1.8 ms |
+
+A `/readyz` on a new connection took up to 7 s meanwhile, and two failed in the second trial. The generator needs as much CPU time as the nodes, and lagged by up to 4 s, which the slowest call includes.

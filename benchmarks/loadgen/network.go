@@ -21,11 +21,12 @@ import (
 )
 
 const (
-	probeInterval       = time.Second
-	dialConcurrency     = 16              // for each endpoint, before the load
-	connectTimeout      = 5 * time.Second // of the Python client, without the TLS handshake
-	maxIdleTime         = time.Minute     // likewise
-	ipBindAddressNoPort = 24              // <linux/in.h>
+	probeInterval           = time.Second
+	dialConcurrency         = 16              // for each endpoint, before the load
+	connectTimeout          = 5 * time.Second // of the Python client, without the TLS handshake
+	maxIdleTime             = time.Minute     // likewise
+	reservedDescriptorCount = 1 << 14
+	ipBindAddressNoPort     = 24 // <linux/in.h>
 )
 
 // The progress of an attempt.
@@ -83,6 +84,10 @@ type network struct {
 }
 
 func newNetwork(plan *Plan) *network {
+	// Grow the descriptor table now. Each doubling blocks new connections for about 30 ms.
+	if syscall.Dup3(syscall.Stderr, reservedDescriptorCount, 0) == nil {
+		syscall.Close(reservedDescriptorCount)
+	}
 	// No session cache: every sandbox makes a full handshake.
 	tlsConfig := &tls.Config{CurvePreferences: []tls.CurveID{tls.X25519}}
 	if plan.CAFile != "" {

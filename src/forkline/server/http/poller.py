@@ -4,8 +4,10 @@ The kernels own a connection while it is idle or carries an ordinary submission.
 request it gets a channel and an `HttpConnection`, until it is idle again.
 """
 
+import fcntl
 import logging
 import os
+import resource
 import select
 import socket
 import time
@@ -100,6 +102,11 @@ class SocketPoller:
         self.state["refusal_credit"] = self.state["max_refusal_credit"] = credit
 
     def start_accepting(self) -> None:
+        # Grow the descriptor table now. Each doubling blocks a threaded process for about 30 ms.
+        limit = min(
+            resource.getrlimit(resource.RLIMIT_NOFILE)[0], 2 * self._server.limits.max_connections
+        )
+        os.close(fcntl.fcntl(self._listener, fcntl.F_DUPFD_CLOEXEC, limit - 1))
         self._listener.setblocking(False)
         self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # inherited
         self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
