@@ -22,6 +22,7 @@ The catch-up itself was a wrong guess. It adds 12% to 25% of a core at one sourc
 | 912,000 refusals in 45 s | After 0.5 s of queueing, a wait of 0.1 s got 429. A refusal costs a fifth of a record, and its request returns | Refuse after 1 s (0.5 s in this trial), and at most one request in eleven | Eager, kill at 27,000/s: p99 from 2,975 to 1,026 ms in the fault, and from 4,298 to 255 ms after it |
 | Ingress and replica summed to one core, while the reducers had the other | Wakeups put both on the same core, because no core was idle | [Throttle](#cpu-priority) the reducers and the archiver | Eager, kill at 27,300/s: 136 ms in the fault and 205 ms after it. The reducers changed too, but not their CPU time |
 | Saturated by clients that hedge, the cluster served 32,600/s, with 73,000 hedges in 10 s. After one slow second with a node down, it stayed at 17,000/s | A busy node lost races and was avoided. That overloaded the next one, and hedged all requests in flight outside the budget | Choose the node with the fewest requests in flight. A lost race counts only if the node answered nothing meanwhile | 38,300/s and 3,800 hedges |
+| Without a fault, new clients at 26,000/s had a p99 of 1.7 to 2.6 s, and 25,000 hedges in 5 s | A connection that took 0.1 s was hedged outside the budget. Each hedge closes a connection, so more are opened | That hedge needs the budget if the node has answered meanwhile | 38 to 81 ms, and no hedge |
 | A rolling restart at 23,400/s had a p99 of 6 s with those clients, and 108 ms with eager ones | Clients avoided a node until it was ready, which is when the next one stops | `/readyz` says `is_catching_up`, and clients then return | 84 ms. The same trial shortened the throttle's pauses from 50 to 25 ms |
 | (From the code) a hedged request was parsed twice | A closed connection was dropped only in a standing queue | Drop it after a wait of 50 ms | Not isolated |
 | Opening descriptors stalled for 19 to 35 ms at 256, 512 and each further power of two | Linux waits for an RCU grace period when a threaded process doubles its descriptor table. A failover opens thousands of connections | Grow the table at the start | Not isolated |

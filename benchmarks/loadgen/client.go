@@ -223,8 +223,8 @@ func (c *client) shouldHedge(a *attempt, elapsed time.Duration) bool {
 	defer c.mutex.Unlock()
 	health, stage := c.health[a.endpoint], a.stage.Load()
 	if health.isSuspected && health.failedAt.After(a.sentAt) ||
-		stage == stageConnecting && elapsed >= failoverDelay ||
-		stage == stageHandshaking && elapsed >= 3*failoverDelay {
+		health.repliedAt.Before(a.sentAt) && (stage == stageConnecting && elapsed >= failoverDelay ||
+			stage == stageHandshaking && elapsed >= 3*failoverDelay) {
 		return true
 	}
 	if elapsed >= c.unusualLatency && (c.unusualLatency > 0 || elapsed >= 3*failoverDelay) {

@@ -8,8 +8,10 @@ import pytest
 
 import forkline
 from forkline import AsyncClient
+from forkline.client.connection_pool import ConnectionPool
 from forkline.client.delivery import ClientSession
 from forkline.client.flow_control import MAX_HEDGE_BURST, CongestionWindow, HedgeBudget
+from forkline.client.node_selector import NodeSelector
 from tests.client.scripted_node import encode_reply
 
 RECORD = forkline.Record("worker", 0.5, 100.0, 10, ["case"])
@@ -181,4 +183,26 @@ def test_slower_node_gets_fewer_requests_and_is_not_avoided():
             await submit_concurrently(client, 300)
         assert 2 <= nodes.submission_counts[0] <= 50
 
+    asyncio.run(scenario())
+
+
+def test_slow_connections_to_nodes_that_answer_are_hedged_within_the_budget(monkeypatch):
+    open_connection, connected_urls = ConnectionPool._open_connection, []
+
+    async def open_after_delay(self, url, route):
+        connected_urls.append(url)
+        await asyncio.sleep(0.3)
+        return await open_connection(self, url, route)
+
+    async def answer(node_index, run_id):
+        return ACKNOWLEDGEMENT
+
+    async def scenario():
+        async with AsyncClient(await CountingNodes(answer).start()) as client:
+            await submit_concurrently(client, 100)
+        assert len(connected_urls) <= 100 + 2 * MAX_HEDGE_BURST
+
+    monkeypatch.setattr(ConnectionPool, "_open_connection", open_after_delay)
+    monkeypatch.setattr(NodeSelector, "has_served_since", lambda *_: True)
+    monkeypatch.setattr(NodeSelector, "watch_liveness", lambda *_: None)
     asyncio.run(scenario())

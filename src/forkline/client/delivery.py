@@ -353,7 +353,9 @@ class _Delivery:
         # than TCP's, because it needs further round trips and the node's processor.
         is_handshaking = self._session.pool.handshakes.is_handshaking(url)
         connect_seconds = failover_seconds * (HANDSHAKE_FAILOVER_MULTIPLE if is_handshaking else 1)
-        if url not in self._unanswered_urls and elapsed_seconds >= connect_seconds:
+        # Each hedge closes a connection, so at a node that is merely busy they need the budget.
+        is_busy = self._request.is_hedged_early and self._nodes.has_served_since(url, sent_at)
+        if url not in self._unanswered_urls and elapsed_seconds >= connect_seconds and not is_busy:
             return True
         if self._request.is_long:
             return elapsed_seconds >= LONG_HEDGE_DELAY_SECONDS
