@@ -53,7 +53,3 @@ We ran it with the capability and with neither. The limit's effect is from the k
 
 [Prompt refusal](ingress-admission.md) of all excess cannot serve 90% of the peak. Leaving it unread is free, and runs still take turns, so requests now wait and the two modes of refusal are one.
 A client with a pool then queues its own calls. How soon latency recovers depends on that queue: it takes about the clients' timeout.
-
-## Results
-
-RESULTS
