@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from forkline.pooling.index.copy_table import CopySet
@@ -122,8 +123,21 @@ class RecordColumns:
         return names[::-1]
 
 
-@dataclass(frozen=True)
-class OverlapQuery:
+QUERY_PART_TYPES: dict[str, type] = {}
+
+
+class QueryPart(Struct, frozen=True):
+    """A query, an answer or a part of one. Reducers exchange it by the name of its type.
+
+    Its fields hold None, numbers, strings, bytes, lists, dicts with string keys, numeric arrays and
+    other such parts.
+    """
+
+    def __init_subclass__(cls) -> None:
+        assert QUERY_PART_TYPES.setdefault(cls.__name__, cls) is cls
+
+
+class OverlapQuery(QueryPart, frozen=True):
     """answer[v, i] = sum over records j of weights[v, j] * (IDs that i and j share in `view`).
 
     The sum includes j = i. With `groups`, it covers only records j where groups[j] == groups[i].
@@ -135,8 +149,7 @@ class OverlapQuery:
     groups: Integers | None = None
 
 
-@dataclass(frozen=True)
-class DistinctQuery:
+class DistinctQuery(QueryPart, frozen=True):
     """answer = [number of distinct IDs, sum over distinct IDs of the largest holder's value].
 
     It covers the IDs in `view` that at least `min_holder_count` records hold.
@@ -147,8 +160,7 @@ class DistinctQuery:
     min_holder_count: int = 1
 
 
-@dataclass(frozen=True)
-class OwnerQuery:
+class OwnerQuery(QueryPart, frozen=True):
     """answer[r] = IDs whose holders' highest rank is r. answer[-1] = number of distinct IDs.
 
     Records of rank -1 are left out. With `is_exclusive`, an ID counts for r only if it has no
@@ -160,19 +172,7 @@ class OwnerQuery:
     view: int = ALL_KINDS_MASK
 
 
-# The dataclasses and structs that a `MergedQuery` or its answer may contain, by name.
-MERGED_QUERY_TYPES: dict[str, type] = {}
-
-
-def register_query_type(cls: type[T]) -> type[T]:
-    """Add `cls` to MERGED_QUERY_TYPES, so that reducers can exchange it."""
-    assert MERGED_QUERY_TYPES.setdefault(cls.__name__, cls) is cls
-    return cls
-
-
-@register_query_type
-@dataclass(frozen=True)
-class KeyedSums:
+class KeyedSums(QueryPart, frozen=True):
     """A row of integer sums for each of the sorted, distinct `keys`."""
 
     keys: Integers
@@ -201,12 +201,8 @@ class KeyedSums:
         return cls.from_rows(keys, np.concatenate([part.sums for part in parts]))
 
 
-class MergedQuery:
-    """A query that defines how its answers merge. It names its whole input.
-
-    Subclasses are registered frozen dataclasses. Queries and answers consist of None, numbers,
-    strings, bytes, lists, dicts with string keys, numeric arrays and registered types.
-    """
+class MergedQuery(QueryPart, frozen=True):
+    """A query that defines how its answers merge. It names its whole input."""
 
     def merge_answers(self, answers: Sequence[Any]) -> Any:
         """Combine one answer from each partition. No bit depends on how the IDs were split.
@@ -226,9 +222,7 @@ Query: TypeAlias = OverlapQuery | DistinctQuery | OwnerQuery | MergedQuery
 Rounds: TypeAlias = Generator[list[Query], list[Any], T]
 
 
-@register_query_type
-@dataclass(frozen=True)
-class SideQuery(MergedQuery):
+class SideQuery(MergedQuery, frozen=True):
     """`query` about one record set of a comparison: 0 is run A, 1 is run B, 2 is their union."""
 
     side: int
@@ -238,9 +232,7 @@ class SideQuery(MergedQuery):
         return merge_answers(self.query, answers)
 
 
-@register_query_type
-@dataclass(frozen=True)
-class PlannedEvidenceQuery(MergedQuery):
+class PlannedEvidenceQuery(MergedQuery, frozen=True):
     """`query` about evidence, with the rows of `RecordColumns.with_placeholders`."""
 
     query: Query

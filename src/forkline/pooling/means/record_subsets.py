@@ -5,6 +5,7 @@ from functools import cached_property
 from typing import Any, TypeVar
 
 import numpy as np
+from msgspec import structs
 
 from forkline.pooling.queries import (
     DistinctQuery,
@@ -75,13 +76,13 @@ class RecordSubset:
                 groups = None if groups is None else self._expand_column(groups, 0)
                 return OverlapQuery(view, self._expand_column(weights, 0), groups)
             case DistinctQuery():
-                return replace(query, values=self._expand_column(query.values, -1))
+                return structs.replace(query, values=self._expand_column(query.values, -1))
             case OwnerQuery():
-                return replace(query, ranks=self._expand_column(query.ranks, -1))
+                return structs.replace(query, ranks=self._expand_column(query.ranks, -1))
             case LargestSetsQuery():
-                return replace(query, hashes=self._expand_column(query.hashes, 0))
+                return structs.replace(query, hashes=self._expand_column(query.hashes, 0))
         assert isinstance(query, SetMembersQuery)
-        return replace(query, sets=self._expand_query(query.sets))
+        return structs.replace(query, sets=self._expand_query(query.sets))
 
     def _restrict_answer(self, query: Query, answer: Any) -> Any:
         if isinstance(query, OverlapQuery):

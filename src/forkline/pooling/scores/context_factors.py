@@ -5,7 +5,7 @@ they may be the tests' own inputs. Its term is scaled by the size of its effects
 """
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -71,7 +71,7 @@ def _find_kind_factors(records: RecordSet, scores: MetricScores, kind: int) -> R
     can_overlap = records.columns.view_sizes[kind].max() > 1
     if can_overlap and has_ties(np.r_[setting_labels, ambiguous_labels] >> LABEL_HASH_BITS):
         # The hashes order equally even sets, so they must not depend on record IDs.
-        query = replace(query, ranks=(yield from rank_records(records, scores)))
+        query = structs.replace(query, ranks=(yield from rank_records(records, scores)))
         setting_labels, ambiguous_labels, test_sets = yield from _list_sets(records, query)
     rows, ambiguous_rows = yield from _arrange_ambiguous_sets(
         records, query, ambiguous_labels, test_sets
@@ -117,7 +117,7 @@ def _list_sets(
     [id_sets] = yield [query]
     if not len(id_sets.keys) or 2 * id_counts.sum() <= records.test_counts.sum():
         return id_sets.keys, id_sets.keys[:0], KeyedSums(id_sets.keys[:0], id_sets.sums[:0])
-    [test_sets] = yield [replace(query, kind=TEST_CASE_MASK)]
+    [test_sets] = yield [structs.replace(query, kind=TEST_CASE_MASK)]
     return *classify_holder_sets(id_sets, test_sets), test_sets
 
 
@@ -141,7 +141,9 @@ def _find_local_settings(
     `query` omits the sets within one of several branches, such as that of a single record.
     """
     whole = records.build_grouping(np.zeros_like(records.positions))
-    query = replace(query, branches=structs.replace(whole, selection=query.branches.selection))
+    query = structs.replace(
+        query, branches=structs.replace(whole, selection=query.branches.selection)
+    )
     setting_labels, ambiguous_labels, _ = yield from _list_sets(records, query)
     if not len(labels := np.setdiff1d(np.r_[setting_labels, ambiguous_labels], known_labels)):
         return np.zeros(len(records.positions), np.bool_)

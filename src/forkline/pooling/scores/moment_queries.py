@@ -4,14 +4,19 @@
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field, fields
 from typing import Any
 
 import numpy as np
-from msgspec import Struct
+from msgspec import structs
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import Floats, Integers, KeyedSums, MergedQuery, register_query_type
+from forkline.pooling.queries import (
+    Floats,
+    Integers,
+    KeyedSums,
+    MergedQuery,
+    QueryPart,
+)
 from forkline.pooling.scores.score_queries import Grouping, KeyedSumsQuery, Sample
 
 TEST_SHARE_SCALE = 2**40
@@ -54,49 +59,51 @@ HISTOGRAM_MIDDLE = HISTOGRAM_OCTAVE_COUNT << HISTOGRAM_MANTISSA_BITS
 HISTOGRAM_OFFSET = 0.5 ** (HISTOGRAM_OCTAVE_COUNT + 1)
 
 
-@dataclass(frozen=True)
-class SampleQuery(MergedQuery):
+class SampleQuery(MergedQuery, frozen=True):
     """A query that `answer_sample_query` answers from the cells of `sample`."""
 
     sample: Sample
 
 
-def _merge_fields(answers: Sequence[Any]) -> Any:
-    """Merge dataclasses field by field: by the function in its metadata, or else by addition."""
-    if len(answers) == 1:
-        return answers[0]
-    values = {}
-    for item in fields(answers[0]):
-        parts = [getattr(answer, item.name) for answer in answers]
-        merge = item.metadata.get("merge")
-        values[item.name] = merge(parts) if merge else sum(parts[1:], parts[0])
-    return type(answers[0])(**values)
+def _merge_field(name: str, values: Sequence[Any]) -> Any:
+    """Extremes merge as their `name` says, and all other values add."""
+    if isinstance(values[0], list):
+        return [_merge_field(name, items) for items in zip(*values, strict=True)]
+    if isinstance(values[0], KeyedSums):
+        return KeyedSums.merge(values)
+    if name.startswith(("lowest", "highest", "max_")):
+        return min(values) if name.startswith("lowest") else max(values)
+    return sum(values[1:], values[0])
 
 
-def _merge_keyed_lists(answers: Sequence[list[KeyedSums]]) -> list[KeyedSums]:
-    return list(map(KeyedSums.merge, zip(*answers, strict=True)))
+class _FieldsQuery(SampleQuery, frozen=True):
+    """A query whose answers merge field by field."""
+
+    def merge_answers(self, answers: Sequence[Any]) -> Any:
+        if len(answers) == 1:
+            return answers[0]
+        columns = zip(*map(structs.astuple, answers), strict=True)
+        return type(answers[0])(*map(_merge_field, answers[0].__struct_fields__, columns))
 
 
-@register_query_type
-@dataclass(frozen=True)
-class Totals:
+class Totals(QueryPart, frozen=True):
     """The answer to `TotalsQuery`. A cell is the mean score of one group on one test."""
 
     test_count: int
     shared_count: int  # tests that several workers hold
     worker_test_count: int  # (worker, test) pairs
-    max_worker_count: int = field(metadata={"merge": max})
+    max_worker_count: int
     # The exact sum of the values: the two halves of their signed mantissas, by exponent field.
-    mantissa_sums: KeyedSums = field(metadata={"merge": KeyedSums.merge})
+    mantissa_sums: KeyedSums
     # The same of this run's scores, if the values are differences.
-    own_mantissa_sums: KeyedSums = field(metadata={"merge": KeyedSums.merge})
-    lowest: float = field(metadata={"merge": min})  # of the values
-    highest: float = field(metadata={"merge": max})
-    lowest_cell: float = field(metadata={"merge": min})
-    highest_cell: float = field(metadata={"merge": max})
+    own_mantissa_sums: KeyedSums
+    lowest: float  # of the values
+    highest: float
+    lowest_cell: float
+    highest_cell: float
     cell_counts: Integers  # of each group
     # For each of `Sample.cluster_tags`: the number of tests by the hash of their value.
-    cluster_sizes: list[KeyedSums] = field(metadata={"merge": _merge_keyed_lists})
+    cluster_sizes: list[KeyedSums]
 
     def compute_mean(self, is_own: bool = False) -> float:
         """Return the correctly rounded mean of the values, or of `own_mantissa_sums`."""
@@ -106,27 +113,18 @@ class Totals:
         return float(total / (self.test_count << _EXPONENT_BIAS))
 
 
-@register_query_type
-@dataclass(frozen=True)
-class TotalsQuery(SampleQuery):
+class TotalsQuery(_FieldsQuery, frozen=True):
     """The first round of a fit."""
 
-    def merge_answers(self, answers: Sequence[Totals]) -> Any:
-        return _merge_fields(answers)
 
-
-@register_query_type
-@dataclass(frozen=True)
-class CellRangeQuery(SampleQuery):
+class CellRangeQuery(SampleQuery, frozen=True):
     """The lowest cell, and the highest cell negated."""
 
     def merge_answers(self, answers: Sequence[Floats]) -> Any:
         return np.minimum.reduce(answers)
 
 
-@register_query_type
-@dataclass(frozen=True)
-class WeightSurvey:
+class WeightSurvey(QueryPart, frozen=True):
     """The answer to `WeightSurveyQuery`."""
 
     # The hash of each value of `stratify_by`. Beyond MAX_STRATUM_COUNT, only one more is listed.
@@ -137,9 +135,7 @@ class WeightSurvey:
     max_weight: float
 
 
-@register_query_type
-@dataclass(frozen=True)
-class WeightSurveyQuery(SampleQuery):
+class WeightSurveyQuery(SampleQuery, frozen=True):
     """What the tests have of the tags that `Sample.weights` names."""
 
     def merge_answers(self, answers: Sequence[WeightSurvey]) -> WeightSurvey:
@@ -153,8 +149,7 @@ class WeightSurveyQuery(SampleQuery):
         )
 
 
-@register_query_type
-class Centering(Struct, frozen=True):
+class Centering(QueryPart, frozen=True):
     """Defines each test's weight w, which is at most 1, and its residual r, from -1 to 1."""
 
     mean: float
@@ -168,31 +163,24 @@ class Centering(Struct, frozen=True):
     stratum_means: Floats = np.empty(0)
 
 
-@register_query_type
-@dataclass(frozen=True)
-class TestMoments:
+class TestMoments(QueryPart, frozen=True):
     """The answer to `TestMomentsQuery`."""
 
     __test__ = False  # not a class of pytest
 
     sums: Integers
-    max_weight: float = field(metadata={"merge": max})
+    max_weight: float
     # By point of `list_histogram_points`. A test is split between the two points around its mean.
-    histogram: KeyedSums = field(metadata={"merge": KeyedSums.merge})
+    histogram: KeyedSums
 
 
-@register_query_type
-@dataclass(frozen=True)
-class TestMomentsQuery(SampleQuery):
+class TestMomentsQuery(_FieldsQuery, frozen=True):
     """Sums over all tests. The histogram is empty without `score_range`."""
 
     __test__ = False
 
     centering: Centering
     score_range: list[float] | None
-
-    def merge_answers(self, answers: Sequence[TestMoments]) -> Any:
-        return _merge_fields(answers)
 
 
 def list_histogram_points(indexes: Integers) -> Floats:
@@ -206,18 +194,14 @@ def list_histogram_points(indexes: Integers) -> Floats:
     return points
 
 
-@register_query_type
-@dataclass(frozen=True)
-class TagValues:
+class TagValues(QueryPart, frozen=True):
     """A tag, and the sorted hashes of the values that the tests of a sample have."""
 
     name: str
     hashes: Integers
 
 
-@register_query_type
-@dataclass(frozen=True)
-class TagSumsQuery(SampleQuery):
+class TagSumsQuery(SampleQuery, frozen=True):
     """Sums with a column for each value of `tag`.
 
     Two more columns are for the tests without it: their sums, and the sums of their squares.
@@ -230,9 +214,7 @@ class TagSumsQuery(SampleQuery):
         return 8 * TAG_SUM_COUNT * len(self.tag.hashes)
 
 
-@register_query_type
-@dataclass(frozen=True)
-class GroupMoments:
+class GroupMoments(QueryPart, frozen=True):
     """The answer to `BranchMomentsQuery` or `FactorMomentsQuery`."""
 
     sums: Integers
@@ -240,12 +222,10 @@ class GroupMoments:
     # of the cell's distance from the test's mean.
     cell_squares: int
     noise_squares: int
-    max_cell_weight: float = field(metadata={"merge": max})  # of w s
+    max_cell_weight: float  # of w s
 
 
-@register_query_type
-@dataclass(frozen=True)
-class BranchMomentsQuery(SampleQuery):
+class BranchMomentsQuery(_FieldsQuery, frozen=True):
     """Sums with a column for each group of `sample.grouping`, whose cells have equal shares.
 
     A score that at most `max_copy_counts` groups have alike is private to each, because any of them
@@ -258,13 +238,8 @@ class BranchMomentsQuery(SampleQuery):
     def bound_answer_bytes(self) -> int:
         return 8 * GROUP_SUM_COUNT * self.sample.grouping.group_count
 
-    def merge_answers(self, answers: Sequence[GroupMoments]) -> Any:
-        return _merge_fields(answers)
 
-
-@register_query_type
-@dataclass(frozen=True)
-class FactorMomentsQuery(SampleQuery):
+class FactorMomentsQuery(_FieldsQuery, frozen=True):
     """The first three sums for each of `parts`, with the weights of the estimate.
 
     A part has the records of one branch in one group of another factor. They are sorted by branch.
@@ -278,13 +253,8 @@ class FactorMomentsQuery(SampleQuery):
     def bound_answer_bytes(self) -> int:
         return 8 * TAG_SUM_COUNT * self.parts.group_count
 
-    def merge_answers(self, answers: Sequence[GroupMoments]) -> Any:
-        return _merge_fields(answers)
 
-
-@register_query_type
-@dataclass(frozen=True)
-class JointWeightsQuery(SampleQuery):
+class JointWeightsQuery(SampleQuery, frozen=True):
     """The weight of each row * len(columns.hashes) + column that has a test.
 
     The rows are the groups of `sample.grouping`, unless `rows` is set. The answer is None if it
@@ -310,13 +280,9 @@ class JointWeightsQuery(SampleQuery):
         return merged if len(merged.keys) <= self.max_count else None
 
 
-@register_query_type
-@dataclass(frozen=True)
-class RecordSharesQuery(SampleQuery):
+class RecordSharesQuery(SampleQuery, frozen=True):
     """For each record, the sum of TEST_SHARE_SCALE // workers over its tests in `sample`."""
 
 
-@register_query_type
-@dataclass(frozen=True)
-class BranchPairsQuery(KeyedSumsQuery, SampleQuery):
+class BranchPairsQuery(KeyedSumsQuery, SampleQuery, frozen=True):
     """The tests that only branches g and h of two runs hold, by g * other group count + h."""

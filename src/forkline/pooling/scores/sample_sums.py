@@ -1,9 +1,9 @@
 """Asks the partitions for the sums of one sample: two rounds, or four if the tests have weights."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import combinations, starmap
+from itertools import combinations
 from typing import Any
 
 import numpy as np
@@ -89,22 +89,28 @@ def sum_sample(
         mirrored = sample.swap_runs().regroup(runs[1].factors[0].grouping)
         samples = [mirrored.swap_runs(), mirrored]
     sample, requests = samples[0], _Requests(len(runs) > 1)
-    for side, (item, run) in enumerate(zip(samples, runs, strict=True)):
-        requests.add_query("totals", side, queries.TotalsQuery(item), side)
-        for factor in run.factors[1:]:
-            if (parts := item.regroup(run.factors[0].split_groups(factor).grouping)) is not item:
-                requests.add_query(
-                    "ranges", (side, id(factor)), queries.CellRangeQuery(parts), side
-                )
-    answers = yield from requests.ask_queries()
-    totals: list[Totals] = [*answers["totals"].values()]
+    totals: list[Totals] = yield [
+        requests.route_query(queries.TotalsQuery(x), n) for n, x in enumerate(samples)
+    ]
     if not totals[0].test_count:
         return None
+    unit, range_queries = max(map(_compute_run_unit, runs, totals)), []
+    for side, (item, run) in enumerate(zip(samples, runs, strict=True)):
+        if not (run.scale.bounds and unit >= compute_unit(*run.scale.bounds)):
+            # The cells of another factor's parts may have a wider range.
+            parts = (item.regroup(run.factors[0].split_groups(x).grouping) for x in run.factors[1:])
+            range_queries += [
+                requests.route_query(queries.CellRangeQuery(x), side)
+                for x in parts
+                if x is not item
+            ]
+    for lowest, negated_highest in (yield range_queries) if range_queries else ():
+        unit = max(unit, compute_unit(lowest, -negated_highest))
     mean = totals[0].compute_mean()
     centering = Centering(
         mean=mean,
         own_mean=totals[0].compute_mean(is_own=True) if len(runs) > 1 else mean,
-        unit=_choose_unit(runs, totals, answers["ranges"].values()),
+        unit=unit,
         scale=get_fixed_point_scale(2 * max(item.worker_test_count for item in totals)),
     )
     strata = None
@@ -135,7 +141,9 @@ def sum_sample(
         requests.add_query("joint", (rows.name, columns.name), query)
     if len(runs) > 1 and all(map(has_branch_term, totals)):
         requests.add_query("pairs", None, queries.BranchPairsQuery(sample))
-    answers = yield from requests.ask_queries()
+    answers: dict[str, dict[Any, Any]] = defaultdict(dict)
+    for (name, key), answer in zip(requests.targets, (yield requests.queries), strict=True):
+        answers[name][key] = answer
     return SampleSums(
         sample,
         runs,
@@ -156,31 +164,28 @@ def has_branch_term(totals: Totals) -> bool:
 
 
 class _Requests:
-    """The queries of one round, each under a name and a key."""
+    """The queries of the last round, each under a name and a key."""
 
     def __init__(self, is_paired: bool) -> None:
         self._is_paired = is_paired
-        self._queries: dict[tuple[str, Any], Query] = {}
+        self.queries: list[Query] = []
+        self.targets: list[tuple[str, Any]] = []
+
+    def route_query(self, query: Query, side: int) -> Query:
+        return SideQuery(side, query) if self._is_paired else query
 
     def add_query(self, name: str, key: object, query: Query, side: int = 0) -> None:
-        self._queries[name, key] = SideQuery(side, query) if self._is_paired else query
-
-    def ask_queries(self) -> Rounds[dict[str, dict[Any, Any]]]:
-        answers: dict[str, dict[Any, Any]] = defaultdict(dict)
-        pending, self._queries = self._queries, {}
-        for (name, key), answer in zip(pending, (yield [*pending.values()]), strict=True):
-            answers[name][key] = answer
-        return answers
+        self.queries.append(self.route_query(query, side))
+        self.targets.append((name, key))
 
 
-def _choose_unit(runs: Sequence[FittedRun], totals: list[Totals], parts: Iterable[Array]) -> float:
-    """Return a unit for the residuals of all factors. `parts` answer a `CellRangeQuery` each."""
-    ranges = {(float(lowest), -float(negated)) for lowest, negated in parts}
-    for run, item in zip(runs, totals, strict=True):
-        ranges |= {(item.lowest, item.highest), (item.lowest_cell, item.highest_cell)}
-        if bounds := run.scale.bounds:
-            ranges.add((0.0, _MIN_UNIT_SHARE * (bounds[1] - bounds[0])))
-    return max(starmap(compute_unit, ranges))
+def _compute_run_unit(run: FittedRun, totals: Totals) -> float:
+    lowest, highest = run.scale.bounds or (0.0, 0.0)
+    return max(
+        compute_unit(totals.lowest, totals.highest),
+        compute_unit(totals.lowest_cell, totals.highest_cell),
+        compute_unit(0.0, _MIN_UNIT_SHARE * (highest - lowest)),
+    )
 
 
 def _mirror_centering(centering: Centering) -> Centering:

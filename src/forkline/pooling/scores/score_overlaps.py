@@ -4,6 +4,7 @@ import sys
 from dataclasses import dataclass, replace
 
 import numpy as np
+from msgspec import structs
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
@@ -119,7 +120,7 @@ class ComparedScoreOverlaps:
     def _build_queries(self, colors: Integers) -> list[NeighborHashesQuery]:
         count = len(self.a.columns.estimates)
         a, b = self.a.build_query(colors[:count]), self.b.build_query(colors[count:])
-        return [replace(a, other=b), replace(b, other=a)]
+        return [structs.replace(a, other=b), structs.replace(b, other=a)]
 
 
 def _label_edges(rows: Integers | None) -> Integers:

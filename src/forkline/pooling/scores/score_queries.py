@@ -7,15 +7,19 @@ across tests is an integer. Only `ChangedTestsQuery` returns test IDs, and only 
 import hashlib
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import numpy as np
-from msgspec import Struct
+from msgspec import field
 from msgspec.structs import replace
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import Integers, KeyedSums, MergedQuery, register_query_type
+from forkline.pooling.queries import (
+    Integers,
+    KeyedSums,
+    MergedQuery,
+    QueryPart,
+)
 from forkline.pooling.structure.holder_queries import MAX_EDGE_COUNT
 from forkline.records.record_limits import MAX_REPEATS
 
@@ -38,24 +42,27 @@ def get_fixed_point_scale(term_count: int) -> float:
     return math.ldexp(1.0, 61 - math.frexp(term_count)[1])
 
 
-@register_query_type
-@dataclass(frozen=True)
-class Executions:
+class Executions(QueryPart, frozen=True):
     """What the declarations say about each record. Equal digests imply equal arrays."""
 
-    trials: Array = field(compare=False)  # int32; a record without `trial` has that of its worker
+    trials: Array  # int32; a record without `trial` has that of its worker
     # int32: twice the rank of `retry`, plus 1 for an exact copy; or PLACEHOLDER_RANK.
-    ranks: Array = field(compare=False)
+    ranks: Array
     # int32: the worker ID if it has a placeholder without a trial, and otherwise -1.
-    planned_workers: Array = field(compare=False)
-    is_unplaced: Array = field(compare=False)  # a placeholder whose fork is unknown
-    is_settled: Array = field(compare=False)  # a placeholder and its records have the same slots
-    is_rerun: Array = field(compare=False)  # its `retry` proves that an earlier execution started
+    planned_workers: Array
+    is_unplaced: Array  # a placeholder whose fork is unknown
+    is_settled: Array  # a placeholder and its records have the same slots
+    is_rerun: Array  # its `retry` proves that an earlier execution started
     digest: bytes
 
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Executions) and self.digest == other.digest
 
-@register_query_type
-class ScoreSelection(Struct, frozen=True):
+    def __hash__(self) -> int:
+        return hash(self.digest)
+
+
+class ScoreSelection(QueryPart, frozen=True):
     """Which attempts count, and what an attempt without a score is worth.
 
     A *slot* is a test, a trial and an index in the list of repeats. In each slot, the attempts of
@@ -76,8 +83,7 @@ class ScoreSelection(Struct, frozen=True):
     is_indicator: bool = False  # every score that is not imputed is 0
 
 
-@register_query_type
-class Grouping(Struct, frozen=True):
+class Grouping(QueryPart, frozen=True):
     """Disjoint groups of records. The arrays are sorted by group, worker and record."""
 
     positions: Array  # int32: of the records, in record ID order; any other record is left out
@@ -108,9 +114,7 @@ class Grouping(Struct, frozen=True):
         return self.digest, self.limited_selection
 
 
-@register_query_type
-@dataclass(frozen=True)
-class WeightOptions:
+class WeightOptions(QueryPart, frozen=True):
     """The method options that give tests unequal weights."""
 
     stratify_by: str | None
@@ -118,15 +122,14 @@ class WeightOptions:
     weight_by: str | None
 
 
-@register_query_type
-class Sample(Struct, frozen=True):
+class Sample(QueryPart, frozen=True):
     """A set of tests with one value each: by default every test's mean over its groups."""
 
     metric: str
     grouping: Grouping
     where: dict[str, str]
     cluster_by: str | None
-    slice_tags: dict[str, str] = {}  # in either run of a comparison
+    slice_tags: dict[str, str] = field(default_factory=dict)  # in either run of a comparison
     sharing: Literal["shared", "private"] | None = None  # among the workers of `branches`
     branches: Grouping | None = None
     # If positive, the value is the probability that any, or all, of so many attempts pass.
@@ -134,7 +137,7 @@ class Sample(Struct, frozen=True):
     needs_all_attempts: bool = False
     # If set, the value is the difference to the other run, whose branches these are.
     other_grouping: Grouping | None = None
-    other_cluster_tags: list[str] = []  # may mark clusters too
+    other_cluster_tags: list[str] = field(default_factory=list)  # may mark clusters too
     weights: WeightOptions | None = None
 
     @property
@@ -163,9 +166,7 @@ class Sample(Struct, frozen=True):
         return replace(self, grouping=replace(self.grouping, repeat_limit=repeat_limit))
 
 
-@register_query_type
-@dataclass(frozen=True)
-class NeighborHashesQuery(MergedQuery):
+class NeighborHashesQuery(MergedQuery, frozen=True):
     """For each record, a sum of hashes over its IDs, modulo 2**64. No name enters them.
 
     Each covers the record's score on the ID, and the `colors` and scores of all of its holders.
@@ -179,9 +180,7 @@ class NeighborHashesQuery(MergedQuery):
     other: "NeighborHashesQuery | None" = None  # the holders in the other run of a comparison
 
 
-@register_query_type
-@dataclass(frozen=True)
-class ScoreEdgesQuery(MergedQuery):
+class ScoreEdgesQuery(MergedQuery, frozen=True):
     """The edges from records to their IDs and from tests to their tags' values, in sorted rows.
 
     A row has a source, a target, a label and a number of IDs. A record is its position, and any
@@ -203,25 +202,21 @@ class ScoreEdgesQuery(MergedQuery):
         return np.column_stack([rows[starts, :3], np.add.reduceat(rows[:, 3], starts)])
 
 
-class KeyedSumsQuery(MergedQuery):
+class KeyedSumsQuery(MergedQuery, frozen=True):
     """A query whose answer is `KeyedSums`."""
 
     def merge_answers(self, answers: Sequence[KeyedSums]) -> KeyedSums:
         return KeyedSums.merge(answers)
 
 
-@register_query_type
-@dataclass(frozen=True)
-class SlotCountsQuery(MergedQuery):
+class SlotCountsQuery(MergedQuery, frozen=True):
     """The numbers of reported slots that no placeholder plans, that tie, and whose ties differ."""
 
     metric: str
     selection: ScoreSelection
 
 
-@register_query_type
-@dataclass(frozen=True)
-class RecordSumsQuery(MergedQuery):
+class RecordSumsQuery(MergedQuery, frozen=True):
     """For each record: its tests that count, those with a score, and their sums of x and x**2.
 
     x is (the record's score on a test - `lowest`) / `unit`. The sums are times RECORD_SUM_SCALE.
@@ -233,9 +228,7 @@ class RecordSumsQuery(MergedQuery):
     unit: float
 
 
-@register_query_type
-@dataclass(frozen=True)
-class RepeatsQuery(KeyedSumsQuery):
+class RepeatsQuery(KeyedSumsQuery, frozen=True):
     """Counts the reported tests with the tags of `sample`, including those without a score.
 
     The key is a test's number of slots times (MAX_REPEATS + 1), plus the length of its shortest
@@ -245,34 +238,26 @@ class RepeatsQuery(KeyedSumsQuery):
     sample: Sample
 
 
-@register_query_type
-@dataclass(frozen=True)
-class MissingCountsQuery(MergedQuery):
+class MissingCountsQuery(MergedQuery, frozen=True):
     """The missing scores of an imputed `sample` times MISSING_COUNT_SCALE; its unscored tests."""
 
     sample: Sample
 
 
-@register_query_type
-@dataclass(frozen=True)
-class TagSizesQuery(KeyedSumsQuery):
+class TagSizesQuery(KeyedSumsQuery, frozen=True):
     """The number of tests of `sample` by the hash of their value of `tag`."""
 
     sample: Sample
     tag: str
 
 
-@register_query_type
-@dataclass(frozen=True)
-class AttemptsQuery(KeyedSumsQuery):
+class AttemptsQuery(KeyedSumsQuery, frozen=True):
     """The number of tests of `sample` by their number of slots with a score."""
 
     sample: Sample
 
 
-@register_query_type
-@dataclass(frozen=True)
-class TagConflictsQuery(MergedQuery):
+class TagConflictsQuery(MergedQuery, frozen=True):
     """The number of (test, tag) pairs that have several values, among the tags with `names`."""
 
     names: list[str]
@@ -281,9 +266,7 @@ class TagConflictsQuery(MergedQuery):
         return sum(answers)
 
 
-@register_query_type
-@dataclass(frozen=True)
-class SliceAgreementQuery(MergedQuery):
+class SliceAgreementQuery(MergedQuery, frozen=True):
     """Counts the tests of a comparison's `sample` by each run's own value of `tag`.
 
     The counts are of tests that have `value` in exactly one run, any value in this run, and any
@@ -295,9 +278,7 @@ class SliceAgreementQuery(MergedQuery):
     value: str
 
 
-@register_query_type
-@dataclass(frozen=True)
-class SliceSumsQuery(MergedQuery):
+class SliceSumsQuery(MergedQuery, frozen=True):
     """For each value of each tag, the test count and the sum of the values times `scale`.
 
     Of a tag with more than `max_value_count` values, only some are listed, but more than that.
@@ -319,9 +300,7 @@ class SliceSumsQuery(MergedQuery):
         return {tag: dict(sorted(row.items())[: self.max_value_count + 1]) for tag, row in rows}
 
 
-@register_query_type
-@dataclass(frozen=True)
-class ChangedTests:
+class ChangedTests(QueryPart, frozen=True):
     """The tests that score higher in this run than in the other."""
 
     count: int
@@ -329,9 +308,7 @@ class ChangedTests:
     largest: list[Any]
 
 
-@register_query_type
-@dataclass(frozen=True)
-class ChangedTestsQuery(MergedQuery):
+class ChangedTestsQuery(MergedQuery, frozen=True):
     """Answered by `ChangedTests`, with at most `limit` rows."""
 
     sample: Sample
@@ -342,9 +319,7 @@ class ChangedTestsQuery(MergedQuery):
         return ChangedTests(sum(answer.count for answer in answers), rows[: self.limit])
 
 
-@register_query_type
-@dataclass(frozen=True)
-class HolderSetsQuery(MergedQuery):
+class HolderSetsQuery(MergedQuery, frozen=True):
     """The number of IDs of one kind by the label of their holders, for the largest labels.
 
     A label is the number of holders or of other records, whichever is less, followed by a hash of
@@ -362,9 +337,7 @@ class HolderSetsQuery(MergedQuery):
         return KeyedSums(merged.keys[-MAX_HOLDER_SET_COUNT:], merged.sums[-MAX_HOLDER_SET_COUNT:])
 
 
-@register_query_type
-@dataclass(frozen=True)
-class ContextQuery(MergedQuery):
+class ContextQuery(MergedQuery, frozen=True):
     """The largest of `labels` that each record's IDs have in `sets`.
 
     A row of the answer has `set_count` labels in descending order, or zeros, and then their shares.

@@ -1,11 +1,10 @@
 """Queries about the holder sets of a view: the sets of records that hold some evidence ID."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.queries import Integers, KeyedSums, MergedQuery, register_query_type
+from forkline.pooling.queries import Integers, KeyedSums, MergedQuery
 from forkline.records.record_layout import KIND_MASKS
 
 # The key of a set is its size, followed by this many bits of the sum of its records' hashes.
@@ -15,9 +14,7 @@ SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
 MAX_EDGE_COUNT = 2**16  # of the graph that orders tied records
 
 
-@register_query_type
-@dataclass(frozen=True)
-class LargestSetsQuery(MergedQuery):
+class LargestSetsQuery(MergedQuery, frozen=True):
     """The number of IDs of each of the MAX_SET_COUNT largest holder sets, by key."""
 
     view: int
@@ -29,9 +26,7 @@ class LargestSetsQuery(MergedQuery):
         return KeyedSums(merged.keys[-MAX_SET_COUNT:], merged.sums[-MAX_SET_COUNT:])
 
 
-@register_query_type
-@dataclass(frozen=True)
-class SetMembersQuery(MergedQuery):
+class SetMembersQuery(MergedQuery, frozen=True):
     """The sorted values i * record_count + j, for each record j of the set with `keys[i]`."""
 
     sets: LargestSetsQuery
@@ -42,9 +37,7 @@ class SetMembersQuery(MergedQuery):
         return pairs[np.diff(pairs, prepend=-1) > 0]
 
 
-@register_query_type
-@dataclass(frozen=True)
-class NewTestsQuery(MergedQuery):
+class NewTestsQuery(MergedQuery, frozen=True):
     """answer[i] > 0 if record `rows[i]` has a test that no earlier one of `groups[i]` has."""
 
     rows: Integers

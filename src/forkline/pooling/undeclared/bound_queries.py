@@ -1,13 +1,12 @@
 """What the bounds for undeclared retries and copies ask of the partitions."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import MergedQuery, register_query_type
+from forkline.pooling.queries import MergedQuery, QueryPart
 from forkline.pooling.scores.moment_queries import Centering
 from forkline.pooling.scores.score_queries import Grouping, KeyedSumsQuery, Sample
 
@@ -20,9 +19,7 @@ TEST_COUNT, WEIGHT_SUM, VALUE_SUM, VALUE_SQUARES, ATTEMPT_MEAN_SUM = range(5)
 GOOD_COUNT, EXTREME_SUM, CARRIED_SUM = range(5, 11, 2)
 
 
-@register_query_type
-@dataclass(frozen=True)
-class MinHoldersQuery(MergedQuery):
+class MinHoldersQuery(MergedQuery, frozen=True):
     """For each record, the fewest workers that hold a test of one kind, or NO_HOLDER_COUNT.
 
     In row 0 the record has the test's mean, and in row 1 it differs. Row 0 is 1 if the record has
@@ -35,18 +32,14 @@ class MinHoldersQuery(MergedQuery):
         return np.minimum.reduce(answers)
 
 
-@register_query_type
-@dataclass(frozen=True)
-class NewScoresQuery(MergedQuery):
+class NewScoresQuery(MergedQuery, frozen=True):
     """For each record, the number of its scores that no record of an earlier group has."""
 
     metric: str
     order: Grouping
 
 
-@register_query_type
-@dataclass(frozen=True)
-class RecordPairsQuery(MergedQuery):
+class RecordPairsQuery(MergedQuery, frozen=True):
     """Compares records on the same tests with the lowest and the highest of them.
 
     The answer is indexed by side, row of `records` and reference. On side 0 the references are the
@@ -64,18 +57,14 @@ class RecordPairsQuery(MergedQuery):
         return np.bitwise_or.reduce(answers)
 
 
-@register_query_type
-@dataclass(frozen=True)
-class CarriedRecords:
+class CarriedRecords(QueryPart, frozen=True):
     """Groups of records on the same tests, some of which may continue others."""
 
     records: Grouping
     weights: Array  # by side and row of `records`: those that give the lowest and the highest mean
 
 
-@register_query_type
-@dataclass(frozen=True)
-class RetrySumsQuery(KeyedSumsQuery):
+class RetrySumsQuery(KeyedSumsQuery, frozen=True):
     """Sums over the tests of `sample`, by their slots times 2**32 plus their attempts.
 
     The columns count the tests, and sum their values, those squared, and the plain means of their
@@ -92,9 +81,7 @@ class RetrySumsQuery(KeyedSumsQuery):
     centering: Centering
 
 
-@register_query_type
-@dataclass(frozen=True)
-class OwnTestsQuery(MergedQuery):
+class OwnTestsQuery(MergedQuery, frozen=True):
     """For each record, the number of its tests that no record of another group has."""
 
     metric: str

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.numerics.arithmetic import round_quantile
@@ -82,7 +83,7 @@ class RetryBounds:
         mean, attempt_counts, shifts = means[queries.VALUE_SUM], np.empty(len(answer.keys)), []
         is_uneven = _count_attempts(answer.keys.copy(), self.has_planned_slots, attempt_counts)
         if is_uneven and (not scores.traits.is_pass_fail or scores.traits.has_repeats):
-            [answer] = yield [replace(query, threshold=lowest + unit * mean)]
+            [answer] = yield [structs.replace(query, threshold=lowest + unit * mean)]
         for side in range(2):
             shift = max(0.0, means[queries.CARRIED_SUM + side])
             if is_uneven:

@@ -1,20 +1,19 @@
 """The wire form of the method's queries and answers, whatever their types.
 
-A value is built from MessagePack's types, NumPy arrays of numbers, and the registered types of
+A value is built from MessagePack's types, NumPy arrays of numbers, and each `QueryPart` of
 pooling/queries.py. A tuple is decoded as a list.
 """
 
-import typing
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import MERGED_QUERY_TYPES, Query
+from forkline.pooling.queries import QUERY_PART_TYPES, QueryPart
 from forkline.reduce.reducer_messages import EncodedArray, EncodedValue
 
-_ARRAY, _DATACLASS, _LARGE_INTEGER = range(3)  # extension type codes
+_ARRAY, _QUERY_PART, _LARGE_INTEGER = range(3)  # extension type codes
 
 
 def encode_value(value: object) -> EncodedValue:
@@ -30,9 +29,9 @@ def encode_value(value: object) -> EncodedValue:
             if indexes.setdefault(id(item), len(arrays)) == len(arrays):
                 arrays.append(_encode_array(item))
             return extend(_ARRAY, indexes[id(item)])
-        if names := getattr(type(item), "__match_args__", None):  # a dataclass or a struct
-            fields = {name: convert(getattr(item, name)) for name in names}
-            return extend(_DATACLASS, (type(item).__name__, fields))
+        if isinstance(item, QueryPart):
+            fields = convert(msgspec.structs.astuple(item))
+            return extend(_QUERY_PART, (type(item).__name__, fields))
         if isinstance(item, list | tuple):
             return list(map(convert, item))
         if isinstance(item, dict):
@@ -46,13 +45,12 @@ def encode_value(value: object) -> EncodedValue:
 
 def decode_value(encoded: EncodedValue) -> Any:
     """Return the value that `encode_value` was given."""
-    types = {kind.__name__: kind for kind in typing.get_args(Query)} | MERGED_QUERY_TYPES
     arrays = [np.frombuffer(item.data, item.dtype).reshape(item.shape) for item in encoded.arrays]
 
     def decode_extension(code: int, data: memoryview) -> object:
         content = msgspec.msgpack.decode(data, ext_hook=decode_extension)
-        if code == _DATACLASS:
-            return types[content[0]](**content[1])
+        if code == _QUERY_PART:
+            return QUERY_PART_TYPES[content[0]](*content[1])
         return arrays[content] if code == _ARRAY else int(content, 16)
 
     return msgspec.msgpack.decode(encoded.structure, ext_hook=decode_extension)
