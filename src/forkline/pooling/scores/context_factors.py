@@ -23,6 +23,7 @@ from forkline.pooling.scores.score_queries import (
     FULL_CONTEXT_SHARE,
     LABEL_HASH_BITS,
     ContextQuery,
+    Grouping,
     HolderSetsQuery,
 )
 from forkline.pooling.structure.disjoint_sets import arrange_factors
@@ -64,7 +65,7 @@ def _find_kind_factors(records: RecordSet, scores: MetricScores, kind: int) -> R
         return list(records.derived[kind])
     # The setting of one record counts only in a run of one branch, which has no other term for it.
     min_holder_count = 1 if kind & SETTING_KINDS else 2
-    branches = scores.select_scores(records.branches.grouping)
+    branches = scores.build_sample(records).grouping
     ranks = np.arange(len(records.columns.estimates), dtype=np.int32)
     query = HolderSetsQuery(scores.metric, branches, ranks, kind, min_holder_count)
     setting_labels, ambiguous_labels, test_sets = yield from _list_sets(records, query)
@@ -140,9 +141,9 @@ def _find_local_settings(
 
     `query` omits the sets within one of several branches, such as that of a single record.
     """
-    whole = records.build_grouping(np.zeros_like(records.positions))
+    groups, selection = np.zeros_like(records.positions), query.branches.selection
     query = structs.replace(
-        query, branches=structs.replace(whole, selection=query.branches.selection)
+        query, branches=Grouping.from_groups(records.positions, groups, selection)
     )
     setting_labels, ambiguous_labels, _ = yield from _list_sets(records, query)
     if not len(labels := np.setdiff1d(np.r_[setting_labels, ambiguous_labels], known_labels)):

@@ -23,7 +23,6 @@ from forkline.pooling.structure.key_groups import (
     list_distinct_rows,
     number_keys,
     number_labels,
-    sort_rows,
 )
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
@@ -90,10 +89,6 @@ class RecordSet:
         return np.take(counts * (sizes > 1), firsts)
 
     @cache_attribute
-    def _worker_order(self) -> Integers:
-        return sort_rows(np.arange(len(self.positions)), self.executions.trials[self.positions])
-
-    @cache_attribute
     def _uncached(self) -> "RecordSet":
         """Factors refer to this copy: a reference cycle would keep the index after its eviction."""
         return replace(self)
@@ -138,13 +133,6 @@ class RecordSet:
         """Group the records that have equal `labels`, which are small and not negative."""
         return Factor(kind, self._uncached, *number_labels(labels), relevance)
 
-    def build_grouping(self, groups: Integers) -> Grouping:
-        """Return the `Grouping` of the records in `groups`, which are numbered without gaps."""
-        order = sort_rows(self._worker_order, groups[self._worker_order])
-        positions, selection = self.positions[order], ScoreSelection(self.executions)
-        workers = self.executions.trials[positions]
-        return Grouping.from_sorted(positions, groups[order], workers, selection)
-
 
 @dataclass(frozen=True)
 class Factor:
@@ -161,15 +149,17 @@ class Factor:
 
     @cache_attribute
     def grouping(self) -> Grouping:
-        return self.records.build_grouping(self.record_groups)
+        selection = ScoreSelection(self.records.executions)
+        return Grouping.from_groups(self.records.positions, self.record_groups, selection)
 
     def split_groups(self, factor: "Factor") -> "FactorParts":
         """Return the intersections of these branches with the groups of `factor`."""
         if self.grouping.digest not in factor._parts:
             keys = self.record_groups * len(factor.labels) + factor.record_groups
-            (keys, record_parts), grouping = number_keys(keys), self.grouping
-            if len(keys) > len(self.labels):
-                grouping = self.records.build_grouping(record_parts)
+            keys, record_parts = number_keys(keys)
+            grouping = Grouping.from_groups(
+                self.records.positions, record_parts, self.grouping.selection
+            )
             branches, groups = (x.astype(np.int32) for x in np.divmod(keys, len(factor.labels)))
             siblings = None
             if factor.kind == "lineages":

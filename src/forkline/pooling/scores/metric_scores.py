@@ -19,6 +19,7 @@ from forkline.pooling.scores.score_queries import (
     get_fixed_point_scale,
 )
 from forkline.pooling.scores.score_scale import compute_unit
+from forkline.pooling.structure.key_groups import number_labels
 from forkline.pooling.structure.tie_breaks import Ranking
 from forkline.records.record_limits import MAX_REPEATS
 
@@ -33,13 +34,14 @@ class MetricScores(Struct, frozen=True):
     traits: ScoreTraits
     rankings: list[Ranking] = []  # the cache of `rank_records`
 
-    def select_scores(self, grouping: Grouping) -> Grouping:
-        """Return `grouping` with the selection of these scores."""
-        return replace(grouping, selection=self.selection)
+    def group_records(self, positions: Integers, labels: Integers) -> Grouping:
+        """Group these scores by the small non-negative `labels` of the records at `positions`."""
+        return Grouping.from_groups(positions, number_labels(labels)[1], self.selection)
 
     def build_sample(self, records: RecordSet) -> Sample:
         """Return all tests of `records`, grouped by their branches."""
-        return Sample(self.metric, self.select_scores(records.branches.grouping), {}, None)
+        grouping = replace(records.branches.grouping, selection=self.selection)
+        return Sample(self.metric, grouping, {}, None)
 
     def load_column(self) -> Rounds[MetricColumn]:
         """Return the summaries of each record's scores that count."""

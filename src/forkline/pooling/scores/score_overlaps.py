@@ -1,7 +1,7 @@
 """Ranks scored records in an order that no renaming changes; see `tie_breaks.py`."""
 
 import sys
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 from msgspec import structs
@@ -51,8 +51,8 @@ class ScoreOverlaps:
 
     def __init__(self, run: RecordSet, scores: MetricScores) -> None:
         self.columns, self.test_counts, self._scores = run.columns, run.all_test_counts, scores
-        run = replace(run, positions=np.arange(len(self.test_counts)))
-        grouping = scores.select_scores(run.build_grouping(np.zeros_like(run.positions)))
+        positions = np.arange(len(self.test_counts))
+        grouping = scores.group_records(positions, np.zeros_like(positions))
         self.sample = Sample(scores.metric, grouping, {}, None)
 
     @property

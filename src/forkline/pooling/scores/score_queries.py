@@ -84,24 +84,21 @@ class ScoreSelection(QueryPart, frozen=True):
 
 
 class Grouping(QueryPart, frozen=True):
-    """Disjoint groups of records. The arrays are sorted by group, worker and record."""
+    """Disjoint groups of records."""
 
     positions: Array  # int32: of the records, in record ID order; any other record is left out
     groups: Array  # int32, from 0 to group_count - 1
-    workers: Array  # int32: `Executions.trials`
     group_count: int
     selection: ScoreSelection
     digest: bytes  # of the arrays
     repeat_limit: int = 0  # if positive, it overrides that of `selection`
 
     @classmethod
-    def from_sorted(
-        cls, positions: Array, groups: Array, workers: Array, selection: ScoreSelection
-    ) -> "Grouping":
-        """Group the records at `positions`, which are sorted by their `groups` and `workers`."""
-        arrays, count = np.array([positions, groups, workers], np.int32), int(groups[-1]) + 1
+    def from_groups(cls, positions: Array, groups: Array, selection: ScoreSelection) -> "Grouping":
+        """Put the records at `positions` in `groups`, which are numbered without gaps."""
+        arrays = np.array([positions, groups], np.int32)
         digest = hashlib.sha256(arrays.data).digest()
-        return cls(arrays[0], arrays[1], arrays[2], count, selection, digest)
+        return cls(arrays[0], arrays[1], int(groups.max()) + 1, selection, digest)
 
     @property
     def limited_selection(self) -> ScoreSelection:

@@ -36,7 +36,7 @@ class NewScoresQuery(MergedQuery, frozen=True):
     """For each record, the number of its scores that no record of an earlier group has."""
 
     metric: str
-    order: Grouping
+    order: Grouping  # sorted by group
 
 
 class RecordPairsQuery(MergedQuery, frozen=True):
@@ -49,7 +49,7 @@ class RecordPairsQuery(MergedQuery, frozen=True):
     """
 
     metric: str
-    records: Grouping  # `workers` rank the records of a group by their means
+    records: Grouping  # sorted by group and mean
     best_scores: Array  # by side and record position
     reference_count: int
 

@@ -54,8 +54,8 @@ def find_carried_records(
     def group_rows(is_kept: Array) -> tuple[Integers, Grouping]:
         """Return the kept rows in the order of their groups and means, and their grouping."""
         rows = order[is_kept[order]]
-        numbers, ranks = number_labels(groups[rows])[1], np.arange(len(rows))
-        return rows, Grouping.from_sorted(column.positions[rows], numbers, ranks, scores.selection)
+        numbers = number_labels(groups[rows])[1]
+        return rows, Grouping.from_groups(column.positions[rows], numbers, scores.selection)
 
     rows, grouping = group_rows(is_original & is_varied)
     best_scores = np.zeros((2, len(records.columns.estimates)))

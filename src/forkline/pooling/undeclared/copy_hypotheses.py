@@ -18,9 +18,7 @@ from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.metric_scores import MetricScores
 from forkline.pooling.scores.moment_queries import Totals
 from forkline.pooling.scores.score_overlaps import rank_records
-from forkline.pooling.structure.key_groups import (
-    number_labels,
-)
+from forkline.pooling.structure.key_groups import sort_rows
 from forkline.pooling.undeclared.bound_queries import (
     NO_HOLDER_COUNT,
     MinHoldersQuery,
@@ -90,7 +88,7 @@ def _count_new_scores(
     records: RecordSet, scores: MetricScores, ranks: Integers
 ) -> Rounds[Integers]:
     """Return each record's number of scores that no record of a lower rank has."""
-    order = scores.select_scores(records.build_grouping(number_labels(ranks)[1]))
+    order = scores.group_records(sort_rows(records.positions, ranks), np.sort(ranks))
     [counts] = yield [NewScoresQuery(scores.metric, order)]
     return np.asarray(counts[records.positions])
 

@@ -24,9 +24,6 @@ from forkline.pooling.scores.moment_queries import Centering
 from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
 from forkline.pooling.scores.score_scale import compute_unit
 from forkline.pooling.scores.strata import weigh_strata
-from forkline.pooling.structure.key_groups import (
-    number_labels,
-)
 from forkline.pooling.undeclared import bound_queries as queries
 from forkline.pooling.undeclared.bound_queries import CarriedRecords, RetrySumsQuery
 from forkline.pooling.undeclared.carried_scores import find_carried_records
@@ -132,7 +129,7 @@ def _find_first_records(records: RecordSet, scores: MetricScores) -> Rounds[Reco
     labels = records.columns.test_set_indexes[records.positions]
     is_first = np.zeros(len(labels), np.bool_)
     for _ in range(2):
-        grouping = scores.select_scores(records.build_grouping(number_labels(labels)[1]))
+        grouping = scores.group_records(records.positions, labels)
         [counts] = yield [queries.OwnTestsQuery(scores.metric, grouping)]
         is_first |= counts[records.positions] > 0
         if is_first.all() or not is_first.any():
