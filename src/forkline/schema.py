@@ -431,6 +431,15 @@ class PendingRun(msgspec.Struct, frozen=True):
     error: str | None  # of the last attempt, if that has failed
 
 
+class ObjectStoreStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """A node's use of the object store. The last two counts are since its replica started."""
+
+    error: str | None = None  # why the node cannot use it, or why a pending run waits
+    pending_run_count: int = 0  # runs whose objects it has yet to upload, find, verify or delete
+    damaged_object_count: int = 0  # objects that it found missing or corrupt
+    fetch_count: int = 0  # evicted archives that it downloaded for a read
+
+
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """What a reachable node reports about its storage."""
 
@@ -458,6 +467,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_scrubbing: bool  # also while it compares the runs with its disk, after a start or a drain
     has_metadata_copy: bool = True  # whether its disk has its part of the store, and may vote on it
     metadata_error: str | None = None  # why it refuses the metadata store
+    object_store: ObjectStoreStatus | None = None  # None: the cluster has none
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):

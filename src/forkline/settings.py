@@ -48,6 +48,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     memory_budget_bytes: int = 8 * GIB
     reserved_disk_bytes: int = 1 * GIB  # submissions are refused below this much free space
     run_quota_bytes: int = 32 * GIB  # of one run's records in a node's log
+    object_store_url: str | None = None  # of a bucket and a prefix; None: archives stay on nodes
+    archive_cache_bytes: int = 100 * GIB  # uploaded archives are evicted while all take more
     max_open_runs: int = 10_000
     max_connections: int = 16_000  # for each ingress process
     # Refusals for queueing delay, for each served submission, past which requests wait instead.

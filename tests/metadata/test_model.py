@@ -4,7 +4,15 @@ import pytest
 from xxhash import xxh3_64_digest
 
 from forkline.errors import ConfigurationError, CorruptDataError
-from forkline.metadata.model import Node, Run, ShutdownMarker, Stream, decode_value, encode_value
+from forkline.metadata.model import (
+    Node,
+    Run,
+    ShutdownMarker,
+    StoredObject,
+    Stream,
+    decode_value,
+    encode_value,
+)
 from forkline.schema import RunConfig
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
@@ -35,6 +43,9 @@ RUN = Run(
     record_count=7,
     result=b'{"estimate":0.5}',
 )
+UPLOADED_RUN = RUN.replace_stream(
+    "r1#0", state="archived", manifest=None, stored_object=StoredObject("key", 9, bytes(8))
+)
 
 
 @pytest.mark.parametrize(("name", "expected"), [("node", NODE), ("run", RUN)])
@@ -44,13 +55,19 @@ def test_version_1_values_decode(name, expected):
 
 
 def test_a_later_version_is_refused():
-    with pytest.raises(ConfigurationError, match="format version 3"):
-        decode_value(b"\x03" + xxh3_64_digest(b"\x80", seed=3) + b"\x80", Run)
+    with pytest.raises(ConfigurationError, match="format version 4"):
+        decode_value(b"\x04" + xxh3_64_digest(b"\x80", seed=4) + b"\x80", Run)
 
 
-def test_every_flipped_bit_and_every_truncation_is_detected():
-    data = encode_value(RUN)
-    assert decode_value(data, Run) == RUN
+def test_only_a_run_with_an_object_needs_version_3():
+    assert [encode_value(value)[0] for value in (NODE, RUN, UPLOADED_RUN)] == [2, 2, 3]
+    assert decode_value((FIXTURE_DIRECTORY / "run_version_3.bin").read_bytes(), Run) == UPLOADED_RUN
+
+
+@pytest.mark.parametrize("run", [RUN, UPLOADED_RUN])
+def test_every_flipped_bit_and_every_truncation_is_detected(run):
+    data = encode_value(run)
+    assert decode_value(data, Run) == run
     number = int.from_bytes(data)
     flipped = [(number ^ 1 << bit).to_bytes(len(data)) for bit in range(8 * len(data))]
     for damaged in (*flipped, *(data[:size] for size in range(len(data)))):

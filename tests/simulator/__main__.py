@@ -22,7 +22,13 @@ def simulate(options: argparse.Namespace, seed: int) -> tuple[int, str | None, C
     """Return the seed, its failure if any, and its event counts."""
     try:
         with PLANTED_BUGS[options.plant]() if options.plant else contextlib.nullcontext():
-            cluster = run_seed(seed, options.fault, options.nodes, is_verbose=options.verbose)
+            cluster = run_seed(
+                seed,
+                options.fault,
+                options.nodes,
+                has_object_store=options.object_store,
+                is_verbose=options.verbose,
+            )
     except (Exception, asyncio.CancelledError) as error:
         if options.seeds == 1:
             traceback.print_exc()
@@ -40,6 +46,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--plant", choices=sorted(PLANTED_BUGS), help="run with a planted bug")
     parser.add_argument("--fault", help="enable this fault in place of the composite ones")
     parser.add_argument("--nodes", type=int, help="start with this number of nodes")
+    parser.add_argument("--object-store", action="store_true", help="give every seed a bucket")
     parser.add_argument("--verbose", action="store_true", help="print every event and message")
     parser.add_argument("--digests", action="store_true", help="print each trace's digest")
     parser.add_argument("--counts", action="store_true", help="print how often each event occurred")

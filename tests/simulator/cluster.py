@@ -49,6 +49,7 @@ from tests.simulator.metadata import (
     Writes,
 )
 from tests.simulator.network import Network, Server, SimulatedTransport
+from tests.simulator.object_store import ObjectServer, SimulatedObjectStore
 from tests.simulator.old_disks import OldDiskOracle
 from tests.simulator.reducers import SimulatedReducer
 from tests.simulator.replacement_checks import check_replacement
@@ -75,6 +76,7 @@ class ClusterOptions:
     replace_after_seconds: float = 300.0
     zone_count: int = 0
     has_unchecked_removals: bool = False  # a removal can take a stream's majority, as in 0.2.0
+    archive_cache_bytes: int | None = None  # None: the nodes have no object store
 
 
 @dataclass
@@ -96,6 +98,7 @@ class Cluster:
         self.metadata = MetadataServer(
             ProcessLoop(self.scheduler, METADATA_NAME), rng, self._observe_writes
         )
+        self.bucket = ObjectServer(self, rng)
         self.machines: list[Machine] = []  # including replaced ones
         self.nodes: dict[str, Machine] = {}  # the newest machine of each node that is not removed
         # Each is called once, with the machine on which the named event next occurs.
@@ -154,6 +157,9 @@ class Cluster:
             return decode_value(entry.value, Layout).list_homes(run_id)
         return build_initial_layout(self.nodes, self.options.replication_factor).list_homes(run_id)
 
+    def has_object_store(self) -> bool:
+        return self.options.archive_cache_bytes is not None
+
     def has_several_groups(self) -> bool:
         return self.options.node_count > self.options.replication_factor
 
@@ -211,6 +217,8 @@ class Cluster:
     def _observe_writes(self, writes: Writes, replaced: Mapping[str, Entry]) -> None:
         self.old_disks.observe_writes(writes, replaced)
         self.checker.check_metadata_writes(writes)
+        if self.has_object_store():
+            self.bucket.check_metadata_writes(writes)
         if event := check_replacement(
             writes, replaced, self.metadata.entries, self.options.replication_factor
         ):
@@ -250,6 +258,7 @@ class Machine:
         self.ingress: Ingress | None = None
         self.replica_loop: ProcessLoop | None = None
         self.reducer_loop: ProcessLoop | None = None
+        self.bucket = cluster.bucket if cluster.has_object_store() else None  # of its next replica
         self.may_be_corrupt = False
         self.is_offline = False  # nothing starts its processes
         self.exit_error: Exception | None = None  # of the last replica that has exited
@@ -274,6 +283,7 @@ class Machine:
             replace_after_seconds=cluster.options.replace_after_seconds,
             balance_above_rate=cluster.options.balance_above_rate,
             run_quota_bytes=cluster.options.run_quota_bytes,
+            archive_cache_bytes=cluster.options.archive_cache_bytes or 0,
             reserved_disk_bytes=RESERVED_DISK_BYTES,
             request_timeout_seconds=cluster.options.request_timeout_seconds,
             reduce_timeout_seconds=4 * cluster.options.request_timeout_seconds,
@@ -462,6 +472,7 @@ class Machine:
                 log,
                 SimulatedTable(disk, cluster.old_disks.witness_writes[self.node_name]),
                 ReducerClient(context),
+                self.bucket and SimulatedObjectStore(cluster, self.bucket, self.replica_name),
                 serve,
                 stop,
             )

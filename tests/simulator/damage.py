@@ -145,6 +145,8 @@ def is_destroyed(cluster: Cluster, stream: Stream) -> bool:
     machines = [cluster.nodes[name] for name in stream.replicas if name in cluster.nodes]
     if not stream.is_final:
         return not machines
+    if (machines or stream.stored_object) and cluster.bucket.find_intact_keys(stream):
+        return False
     volumes = [machine.file_system.files for machine in machines]
     if any(
         _is_archive(files.get(ArchiveStore(None).get_path(stream.stream_id))) for files in volumes

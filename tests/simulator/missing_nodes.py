@@ -54,6 +54,7 @@ class MissingNodesOperator:
             for file_system in (machine.file_system for machine in self._cluster.machines)
             for content in (*file_system.take_snapshot().values(), *file_system.displaced_contents)
         ]
+        contents += self._cluster.bucket.list_undeleted_contents()
         for run_id, records in self._archived_records.items():
             checker = self._cluster.checker.runs[run_id]
             if not checker.may_lose_logs:
@@ -79,7 +80,7 @@ class MissingNodesOperator:
         return True
 
     def _note_copies(self) -> None:
-        archives, logs = [], []
+        archives, logs = self._cluster.bucket.list_undeleted_contents(), []
         for machine in self._cluster.nodes.values():
             machine.file_system.displaced_contents.clear()
             files = machine.file_system.take_snapshot() if not machine.may_be_corrupt else {}

@@ -193,7 +193,8 @@ async def give_up_lost_data(
     cluster: Cluster, clients: list[RunClient], lost_names: Collection[str] = ()
 ) -> None:
     """Act as the operator until cancelled, but only where damage to a majority is still there."""
-    events = ("damaged_majority", "replaced_missing_disk")  # otherwise no refusal is excused
+    # Without one of these, no refusal is excused.
+    events = ("damaged_majority", "replaced_missing_disk", "damaged_object")
     while not any(map(cluster.event_counts.get, events)):
         await asyncio.sleep(0.3)
     stop_replaced_machines(cluster)
@@ -222,7 +223,10 @@ async def give_up_lost_data(
 async def scrub_flipped_disks(cluster: Cluster) -> None:
     """Only a scrub finds damage in an archive that no client reads."""
     machines = cluster.nodes.values()
-    if any(machine.may_be_corrupt for machine in machines):
+    if (
+        any(machine.may_be_corrupt for machine in machines)
+        or cluster.event_counts["damaged_object"]
+    ):
         await wait_until_resolved(lambda: find_unfinished_work(cluster, allow_damage=True))
         await run_operation(cluster, ClusterService.start_scrub)
 
@@ -276,6 +280,8 @@ def find_unfinished_work(cluster: Cluster, *, allow_damage: bool = False) -> str
     for stream in streams:
         if len(stream.replicas) < replica_count or not set(stream.replicas) <= set(members):
             return f"{stream.stream_id} is on {stream.replicas}, and the members are {members}"
+    if cluster.has_object_store() and (problem := _find_object_problem(cluster, allow_damage)):
+        return problem
     problems = (_find_disk_problem(m, streams, allow_damage) for m in cluster.nodes.values())
     return next(filter(None, problems), None)
 
@@ -289,6 +295,23 @@ def _read_nodes(cluster: Cluster) -> dict[str, Node]:
     return {node.name: node for node in (decode_value(entry.value, Node) for entry in entries)}
 
 
+def _find_object_problem(cluster: Cluster, allow_damage: bool) -> str | None:
+    for stream in list_streams(cluster):
+        stored, keys = stream.stored_object, cluster.bucket.find_intact_keys(stream)
+        if not (stored and (allow_damage or stored.key in keys)):
+            return f"{stream.stream_id} has {stored}, and its intact objects are {keys}"
+    for run in (checker.stored for checker in cluster.checker.runs.values()):
+        if run and run.is_deleted and any(stream.stored_object for stream in run.streams):
+            return f"the objects of {run.run_id} are not deleted"
+    for machine in cluster.nodes.values():
+        status = machine.get_status()
+        if status and status.archive_bytes > machine.settings.archive_cache_bytes:
+            return f"{machine.host} has {status.archive_bytes} bytes of archives"
+        if status and (status.object_store.pending_run_count or status.object_store.error):
+            return f"{machine.host} reports {status.object_store}"
+    return None
+
+
 def _find_disk_problem(machine: Machine, streams: list[Stream], allow_damage: bool) -> str | None:
     if not machine.has_recovered():
         return f"{machine.host} reports {machine.get_status()}"
@@ -300,6 +323,7 @@ def _find_disk_problem(machine: Machine, streams: list[Stream], allow_damage: bo
         get_path(stream.stream_id): stream.record_set_digest
         for stream in streams
         if machine.node_name in stream.replicas
+        and (not stream.stored_object or get_path(stream.stream_id) in files)
     }
     digests = {
         path: _read_digest(file.durable)

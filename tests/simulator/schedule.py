@@ -28,6 +28,7 @@ TRIGGER_EVENTS = (
     *("receive ComputeDocument", "reply ComputeDocument", "reply ReadExport", "send BuildArchive"),
     *("rename archive", "rename spare", "rename segment"),
 )
+OBJECT_TRIGGER_EVENTS = ("write object", "read object", "delete object") * 4
 
 
 class FaultSchedule:
@@ -55,6 +56,7 @@ class FaultSchedule:
             enabled_faults.clear()
             network.loss_probability = network.straggler_probability = 0
         enabled_faults += self._require_fault(fault_name) if fault_name else self._choose_faults()
+        events = TRIGGER_EVENTS + OBJECT_TRIGGER_EVENTS * self._cluster.has_object_store()
         interval_seconds = rng.choice((0.08, 0.2, 0.4))
         while True:
             await asyncio.sleep(rng.expovariate(1 / interval_seconds))
@@ -65,7 +67,7 @@ class FaultSchedule:
             if rng.random() < 0.35:
                 max_delay_seconds = rng.choice((0, 0.003, 0.02))
                 trigger = functools.partial(self._faults.inject_later, max_delay_seconds, fault)
-                self._cluster.triggers[rng.choice(TRIGGER_EVENTS)] = trigger
+                self._cluster.triggers[rng.choice(events)] = trigger
             else:
                 self._faults.inject(fault, machine)
                 if fault in composite_faults and rng.random() < 0.7:

@@ -11,6 +11,14 @@ from dataclasses import replace
 from unittest import mock
 
 from forkline.archives import archive_manager, archive_mover, archive_schedule, archive_transfer
+from forkline.archives.tier import (
+    archive_cache,
+    archive_objects,
+    archive_tier,
+    object_queue,
+    object_reconciler,
+    object_store_monitor,
+)
 from forkline.metadata import registry
 from forkline.reconciliation import reconciler
 from forkline.reduce import client, local_storage
@@ -36,6 +44,14 @@ Scenario = Callable[[Cluster], Awaitable[None]]
 
 # Sizes and delays of background work, reduced so that a run's whole life fits into seconds.
 REDUCED_CONSTANTS = {
+    (archive_cache, "FETCH_ERROR_SECONDS"): 0.05,
+    (archive_cache, "MIN_RESIDENCE_SECONDS"): 0.3,
+    (archive_objects, "UPLOAD_CHUNK_BYTES"): 512,
+    (archive_tier, "INTERVAL_SECONDS"): 0.1,
+    (object_queue, "MIN_RETRY_SECONDS"): 0.05,
+    (object_queue, "MAX_RETRY_SECONDS"): 0.5,
+    (object_reconciler, "TAKEOVER_SECONDS"): 0.2,
+    (object_store_monitor, "PROBE_INTERVAL_SECONDS"): 0.2,
     (archive_schedule, "BUILD_TAKEOVER_SECONDS"): 0.3,
     (batch_store, "COMPACTION_DELAY_SECONDS"): 0.3,
     (batch_store, "IDLE_SEGMENT_SECONDS"): 0.1,
@@ -84,6 +100,7 @@ RETIREMENT_PROBABILITY = 0.06
 ROLLING_REPLACEMENT_PROBABILITY = 0.08
 UNCHECKED_REMOVAL_PROBABILITY = 0.3  # 0.2.0 removed a run's majority without a refusal
 EARLY_REPLACEMENT_PROBABILITY = 0.3  # nodes replace each other after a few missed pings
+OBJECT_STORE_SEED_INTERVAL = 4  # every such seed has an object store
 MAX_SEED_SECONDS = 1000.0
 # The weight of each node count and replication factor.
 CLUSTER_SHAPES = {(3, 3): 15, (4, 3): 4, (5, 3): 3, (5, 5): 7, (6, 3): 2, (6, 5): 3}
@@ -96,6 +113,7 @@ def run_seed(
     node_count: int | None = None,
     *,
     is_only_fault: bool = False,
+    has_object_store: bool = False,
     is_verbose: bool = False,
 ) -> Cluster:
     """Simulate one random cluster, workload and fault schedule. Raises if a check fails.
@@ -130,6 +148,8 @@ def run_seed(
         not is_only_fault and rng.random() < EARLY_REPLACEMENT_PROBABILITY
     ):
         options = replace(options, replace_after_seconds=rng.choice((0.1, 0.2, 0.5)))
+    if has_object_store or (seed % OBJECT_STORE_SEED_INTERVAL == 0 and not is_only_fault):
+        options = replace(options, archive_cache_bytes=rng.choice((0, 0, 0, 1000, 2**30)))
     try:
         with _patch_constants(constants):
             scenario = functools.partial(_run_random_scenario, fault_name, is_only_fault)
@@ -137,6 +157,7 @@ def run_seed(
     except Exception as error:
         arguments = {"--first-seed": seed, "--fault": fault_name, "--nodes": node_count}
         words = " ".join(f"{name} {value}" for name, value in arguments.items() if value)
+        words += " --object-store" * has_object_store
         error.add_note(f"reproduce with: python -m tests.simulator {words} --verbose")
         raise
 
@@ -181,11 +202,14 @@ async def _run_random_scenario(
 ) -> None:
     cluster.controller.call_later(MAX_SEED_SECONDS, require, False, "the seed does not end")
     cluster.network.latency_seconds = cluster.rng.choice((0.001, 0.001, 0.004, 0.015))
-    max_seconds = 5 if cluster.has_early_replacements() else 2.2
+    max_seconds = 5 if cluster.has_early_replacements() or cluster.has_object_store() else 2.2
     workload = Workload(cluster, cluster.rng.uniform(0.6, max_seconds))
     faults = FaultInjector(cluster, workload)
     schedule = FaultSchedule(cluster, workload, faults)
     injection = cluster.start_task(schedule.run(fault_name, is_only_fault=is_only_fault))
+    if cluster.has_object_store():
+        object_faults = cluster.start_task(cluster.bucket.inject_faults())
+        injection.add_done_callback(lambda _: object_faults.cancel())
     await workload.run()
     injection.cancel()
     while schedule.store_faults.is_in_progress():

@@ -27,11 +27,12 @@ def build_open_run(run_id, revision=1):
     return SimpleNamespace(run_id=run_id, state="open", revision=revision, earlier_revisions=())
 
 
-async def fill_quota(machine, first_number):
+async def fill_quota(machine, first_number, stored_code="ok"):
     """Submit records until the run refuses them, and return how many it has accepted."""
     for count in itertools.count(0, 100):
         numbers = range(first_number + count, first_number + count + 100)
-        if (outcome := await get_outcome(submit_records(machine, numbers))) != "ok":
+        outcome = await get_outcome(submit_records(machine, numbers))
+        if not outcome.startswith(stored_code):
             break
     assert outcome.startswith("limit_exceeded")
     return count
@@ -49,6 +50,19 @@ def test_run_stays_within_its_quota_on_each_node_when_it_moves():
         assert archive_bytes <= 2 * QUOTA_BYTES, f"{archive_bytes=}, {count=}"
 
     simulate(steps, node_count=4, run_quota_bytes=QUOTA_BYTES)
+
+
+def test_evicted_late_records_count_toward_the_quota():
+    async def steps(cluster):
+        first, count = cluster.machines[0], 0
+        await create_sealed_run(first)
+        for _ in range(3):
+            count += await fill_quota(first, 1 + count, "run_sealed")
+            await asyncio.sleep(5)
+            assert first.get_status().archive_count == 0
+        assert count <= 2000
+
+    simulate(steps, run_quota_bytes=QUOTA_BYTES, archive_cache_bytes=0)
 
 
 def test_no_creation_is_refused_below_max_open_runs():

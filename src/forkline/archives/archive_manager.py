@@ -2,13 +2,16 @@
 
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from forkline.archives.archive_mover import ArchiveMover
 from forkline.archives.archive_producer import ArchiveProducer
 from forkline.archives.archive_schedule import ArchiveSchedule
 from forkline.archives.archive_transfer import CHECK_TIMEOUT_SECONDS, ArchiveTransfer
 from forkline.archives.archive_verifier import ArchiveVerifier
+from forkline.archives.tier.archive_tier import ArchiveTier
 from forkline.errors import StorageFullError, UnavailableError
-from forkline.metadata.model import Run, Stream
+from forkline.metadata.model import Run, StoredObject, Stream
 from forkline.replication.lost_streams import is_stream_lost, set_missing
 from forkline.replication.quorum import Quorums
 from forkline.replication.reducers import Reducers
@@ -23,6 +26,7 @@ from forkline.replication.replica_messages import (
 from forkline.replication.witness.confirmation import ConfirmedRuns
 
 MAX_BLOCKER_COUNT = 1000  # beyond this, the status only counts sealed runs that lack an archive
+NO_OBJECT_STORE_MESSAGE = "archives are in an object store; start the node with --object-store-url"
 
 
 class ArchiveManager:
@@ -31,7 +35,8 @@ class ArchiveManager:
     Invariants: an archive is installed only if its digest is the stream's. A stream becomes
     archived only when a majority has the archive, and its batches are dropped only after that, or
     once the run is deleted. A move adds the new copy first, and a node removes its data of a stream
-    that has left it only after every replica has verified its archive.
+    that has left it only after every replica has verified its archive. An uploaded stream needs no
+    file on any node: its object takes the place of those copies.
     """
 
     def __init__(
@@ -42,6 +47,7 @@ class ArchiveManager:
         self.transfer = ArchiveTransfer(replica, self.verifier, self.schedule)
         self.producer = ArchiveProducer(replica, runs, reducers, self.schedule, self.transfer)
         self.mover = ArchiveMover(replica, runs, self.verifier, self.transfer)
+        self.tier: ArchiveTier | None = None  # its owner sets it if the node has an object store
         self._replica = replica
         self._context = replica.context
         self._archives = replica.archives
@@ -55,6 +61,13 @@ class ArchiveManager:
         has_batches = stream_id in self._replica.store.streams
         if stream.is_abandoned and not run.is_deleted:
             return has_batches or self._has_useless_file(stream)
+        if stream.stored_object and not run.is_deleted:
+            return (
+                has_batches
+                or (stream.is_missing and self._replica.name in stream.replicas)
+                or self._has_unusable_copy(stream)
+                or self.mover.needs_move(run, stream)
+            )
         if run.is_deleted or self._replica.name not in stream.replicas:
             return has_batches or self._archives.has_file(stream_id)
         return (stream.state == "closed" and stream_id not in self._archived_ids) or (
@@ -82,6 +95,8 @@ class ArchiveManager:
             self._replica.run_blockers.pop(stream.stream_id, None)
         if stream.is_abandoned and not run.is_deleted:
             await self._free_abandoned_stream(run, stream)
+        elif stream.stored_object and not run.is_deleted:
+            await self._reconcile_uploaded_stream(run, stream, stream.stored_object)
         elif has_left:
             if self.needs_work(run, stream):
                 if not run.is_deleted:
@@ -114,8 +129,33 @@ class ArchiveManager:
                 self._drop_batches(stream)
                 await self.mover.move_stream(run, stream)
 
+    async def _reconcile_uploaded_stream(
+        self, run: Run, stream: Stream, stored: StoredObject
+    ) -> None:
+        self.mover.forget_stream(stream.stream_id)
+        await self._report_loss(run, stream)
+        await self.producer.salvage_lost_batches(run, stream)
+        self._drop_batches(stream)
+        await self.mover.move_stream(run, stream)
+        await self.verifier.reverify_archive(stream)
+        if self._has_unusable_copy(stream):
+            if self.tier is None:
+                raise UnavailableError(NO_OBJECT_STORE_MESSAGE)
+            await self.tier.cache.evict_archive(stream.stream_id, stored)
+
+    def _has_unusable_copy(self, uploaded: Stream) -> bool:
+        """Whether the stream's file is damaged, or no reader will ask this node for it."""
+        stream_id = uploaded.stream_id
+        return self._archives.has_file(stream_id) and not (
+            self._replica.name in uploaded.replicas and self._archives.has_intact_archive(stream_id)
+        )
+
     async def inspect_copy(self, request: InspectCopy) -> CopyState:
-        return self.describe_copy(request.stream.stream_id, request.stream.manifest is None)
+        stream_id = request.stream.stream_id
+        state = self.describe_copy(stream_id, request.stream.manifest is None)
+        if self.tier and not state.may_have_archive:
+            return replace(state, may_have_archive=self.tier.may_have_object(stream_id))
+        return state
 
     def describe_copy(self, stream_id: str, is_archived: bool) -> CopyState:
         has_archive = self._archives.has_intact_archive(stream_id)
@@ -131,7 +171,7 @@ class ArchiveManager:
         runs, unmounted volumes would then cause a commit each.
         """
         stream_id, blockers = stream.stream_id, self._replica.run_blockers
-        has_archive = self._archives.has_intact_archive(stream_id)
+        has_archive = bool(stream.stored_object) or self._archives.has_intact_archive(stream_id)
         has_records = has_archive or (
             stream.manifest is not None
             and not self._replica.store.find_missing(stream_id, stream.manifest)

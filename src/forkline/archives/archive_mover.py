@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from forkline.archives.archive_placement import (
     Membership,
     get_membership,
+    plan_final_replicas,
     plan_next_replicas,
 )
 from forkline.archives.archive_transfer import CHECK_TIMEOUT_SECONDS, ArchiveTransfer
@@ -48,11 +49,16 @@ class ArchiveMover:
         """Whether `stream` lacks replicas, or those that it has gained may lack its archive."""
         if stream.is_abandoned:
             return False
+        if stream.stored_object:  # any one member can serve it
+            return not get_membership(self._context).list_members(stream.replicas)
         is_replicating = stream.stream_id in self._replicating_ids
         return is_replicating or get_membership(self._context).lacks_replicas(stream)
 
     def needs_move(self, run: Run, stream: Stream) -> bool:
         replicas = plan_next_replicas(run, stream, get_membership(self._context))
+        if stream.stored_object:  # its home group moves it if all replicas may be gone
+            may_move = self._replica.name in stream.replicas or self.lacks_copies(stream)
+            return may_move and replicas not in ((), stream.replicas)
         return replicas != stream.replicas or self.lacks_copies(stream)
 
     async def move_stream(self, run: Run, stream: Stream) -> None:
@@ -60,6 +66,9 @@ class ArchiveMover:
         if not self.needs_move(run, stream):
             return
         membership = get_membership(self._context)
+        if stream.stored_object:
+            await self._commit_replicas(run, stream, plan_final_replicas(run, stream, membership))
+            return
         if membership.lacks_replicas(stream):
             self._replicating_ids.add(stream.stream_id)
         replicas = await self._plan_move(run, stream, membership)
@@ -74,6 +83,9 @@ class ArchiveMover:
         if replicas == stream.replicas:
             self._replicating_ids.discard(stream.stream_id)
             return
+        await self._commit_replicas(run, stream, replicas)
+
+    async def _commit_replicas(self, run: Run, stream: Stream, replicas: tuple[str, ...]) -> None:
         await commit_stream_change(
             self._context, self._runs, run.replace_stream(stream.stream_id, replicas=replicas), run
         )

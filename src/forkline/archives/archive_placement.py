@@ -11,6 +11,7 @@ import zlib
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from forkline.context import NodeContext
@@ -46,15 +47,21 @@ def get_membership(context: NodeContext) -> Membership:
     return Membership(nodes, get_replication_factor(context.settings, nodes.values()))
 
 
-def get_replica_rank(context: NodeContext, stream: Stream) -> int:
-    """Return this node's turn, from 0, at a job for which one of the stream's replicas suffices.
+def rank_replicas(context: NodeContext, stream: Stream) -> list[str]:
+    """Return the stream's replicas in the order of their turns at a job for which one suffices.
 
     Draining and removed nodes come last, because they may be dead.
     """
     start = -zlib.crc32(stream.stream_id.encode()) % len(stream.replicas)
     names = stream.replicas[start:] + stream.replicas[:start]
     members = Membership(context.directory.nodes, len(names)).list_members(names)
-    return list(dict.fromkeys(members + names)).index(context.settings.name)
+    return list(dict.fromkeys(members + names))
+
+
+def get_replica_rank(context: NodeContext, stream: Stream) -> int:
+    """Return this node's index in `rank_replicas`. Any other node follows the replicas."""
+    name = context.settings.name
+    return [*rank_replicas(context, stream), name].index(name)
 
 
 def plan_next_replicas(run: Run, stream: Stream, membership: Membership) -> tuple[str, ...]:
@@ -73,6 +80,15 @@ def plan_next_replicas(run: Run, stream: Stream, membership: Membership) -> tupl
             if name in primary.replicas or membership.lacks_replicas(primary)
         )
     return (*stream.replicas, new_name) if new_name else staying
+
+
+def plan_final_replicas(run: Run, stream: Stream, membership: Membership) -> tuple[str, ...]:
+    """Return the replicas after all steps. An uploaded stream needs no copy between them."""
+    planned = {(), stream.replicas}
+    while (replicas := plan_next_replicas(run, stream, membership)) not in planned:
+        planned.add(replicas)
+        stream = replace(stream, replicas=replicas)
+    return stream.replicas
 
 
 def list_staying_replicas(stream: Stream, membership: Membership) -> tuple[str, ...]:

@@ -54,6 +54,13 @@ class ArchiveTransfer:
     @asynccontextmanager
     async def replace_archive(self, stream: Stream) -> AsyncIterator[str]:
         """Yield a temporary path, and then install its file."""
+        async with self.reserve_temporary_path(stream) as path:
+            yield path
+            await self._archives.install(stream.stream_id, path)
+
+    @asynccontextmanager
+    async def reserve_temporary_path(self, stream: Stream) -> AsyncIterator[str]:
+        """Yield a path for a new archive of `stream`, and remove its file if the block fails."""
         self._replica.require_disk_space(REPAIR_RESERVE_FRACTION)
         # A build that timed out may still be writing, so no temporary path is used twice.
         suffix = self._context.rng.randbytes(4).hex()
@@ -61,7 +68,6 @@ class ArchiveTransfer:
         with self.backoff.guard_write(stream.stream_id) as attempt:
             try:
                 yield path
-                await self._archives.install(stream.stream_id, path)
             except (ForklineError, OSError):
                 with suppress(OSError):  # the file may not exist yet
                     attempt.partial_bytes = self._archives.disk.get_size(path)

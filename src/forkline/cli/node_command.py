@@ -163,6 +163,16 @@ def run_node_command(
             "run-quota-gib", "Refuse a run's records past this size on a node.", 0
         ),
     ] = DEFAULTS.run_quota_bytes / GIB,
+    object_store_url: Annotated[
+        str | None,
+        declare_option(
+            "object-store-url", "Bucket for the archives: s3://, gs:// or az://BUCKET/PREFIX."
+        ),
+    ] = None,
+    archive_cache_gib: Annotated[
+        float,
+        declare_limit_option("archive-cache-gib", "Evict uploaded archives past this size.", 0),
+    ] = DEFAULTS.archive_cache_bytes / GIB,
     max_open_runs: Annotated[
         int, declare_limit_option("max-open-runs", "Refuse new runs past this many open ones.")
     ] = DEFAULTS.max_open_runs,
@@ -260,6 +270,8 @@ def run_node_command(
         memory_budget_bytes=memory_budget_bytes,
         reserved_disk_bytes=convert_gib_to_bytes("reserved-disk-gib", reserved_disk_gib),
         run_quota_bytes=convert_gib_to_bytes("run-quota-gib", run_quota_gib),
+        object_store_url=object_store_url or None,
+        archive_cache_bytes=convert_gib_to_bytes("archive-cache-gib", archive_cache_gib),
         max_open_runs=max_open_runs,
         max_connections=max_connections,
         max_refusal_ratio=max_refusal_ratio,

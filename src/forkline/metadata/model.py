@@ -1,5 +1,6 @@
 """Values in the metadata store. Each is a version byte, a checksum and MessagePack."""
 
+import hashlib
 import zlib
 from collections.abc import Collection
 from typing import Literal, TypeVar
@@ -12,7 +13,10 @@ from forkline.errors import ConfigurationError, CorruptDataError, UnavailableErr
 from forkline.schema import RestoreOwner, RunConfig, RunRestoration, RunState
 from forkline.settings import NodeSettings
 
-FORMAT_VERSION = 2  # version 1 has no checksum
+# Version 1 has no checksum. Only a run with a `StoredObject` has version 3: a reader of version 2
+# would ignore that field, and take the run's evicted archives for lost.
+FORMAT_VERSION = 3
+FORMAT_VERSION_WITHOUT_OBJECTS = 2
 HEADER_SIZE = 9
 EPOCHS_PER_FORCED_RECOVERY = 100_000
 
@@ -122,6 +126,14 @@ class MissingDisks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     batches: BatchSet = {}  # on the disks that the stream has waited for
 
 
+class StoredObject(msgspec.Struct, frozen=True, array_like=True):
+    """An archive in the object store, which a replica has read back and verified."""
+
+    key: str  # relative to `object_store_url`
+    size_bytes: int
+    checksum: bytes  # XXH3-64 of the object
+
+
 class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A grow-only set of batches on a fixed group of replicas.
 
@@ -153,6 +165,8 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_missing: bool = False
     # The run goes on without this stream, which counts as archived: it was lost, or a short roster.
     is_abandoned: bool = False
+    # While it is set, `replicas` serve the archived stream, and their files are only a cache.
+    stored_object: StoredObject | None = None
     # A store revision at which the stream existed in this state. Set on read, not stored.
     revision: int = 0
 
@@ -363,6 +377,11 @@ def get_replication_factor(settings: NodeSettings, nodes: Collection[Node]) -> i
     return settings.replication_factor or (3 if member_count < 5 else 5)
 
 
+def format_cluster_id(cluster_id: bytes) -> str:
+    """Return the ID that clients see: a hash, because the peers' keys derive from `cluster_id`."""
+    return hashlib.sha256(b"forkline HTTP API" + cluster_id).hexdigest()[:32]
+
+
 def format_stream_id(run_id: str, index: int, generation: Generation) -> str:
     """Run IDs contain no '#'. Only a forced recovery frees one, and disks may keep its batches."""
     forced_number = generation.last_forced_number
@@ -381,7 +400,9 @@ def get_run_id(stream_id: str) -> str:
 
 def encode_value(value: msgspec.Struct) -> bytes:
     payload = msgspec.msgpack.encode(value)
-    return bytes([FORMAT_VERSION]) + xxh3_64_digest(payload, seed=FORMAT_VERSION) + payload
+    has_objects = isinstance(value, Run) and any(stream.stored_object for stream in value.streams)
+    version = FORMAT_VERSION if has_objects else FORMAT_VERSION_WITHOUT_OBJECTS
+    return bytes([version]) + xxh3_64_digest(payload, seed=version) + payload
 
 
 def decode_value(data: bytes, value_type: type[T]) -> T:

@@ -14,6 +14,8 @@ from forkline.errors import ConfigurationError
 from forkline.settings import GIB, NodeSettings, TlsSettings
 
 NODE_NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
+# obstore also has file://, but it does not fsync.
+OBJECT_STORE_URL_PATTERN = r"(s3|gs|az)://[a-z0-9][a-z0-9._-]*(/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*/?"
 MIN_SECRET_LENGTH = 16
 MAX_DEFAULT_CORE_COUNT = 8
 MAX_DEFAULT_REDUCER_COUNT = 8  # with the replica and the archiver, ten peer ports
@@ -70,6 +72,12 @@ def validate_settings(settings: NodeSettings) -> None:
         raise ConfigurationError("--allow-missing-nodes requires --recover-metadata")
     _validate_addresses(settings)
     _validate_metadata_urls(settings.metadata_urls)
+    url = settings.object_store_url
+    if url is not None and not re.fullmatch(OBJECT_STORE_URL_PATTERN, url):
+        raise ConfigurationError(  # without the value, which may hold a credential
+            "object_store_url must be s3://, gs:// or az://, a bucket, and optionally a path of "
+            "letters, digits and . _ = -; set credentials and endpoints in environment variables"
+        )
     if settings.tls and not settings.tls.certificate_file:
         raise ConfigurationError("tls_certificate_file is required with the other TLS files")
     _validate_tls_files("tls", settings.tls)

@@ -161,7 +161,8 @@ class CatchUp:
             stream_id, known = stream.stream_id, self._get_missing_copy(stream.stream_id)
             if known and run.version < known.run_version:
                 continue
-            if run.is_deleted or stream.is_abandoned or self._replica.name not in stream.replicas:
+            needs_copies = not (run.is_deleted or stream.is_abandoned or stream.stored_object)
+            if not needs_copies or self._replica.name not in stream.replicas:
                 self._forget_stream(stream_id)
             elif stream.is_final:
                 self._track_final_stream(stream, run.version, known)

@@ -12,7 +12,7 @@ from typing import Literal, NoReturn
 
 from msgspec.structs import replace
 
-from forkline.archives.archive_manager import ArchiveManager
+from forkline.archives.archive_manager import NO_OBJECT_STORE_MESSAGE, ArchiveManager
 from forkline.archives.archive_placement import get_membership
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunNotFoundError, StorageFullError, UnavailableError
@@ -51,7 +51,7 @@ from forkline.replication.witness.run_counts import UnderReplicatedCounts
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import ReportDeletionBlocker
 from forkline.rpc.transport import Handlers
-from forkline.schema import PendingRun, ReplicaStatus
+from forkline.schema import ObjectStoreStatus, PendingRun, ReplicaStatus
 
 POLL_INTERVAL_SECONDS = 0.5
 # Of all nodes together. A poll only follows up: confirmations bring each urgent change at once.
@@ -138,6 +138,10 @@ class Reconciler:
         self._copied_slots = witness.copies.header.copied_slots
         self._orphaned_runs: dict[str, Run] = {}  # those that removals have left without a quorum
         self.poller.listeners += [self._follow_run, self._repairer.track_run]
+        self._tier = archiver.tier
+        self._has_seen_objects = False  # in a run's value, on a node without a tier
+        if self._tier:
+            self._tier.listeners.append(self._request_comparison)
 
     def get_handlers(self) -> Handlers:
         return {
@@ -258,8 +262,12 @@ class Reconciler:
         replica, stream = self._replica, request.stream
         await self._archiver.verifier.verify_for_peer(stream)
         if not replica.archives.has_intact_archive(stream.stream_id):
-            self._pending_versions.setdefault(get_run_id(stream.stream_id), 0)
+            self._request_comparison(get_run_id(stream.stream_id))
         return await replica.check_archive(CheckArchive(stream))
+
+    def _request_comparison(self, run_id: str) -> None:
+        """Have a job compare the disk with the run's value in the store."""
+        self._pending_versions.setdefault(run_id, 0)
 
     async def get_load(self, request: GetLoad) -> NodeLoad:
         return NodeLoad(
@@ -325,10 +333,18 @@ class Reconciler:
             free_bytes=log.disk.get_free_bytes(),
             is_storage_full=replica.is_storage_full(),
             corruption_count=log.damaged_batch_count + self._archiver.verifier.corruption_count,
-            is_scrubbing=bool(self._requested_sweeps) or self.poller.needs_store_sweep,
+            is_scrubbing=bool(self._requested_sweeps)
+            or self.poller.needs_store_sweep
+            or bool(self._tier and self._tier.scrubber.is_scrubbing),
+            object_store=self._get_object_store_status(),
             has_metadata_copy=self._witness.has_metadata_copy and not self._has_unrecorded_repair(),
             metadata_error=str(refusal) if refusal else self._witness.other_claim,
         )
+
+    def _get_object_store_status(self) -> ObjectStoreStatus | None:
+        if self._tier:
+            return self._tier.get_status()
+        return ObjectStoreStatus(error=NO_OBJECT_STORE_MESSAGE) if self._has_seen_objects else None
 
     def _list_pending_runs(self) -> list[PendingRun]:
         errors = self._pending_errors
@@ -435,6 +451,10 @@ class Reconciler:
 
     def _mark_if_pending(self, run: Run) -> None:
         self._catch_up.track_run(run)
+        if self._tier:
+            self._tier.track_run(run)
+        else:
+            self._has_seen_objects |= any(stream.stored_object for stream in run.streams)
         # A running job may yet install an archive that this version removes.
         is_pending = run.run_id in self._pending_versions
         if is_pending or self._has_work(run) or self._needs_confirmation(run):
@@ -462,6 +482,7 @@ class Reconciler:
             self._under_replicated_ids[run.run_id] = None
         else:
             self._under_replicated_ids.pop(run.run_id, None)
+        streams = [stream for stream in streams if not stream.stored_object]
         self._last_copies.track_run(run.run_id, streams, self._removed_names)
 
     def _note_missing_archives(self, run: Run, *, has_failed: bool) -> None:
@@ -476,7 +497,11 @@ class Reconciler:
         is_expected = (
             stream.is_final and replica.name in stream.replicas and not stream.is_abandoned
         )
-        if not is_expected or replica.archives.has_intact_archive(stream_id):
+        if (
+            not is_expected
+            or stream.stored_object
+            or replica.archives.has_intact_archive(stream_id)
+        ):
             return False
         if stream.manifest is not None:
             return bool(replica.store.find_missing(stream_id, stream.manifest))
@@ -597,6 +622,8 @@ class Reconciler:
             while await self._witness.count_next_runs(SWEEP_PAGE_SIZE):
                 pass  # the first sweep has read the store, and not the disk's copies
             await self._last_copies.count_holders()
+            if sweep == "scrub" and self._tier:
+                self._tier.scrubber.request_scrub()
             del self._requested_sweeps[0]
             self._swept_loss_count = loss_count
             self._has_swept |= not self._requested_sweeps

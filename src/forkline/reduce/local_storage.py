@@ -162,13 +162,24 @@ class LocalStorage:
         segment_paths: dict[int, str] = {}
         sources = selection.holders or selection.stream.replicas
         for part in split_batches(batches, MAX_LOCATED_BATCHES):
-            location = await self.call_replica(Locate(selection.stream, part, sources), Location)
+            location = await self._wait_for_location(Locate(selection.stream, part, sources))
             if location.extents is None:
                 await self._require_digest(selection.stream, str(location.archive_path))
                 return StreamFiles(location.archive_path, b"", {})
             tables.append(location.extents.table)
             segment_paths |= location.extents.segment_paths
         return StreamFiles(None, b"".join(tables), segment_paths)
+
+    async def _wait_for_location(self, request: Locate) -> Location:
+        """A fetch from the object store continues after the timeout, so a retry can succeed."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + self._context.settings.reduce_timeout_seconds
+        while (location := await self.call_replica(request, Location)).is_fetching:
+            if loop.time() > deadline:
+                raise UnavailableError(
+                    f"the archive of {request.stream.stream_id!r} is still being fetched"
+                )
+        return location
 
     def report_corruption(self, stream: Stream, error: Exception) -> UnavailableError:
         """Ask the replica to repair `stream`. Returns an error that causes a failover."""

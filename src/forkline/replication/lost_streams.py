@@ -14,6 +14,8 @@ INSPECTION_TIMEOUT_SECONDS = 1.0
 
 async def is_stream_lost(context: NodeContext, stream: Stream) -> bool:
     """Whether every replica of the final `stream` is removed, or reports that it lacks it."""
+    if stream.stored_object:
+        return False
     removed_names = context.directory.list_removed_names()
     requests = {name: InspectCopy(stream) for name in stream.replicas if name not in removed_names}
     copies = await call_replicas(context.transport, requests, CopyState, INSPECTION_TIMEOUT_SECONDS)

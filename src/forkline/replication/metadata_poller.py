@@ -214,13 +214,13 @@ class MetadataPoller:
         """A value that is already outdated is followed by a notification."""
         if not self.list_logged_streams(run):
             self.active_runs.pop(run.run_id, None)
-            self._replica.quota_stream_ids.pop(run.run_id, None)
+            self._replica.quota_streams.pop(run.run_id, None)
             self.open_run_ids.discard(run.run_id)
             self.spread_run_ids.discard(run.run_id)
         elif run.version >= self.active_runs.get(run.run_id, run).version:
             self.active_runs[run.run_id] = run
             if len(run.streams) > 1:
-                self._replica.quota_stream_ids[run.run_id] = _list_quota_stream_ids(run)
+                self._replica.quota_streams[run.run_id] = _list_quota_streams(run)
             if run.placement_version and sum(not s.is_final for s in run.record_streams) > 1:
                 self.spread_run_ids.add(run.run_id)
             else:
@@ -233,12 +233,10 @@ class MetadataPoller:
             listener(run)
 
 
-def _list_quota_stream_ids(run: Run) -> dict[str, list[str]]:
+def _list_quota_streams(run: Run) -> dict[str, list[Stream]]:
     """Return the other streams of its kind for each open stream."""
     return {
-        stream.stream_id: [
-            s.stream_id for s in run.streams if s.kind == stream.kind and s is not stream
-        ]
+        stream.stream_id: [s for s in run.streams if s.kind == stream.kind and s is not stream]
         for stream in run.streams
         if stream.state == "open"
     }

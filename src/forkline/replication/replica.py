@@ -88,7 +88,7 @@ class Replica:
         # By stream ID: what its run lacks beyond that stream's log. Such a stream takes no batch.
         self.run_blockers: dict[str, Blocker] = {}
         # By run ID and stream ID: the run's other streams that count toward that stream's quota.
-        self.quota_stream_ids: dict[str, dict[str, list[str]]] = {}
+        self.quota_streams: dict[str, dict[str, list[Stream]]] = {}
         self.streams = streams
         self.store = store
         self.archives = archives
@@ -248,10 +248,12 @@ class Replica:
 
     def _count_quota_bytes(self, stream_id: str) -> int:
         size = self.store.get_size(stream_id)
-        if stream_ids := self.quota_stream_ids.get(get_run_id(stream_id)):
-            for other_id in stream_ids.get(stream_id, ()):
-                archive_size = self.archives.sizes.get(self.archives.get_path(other_id))
-                size += archive_size or self.store.get_size(other_id)
+        if streams := self.quota_streams.get(get_run_id(stream_id)):
+            for other in streams.get(stream_id, ()):
+                archive_size = self.archives.sizes.get(self.archives.get_path(other.stream_id))
+                if other.stored_object and self.name in other.replicas:  # it may be evicted
+                    archive_size = other.stored_object.size_bytes
+                size += archive_size or self.store.get_size(other.stream_id)
         return size
 
     def _wait_for_tick_end(self) -> asyncio.Future[None]:

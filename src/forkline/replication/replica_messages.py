@@ -303,6 +303,7 @@ class Location(msgspec.Struct, frozen=True):
 
     extents: Extents | None = None
     archive_path: str | None = None
+    is_fetching: bool = False  # the archive is coming from the object store; repeat the request
 
 
 class ListOpenStreams(PeerRequest, frozen=True):

@@ -18,6 +18,7 @@ from forkline.errors import (
     UnsupportedEncodingError,
     WrongClusterError,
 )
+from forkline.metadata.model import format_cluster_id
 from forkline.schema import CLUSTER_ID_HEADER, RUN_ID_PATTERN
 from forkline.server.access import AccessPolicy
 from forkline.server.handlers import Backend
@@ -35,7 +36,6 @@ from forkline.server.openapi import build_openapi_document
 from forkline.server.routes import ROUTES, STAGE_ROUTE, SUBMIT_ROUTE
 from forkline.server.routing import UNMATCHED_ROUTE_NAME, Route, match_route, parse_query
 from forkline.server.submission import Submitter, build_acknowledgement
-from forkline.service.cluster_identity import format_cluster_id
 from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.settings import NodeSettings

@@ -56,6 +56,11 @@ _REPLICA_GAUGES = {
     "corruption_count": ("corruptions", "Checksum failures since the replica process started."),
     "is_scrubbing": ("scrubbing", "1 while a scrub runs on this node."),
 }
+_OBJECT_STORE_GAUGES = {
+    "pending_run_count": ("pending_runs", "Runs whose objects need an upload, check or deletion."),
+    "damaged_object_count": ("damaged_objects", "Missing or corrupt objects since the start."),
+    "fetch_count": ("fetches", "Evicted archives downloaded for a read since the start."),
+}
 _METADATA_GAUGES = {
     "metadata_used_bytes": "Bytes in use in etcd's database, including superseded revisions.",
     "metadata_quota_bytes": "etcd's quota. New runs are refused near it.",
@@ -184,3 +189,10 @@ def _collect_cluster(node_name: str, cluster: ClusterStatus | None) -> Iterator[
         for field_name, (name, description) in _REPLICA_GAUGES.items():
             value = getattr(replica, field_name)
             yield GaugeMetricFamily(f"forkline_replica_{name}", description, value)
+    if replica is not None and (status := replica.object_store):
+        yield GaugeMetricFamily(
+            "forkline_object_store_up", "1 if this node can use the object store.", not status.error
+        )
+        for field_name, (name, description) in _OBJECT_STORE_GAUGES.items():
+            value = getattr(status, field_name)
+            yield GaugeMetricFamily(f"forkline_object_store_{name}", description, value)

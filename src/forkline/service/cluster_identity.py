@@ -1,7 +1,6 @@
 """Which cluster this is: its public ID, its initialization, and whether it is a restored copy."""
 
 import asyncio
-import hashlib
 
 from forkline.context import NodeContext
 from forkline.errors import ConflictError
@@ -13,11 +12,6 @@ from forkline.rpc.transport import call_replicas
 # Each ingress process asks its node's replica this often whether the cluster is a restored copy.
 COPY_FLAG_POLL_SECONDS = 0.25
 COPY_FLAG_TIMEOUT_SECONDS = 1.0
-
-
-def format_cluster_id(cluster_id: bytes) -> str:
-    """Return the ID that clients see: a hash, because the peers' keys derive from `cluster_id`."""
-    return hashlib.sha256(b"forkline HTTP API" + cluster_id).hexdigest()[:32]
 
 
 async def initialize_cluster(context: NodeContext) -> None:

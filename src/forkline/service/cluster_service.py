@@ -14,7 +14,7 @@ from forkline.metadata.cached_read import CachedRead
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.group_layout import Layout
-from forkline.metadata.model import Node, Run, get_replication_factor
+from forkline.metadata.model import Node, Run, format_cluster_id, get_replication_factor
 from forkline.metadata.quota import RAISE_QUOTA_ADVICE
 from forkline.replication.recovery.blockers import (
     advise_start,
@@ -45,7 +45,6 @@ from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
 from forkline.schema import ClusterStatus, NodeReplacement, NodeStatus, ReplicaStatus
 from forkline.service.cluster_identity import (
-    format_cluster_id,
     initialize_cluster,
     set_restored_copy,
 )
@@ -156,6 +155,11 @@ class ClusterService:
         problems += refusals[:1] + await self._describe_blockers(replicas)
         problems += (home_problems := self._describe_lost_homes(layout))
         problems += filter(None, map(_describe_problem, nodes, statuses))
+        problems += (
+            f"node {name}: {replica.object_store.error}"
+            for name, replica in replicas.items()
+            if replica.object_store and replica.object_store.error
+        )
         replication_factor = membership.replication_factor
         if (member_count := sum(n.membership == "member" for n in nodes)) < replication_factor:
             problems.append(

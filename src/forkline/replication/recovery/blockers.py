@@ -16,12 +16,13 @@ def find_removed_quorum(run: Run, removed_names: Collection[str]) -> dict[str, B
     """Return the streams of `run` that cannot be served without `removed_names`, by stream ID.
 
     A stream needs a majority of its replicas until it is archived, and one of them afterwards.
+    An uploaded one needs none, because its home group gives it other replicas.
     """
     blockers = {}
     for stream in run.streams if removed_names and not run.is_deleted else ():
         names = tuple(sorted(name for name in stream.replicas if name in removed_names))
         min_count = 1 if stream.state == "archived" else stream.majority
-        is_reported = not (stream.is_missing or stream.is_abandoned)
+        is_reported = not (stream.is_missing or stream.is_abandoned or stream.stored_object)
         if is_reported and len(stream.replicas) - len(names) < min_count:
             is_lost = stream.is_final or len(names) == len(stream.replicas) or run.awaits_roster
             blockers[stream.stream_id] = Blocker(removed_nodes=names, is_acceptable=not is_lost)

@@ -28,7 +28,9 @@ class RunCounts:
     def __init__(self, node_name: str) -> None:
         self.cursor: str | None = ""  # the last run ID of the scan; None once it has ended
         self._node_name = node_name
-        self._counts: Counter[frozenset[Names]] = Counter()  # by the replicas of each stream
+        # By the replicas of each stream that needs their copies, and of each uploaded stream.
+        self._counts: Counter[frozenset[Names]] = Counter()
+        self._uploaded_counts: Counter[frozenset[Names]] = Counter()
 
     def add_page(self, runs: Sequence[Run]) -> None:
         """Count the copies that follow `cursor`. An empty page ends the scan."""
@@ -65,12 +67,17 @@ class RunCounts:
 
     def list_replica_names(self) -> list[str] | None:
         """Return the nodes of this node's runs, or None until the scan has ended."""
-        names = {name for groups in self._counts for group in groups for name in group}
+        all_groups = (*self._counts, *self._uploaded_counts)
+        names = {name for groups in all_groups for group in groups for name in group}
         return sorted(names) if self.cursor is None else None
 
     def _add_count(self, run: Run, increment: int) -> None:
-        groups = frozenset(tuple(sorted(s.replicas)) for s in run.streams if not s.is_abandoned)
-        if not run.is_deleted and any(self._node_name in names for names in groups):
-            self._counts[groups] += increment
-            if not self._counts[groups]:
-                del self._counts[groups]
+        streams = [s for s in run.streams if not (run.is_deleted or s.is_abandoned)]
+        for counts, is_uploaded in (self._counts, False), (self._uploaded_counts, True):
+            groups = frozenset(
+                tuple(sorted(s.replicas)) for s in streams if bool(s.stored_object) == is_uploaded
+            )
+            if any(self._node_name in names for names in groups):
+                counts[groups] += increment
+                if not counts[groups]:
+                    del counts[groups]

@@ -6,6 +6,8 @@ import logging
 from msgspec.structs import replace
 
 from forkline.archives.archive_manager import ArchiveManager
+from forkline.archives.tier.archive_tier import ArchiveTier
+from forkline.archives.tier.object_store import ObjectStore
 from forkline.concurrency import Jobs, limit_duration, retry_until_available, wait_unless_stopped
 from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
@@ -58,6 +60,7 @@ async def run_replica_node(
     log: Log,
     witness_table: SortedTable,
     reducers: Reducers,
+    object_store: ObjectStore | None,
     serve: Serve,
     stop: asyncio.Event,
 ) -> None:
@@ -80,7 +83,7 @@ async def run_replica_node(
         )
         host.image_memory.write_value(b"")
         if resumed:
-            await _run_epoch(*resumed, host, reducers, serve, stop, image)
+            await _run_epoch(*resumed, host, reducers, object_store, serve, stop, image)
             return
     if local_checkpoint.is_behind_memory:
         await wait_unless_stopped(detect_cluster_restore(context, local_checkpoint), stop)
@@ -101,7 +104,9 @@ async def run_replica_node(
     replica, checkpointer = await begin_epoch(
         context, host, node, store, archives, witness, local_checkpoint
     )
-    await _run_epoch(replica, checkpointer, witness, host, reducers, serve, stop, None)
+    await _run_epoch(
+        replica, checkpointer, witness, host, reducers, object_store, serve, stop, None
+    )
 
 
 async def _run_epoch(
@@ -110,6 +115,7 @@ async def _run_epoch(
     witness: Witness,
     host: Host,
     reducers: Reducers,
+    object_store: ObjectStore | None,
     serve: Serve,
     stop: asyncio.Event,
     image: ReplicaImage | None,
@@ -126,7 +132,9 @@ async def _run_epoch(
                 group.create_task(checkpointer.run()),
                 group.create_task(checkpointer.record_attribute_changes(host)),
                 group.create_task(
-                    _serve_and_maintain(replica, host, witness, reducers, serve, image)
+                    _serve_and_maintain(
+                        replica, host, witness, reducers, object_store, serve, image
+                    )
                 ),
             ]
             if image:
@@ -175,12 +183,23 @@ async def _serve_and_maintain(
     host: Host,
     witness: Witness,
     reducers: Reducers,
+    object_store: ObjectStore | None,
     serve: Serve,
     image: ReplicaImage | None,
 ) -> None:
     lifecycle = Lifecycle(replica.context, reducers)
     async with asyncio.TaskGroup() as group:
         archiver = ArchiveManager(replica, lifecycle.quorums, lifecycle.runs, reducers)
+        if object_store:
+            archiver.tier = ArchiveTier(
+                replica,
+                object_store,
+                witness,
+                lifecycle.runs,
+                archiver.verifier,
+                archiver.transfer,
+                Jobs(group),
+            )
         reconciler = Reconciler(replica, archiver, witness, lifecycle.runs, group)
         retention = Retention(lifecycle, replica, witness)
         if image:
@@ -205,7 +224,11 @@ async def _serve_and_maintain(
         )
         replacer = NodeReplacer(replica.context, witness)
         parts = (replica, reconciler, retention, replacer, handoffs, updates, *meters, *services)
-        async with serve(dict(item for part in parts for item in part.get_handlers().items())):
+        handlers = dict(item for part in parts for item in part.get_handlers().items())
+        if archiver.tier:
+            handlers.update(archiver.tier.get_handlers())
+            group.create_task(archiver.tier.run())
+        async with serve(handlers):
             group.create_task(updates.announce_start())
             saver = ImageSaver(replica, witness, reconciler.poller, host)
             group.create_task(saver.run(reconciler.compute_poll_interval))

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 
+from forkline.archives.tier.object_store import ObjectStore
 from forkline.concurrency import wait_unless_stopped
 from forkline.context import NodeContext, serve_peers
 from forkline.metadata.model import Node
@@ -23,6 +24,15 @@ from forkline.storage.sorted_table import SqliteTable
 
 # The log's writer thread needs the GIL between a write and its fsync.
 SWITCH_INTERVAL_SECONDS = 0.0005
+
+
+def _open_object_store(url: str | None) -> ObjectStore | None:
+    """Only a replica process with an object store loads obstore."""
+    if url is None:
+        return None
+    from forkline.archives.tier.remote_object_store import RemoteObjectStore
+
+    return RemoteObjectStore(url)
 
 
 async def run_replica(
@@ -51,9 +61,12 @@ async def run_replica(
         with closing(await serve_peers(context, REPLICA_ROLE, listener, handlers)):
             yield
 
+    object_store = _open_object_store(settings.object_store_url)
     log = Log(LocalDisk(settings.data_directory), context.rng)
     path = Path(settings.data_directory, WITNESS_FILE_NAME)
     with closing(SqliteTable(path)) as table:
         if not host.image_memory.read_value():  # else the store is down, and the directory in use
             await wait_unless_stopped(release_unused_directory(context, log.disk, table), stop)
-        await run_replica_node(context, host, node, log, table, ReducerClient(context), serve, stop)
+        await run_replica_node(
+            context, host, node, log, table, ReducerClient(context), object_store, serve, stop
+        )

@@ -1,0 +1,107 @@
+"""Uploading, downloading, verifying and deleting the objects of a stream."""
+
+import functools
+import logging
+from collections.abc import AsyncIterator
+from contextlib import aclosing
+
+from xxhash import xxh3_64
+
+from forkline.archives.archive_transfer import ArchiveTransfer
+from forkline.archives.archive_verifier import ArchiveVerifier
+from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_store import ObjectStore, ObjectStoreError
+from forkline.errors import CorruptDataError
+from forkline.metadata.model import StoredObject, Stream
+from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
+
+UPLOAD_CHUNK_BYTES = 8 * 2**20  # a smaller archive takes one request, and no multipart upload
+
+logger = logging.getLogger(__name__)
+
+
+class ArchiveObjects:
+    """Changes no metadata.
+
+    Invariants: no key is written twice, so a delayed write cannot replace a verified object. A
+    `StoredObject` describes bytes that were read back, and that have the stream's digest.
+    """
+
+    def __init__(
+        self,
+        replica: Replica,
+        store: ObjectStore,
+        layout: ObjectLayout,
+        verifier: ArchiveVerifier,
+        transfer: ArchiveTransfer,
+    ) -> None:
+        self._replica = replica
+        self._archives = replica.archives
+        self._store = store
+        self._layout = layout
+        self._verifier = verifier
+        self._transfer = transfer
+
+    async def upload_archive(self, stream: Stream) -> StoredObject:
+        """Write this node's archive to a new key, read it back and verify it."""
+        await self._verifier.verify_archive(stream)
+        upload_id = self._replica.context.rng.randbytes(8)
+        key = self._layout.format_archive_key(stream.stream_id, upload_id)
+        chunk = await self._archives.read(stream.stream_id, 0, UPLOAD_CHUNK_BYTES)
+        is_complete = len(chunk) < UPLOAD_CHUNK_BYTES
+        await self._store.write_object(key, chunk if is_complete else self._iterate_chunks(stream))
+        try:
+            return await self.download_object(stream, key)
+        except CorruptDataError as error:
+            raise ObjectStoreError(f"the object store has damaged {key!r}: {error}") from None
+
+    async def find_object(self, stream: Stream) -> StoredObject | None:
+        """Like `download_object`, for any intact object in the stream's directory."""
+        directory = self._layout.format_stream_directory(stream.stream_id)
+        for key in await self._store.list_keys(directory):
+            try:
+                return await self.download_object(stream, key)
+            except CorruptDataError as error:
+                logger.debug("the object %s is no archive of %s: %s", key, stream.stream_id, error)
+        return None
+
+    async def download_object(self, stream: Stream, key: str) -> StoredObject:
+        """Verify an object as an archive of `stream`, and install it if this node has none.
+
+        Raises:
+            CorruptDataError: the object is missing or damaged, or has other records.
+        """
+        disk, checksum, size_bytes = self._archives.disk, xxh3_64(), 0
+        async with self._transfer.reserve_temporary_path(stream) as path:
+            async with aclosing(self._store.read_object(key)) as chunks:
+                async for chunk in chunks:
+                    self._replica.require_disk_space(REPAIR_RESERVE_FRACTION)
+                    await disk.run(functools.partial(disk.write, path, size_bytes, [chunk]))
+                    checksum.update(chunk)
+                    size_bytes += len(chunk)
+            await self._verifier.verify_file(stream, path)
+            if self._archives.has_intact_archive(stream.stream_id):
+                await self._archives.remove_file(path)
+            else:
+                await self._archives.install(stream.stream_id, path)
+        return StoredObject(key, size_bytes, checksum.digest())
+
+    async def verify_object(self, stored: StoredObject) -> None:
+        """Raise `CorruptDataError` unless the object is unchanged. This needs no disk space."""
+        checksum = xxh3_64()
+        async for chunk in self._store.read_object(stored.key):
+            checksum.update(chunk)
+        if checksum.digest() != stored.checksum:
+            raise CorruptDataError(f"the object {stored.key!r} fails its checksum")
+
+    async def delete_objects(self, stream: Stream) -> None:
+        """Delete all objects of `stream`, including those of uploads that were never committed."""
+        directory = self._layout.format_stream_directory(stream.stream_id)
+        for key in await self._store.list_keys(directory):
+            await self._store.delete_object(key)
+
+    async def _iterate_chunks(self, stream: Stream) -> AsyncIterator[bytes]:
+        offset = 0
+        while chunk := await self._archives.read(stream.stream_id, offset, UPLOAD_CHUNK_BYTES):
+            yield chunk
+            offset += len(chunk)

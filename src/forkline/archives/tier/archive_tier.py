@@ -1,0 +1,122 @@
+"""The parts of the archive tier in a replica process, and the reads that they serve."""
+
+import asyncio
+from collections.abc import Callable
+
+from forkline.archives.archive_transfer import ArchiveTransfer
+from forkline.archives.archive_verifier import ArchiveVerifier
+from forkline.archives.tier.archive_cache import ArchiveCache
+from forkline.archives.tier.archive_objects import ArchiveObjects
+from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_reconciler import CheckUploader, ObjectReconciler
+from forkline.archives.tier.object_scrubber import ObjectScrubber
+from forkline.archives.tier.object_store import ObjectStore
+from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.concurrency import Jobs, repeat_forever
+from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
+from forkline.replication.replica import Replica
+from forkline.replication.replica_messages import Locate, Location
+from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.replication.witness.store_witness import Witness
+from forkline.rpc.transport import Handlers
+from forkline.schema import ObjectStoreStatus
+
+WORKER_COUNT = 2  # each uploads one archive at a time, and writes it to the disk to verify it
+INTERVAL_SECONDS = 0.5
+
+
+class ArchiveTier:
+    """Exists only on a node with `--object-store-url`."""
+
+    def __init__(
+        self,
+        replica: Replica,
+        store: ObjectStore,
+        witness: Witness,
+        runs: ConfirmedRuns,
+        verifier: ArchiveVerifier,
+        transfer: ArchiveTransfer,
+        jobs: Jobs[str],
+    ) -> None:
+        # Each receives the ID of a run whose files have changed, and must compare them with the
+        # run's current value: it may have been deleted or moved, or have lost its object.
+        self.listeners: list[Callable[[str], None]] = []
+        self._replica = replica
+        self._witness = witness
+        layout = ObjectLayout(replica.context.cluster_id)
+        objects = ArchiveObjects(replica, store, layout, verifier, transfer)
+        self._monitor = monitor = ObjectStoreMonitor(replica.context, store, layout)
+        self._reconciler = ObjectReconciler(replica, runs, objects, monitor, self._follow_attempt)
+        self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
+        self.cache = ArchiveCache(
+            replica, objects, monitor, jobs, self._reconciler.report_failure, self._notify_listeners
+        )
+
+    def get_handlers(self) -> Handlers:
+        """`Locate` replaces the handler of `Replica`."""
+        return {Locate: self.locate_stream, CheckUploader: self._reconciler.check_uploader}
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._monitor.run())
+            group.create_task(repeat_forever(self.cache.evict_archives, INTERVAL_SECONDS))
+            group.create_task(repeat_forever(self.scrubber.scrub_objects, INTERVAL_SECONDS))
+            for _ in range(WORKER_COUNT):
+                group.create_task(self._reconciler.queue.run_worker(self._reconciler.process_run))
+
+    def track_run(self, run: Run) -> None:
+        self.cache.track_run(run)
+        self._reconciler.track_run(run)
+
+    def may_have_object(self, stream_id: str) -> bool:
+        """False once a search has found no object of the stream. Until then, it requests one."""
+        queue, run_id = self._reconciler.queue, get_run_id(stream_id)
+        may_exist = stream_id not in self._reconciler.absent_ids
+        if may_exist and run_id not in queue:
+            queue.add_run(run_id)
+        return may_exist
+
+    def get_status(self) -> ObjectStoreStatus:
+        queue = self._reconciler.queue
+        return ObjectStoreStatus(
+            error=self._monitor.error or next(iter(queue.errors.values()), None),
+            pending_run_count=len(queue),
+            damaged_object_count=self._reconciler.damaged_object_count,
+            fetch_count=self.cache.fetch_count,
+        )
+
+    async def locate_stream(self, request: Locate) -> Location:
+        stream, replica = request.stream, self._replica
+        is_absent = stream.is_final and not replica.archives.has_intact_archive(stream.stream_id)
+        stored = await self._find_stored_object(stream) if is_absent else None
+        if stored and not await self.cache.poll_fetch(stream, stored):
+            return Location(is_fetching=True)
+        self.cache.mark_used(stream.stream_id)
+        return await replica.locate(request)
+
+    async def _find_stored_object(self, stream: Stream) -> StoredObject | None:
+        """The caller's value of `stream` can be outdated, and so can this node's copy of it."""
+        run_id = get_run_id(stream.stream_id)
+        if stream.state == "closed" and stream.stream_id in self._replica.store.streams:
+            return None
+        copy = await self._witness.read_copy(run_id)
+        stored = self._get_stored_object(copy.run, stream) if copy else None
+        if stored or stream.state == "closed":
+            return stored
+        run = await self._replica.context.registry.find_run(run_id)
+        return self._get_stored_object(run, stream) if run else None
+
+    def _get_stored_object(self, run: Run, requested: Stream) -> StoredObject | None:
+        identity = requested.stream_id, requested.record_set_digest
+        for stream in () if run.is_deleted else run.streams:
+            if (stream.stream_id, stream.record_set_digest) == identity:
+                return stream.stored_object if self._replica.name in stream.replicas else None
+        return None
+
+    def _follow_attempt(self, run: Run) -> None:
+        self.cache.track_run(run)
+        self._notify_listeners(run.run_id)
+
+    def _notify_listeners(self, run_id: str) -> None:
+        for listener in self.listeners:
+            listener(run_id)

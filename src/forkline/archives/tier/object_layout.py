@@ -1,0 +1,26 @@
+"""The keys of a cluster's objects, as docs/formats.md specifies them. No I/O."""
+
+import hashlib
+
+from forkline.metadata.model import format_cluster_id
+
+LAYOUT_VERSION = 1
+
+
+class ObjectLayout:
+    """Every key is below a directory of the cluster's own, so clusters can share a prefix."""
+
+    def __init__(self, cluster_id: bytes) -> None:
+        self._root = f"{format_cluster_id(cluster_id)}/v{LAYOUT_VERSION}"
+
+    def format_marker_key(self, store_id: bytes) -> str:
+        return f"{self._root}/markers/{store_id.hex()}"
+
+    def format_stream_directory(self, stream_id: str) -> str:
+        """A run ID is hashed, because providers and their tools escape its characters unequally."""
+        run_id, _, stream_number = stream_id.partition("#")
+        run_hash = hashlib.sha256(run_id.encode()).hexdigest()[:32]
+        return f"{self._root}/archives/{run_hash}/{stream_number}"
+
+    def format_archive_key(self, stream_id: str, upload_id: bytes) -> str:
+        return f"{self.format_stream_directory(stream_id)}/{upload_id.hex()}.archive"

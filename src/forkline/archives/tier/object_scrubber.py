@@ -1,0 +1,65 @@
+"""Reading every object of a replica's streams, to find the missing and the damaged ones."""
+
+from forkline.archives.archive_placement import get_replica_rank
+from forkline.archives.tier.archive_objects import ArchiveObjects
+from forkline.archives.tier.object_reconciler import ObjectReconciler
+from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.concurrency import run_concurrently
+from forkline.context import NodeContext
+from forkline.errors import ForklineError
+from forkline.metadata.model import Run
+from forkline.replication.witness.store_witness import Witness
+
+CONCURRENT_RUN_COUNT = 4
+
+
+class ObjectScrubber:
+    """Each stream's first replica by rank reads its object.
+
+    That can take days, so it is no part of the reconciler's sweeps, which a drain waits for.
+    """
+
+    def __init__(
+        self,
+        context: NodeContext,
+        witness: Witness,
+        objects: ArchiveObjects,
+        monitor: ObjectStoreMonitor,
+        reconciler: ObjectReconciler,
+    ) -> None:
+        self._context = context
+        self._witness = witness
+        self._objects = objects
+        self._monitor = monitor
+        self._reconciler = reconciler
+        self._request_count = self._finished_request_count = 0
+
+    @property
+    def is_scrubbing(self) -> bool:
+        return self._finished_request_count < self._request_count
+
+    def request_scrub(self) -> None:
+        self._request_count += 1
+
+    async def scrub_objects(self) -> None:
+        """Make one pass, if one was requested since the last one began."""
+        request_count, after = self._request_count, ""
+        while self.is_scrubbing and (
+            runs := await self._witness.list_runs(after, CONCURRENT_RUN_COUNT)
+        ):
+            await self._monitor.wait_until_usable()
+            await run_concurrently(map(self._scrub_run, runs))
+            after = runs[-1].run_id
+        self._finished_request_count = request_count
+
+    async def _scrub_run(self, run: Run) -> None:
+        for stream in run.streams:
+            if stream.state != "archived" or get_replica_rank(self._context, stream):
+                continue
+            if run.is_deleted:  # an upload can have ended after the deletion, and then crashed
+                self._reconciler.queue.add_run(run.run_id)
+            elif stream.stored_object:
+                try:
+                    await self._objects.verify_object(stream.stored_object)
+                except ForklineError:
+                    self._reconciler.report_failure(run.run_id, stream.stored_object)

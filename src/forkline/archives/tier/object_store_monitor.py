@@ -1,0 +1,88 @@
+"""Whether the object store answers, and whether it is the one that the cluster uses."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import NoReturn
+
+from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, ObjectStoreError
+from forkline.context import NodeContext
+from forkline.errors import ForklineError, UnavailableError
+
+STORE_ID_KEY = "forkline/object_store_id"
+PROBE_INTERVAL_SECONDS = 2.0
+PROBE_TIMEOUT_SECONDS = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+class ObjectStoreMonitor:
+    """Reads the cluster's marker object periodically.
+
+    The first node with an object store writes a marker with a random name, and commits that name
+    to the metadata store. A node with another `--object-store-url` finds no marker. It then uploads
+    nothing that its peers could not read, and does not take the cluster's objects for lost.
+    """
+
+    def __init__(self, context: NodeContext, store: ObjectStore, layout: ObjectLayout) -> None:
+        self.error: str | None = None  # of the last probe
+        self._context = context
+        self._store = store
+        self._layout = layout
+        self._store_id: bytes | None = None
+        self._is_usable = asyncio.Event()
+
+    async def run(self) -> NoReturn:
+        while True:
+            with suppress(ForklineError):
+                await self.probe_marker()
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+
+    async def wait_until_usable(self) -> None:
+        await self._is_usable.wait()
+
+    def require_no_error(self) -> None:
+        """Raise the last probe's error, so that the caller need not wait for a timeout."""
+        if self.error:
+            raise ObjectStoreError(self.error)
+
+    async def probe_marker(self) -> None:
+        """Raise `UnavailableError` unless the object store returns the marker now."""
+        try:
+            self._store_id = self._store_id or await self._load_store_id()
+            await self._read_marker(self._layout.format_marker_key(self._store_id))
+        except ObjectStoreError as error:
+            if self.error is None:
+                logger.warning("%s", error)
+            self.error = str(error)
+            self._is_usable.clear()
+            raise
+        self.error = None
+        self._is_usable.set()
+
+    async def _load_store_id(self) -> bytes:
+        registry = self._context.registry
+        if entry := await registry.store.get(STORE_ID_KEY):
+            return entry.value
+        store_id = self._context.rng.randbytes(8)
+        await self._store.write_object(self._layout.format_marker_key(store_id), b"")
+        if not await registry.commit({STORE_ID_KEY: 0}, {STORE_ID_KEY: store_id}):
+            raise UnavailableError("another node has committed its marker")
+        return store_id
+
+    async def _read_marker(self, key: str) -> None:
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                async for _ in self._store.read_object(key):
+                    pass
+        except TimeoutError:
+            raise ObjectStoreError(
+                f"the object store has not answered within {PROBE_TIMEOUT_SECONDS:g} s"
+            ) from None
+        except MissingObjectError:
+            raise ObjectStoreError(
+                f"the object store {self._context.settings.object_store_url} lacks this cluster's "
+                f"marker {key!r}. Correct --object-store-url, or copy the cluster's objects there; "
+                "if they are lost, create an empty object with that key"
+            ) from None

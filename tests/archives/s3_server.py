@@ -1,0 +1,67 @@
+"""moto's S3 server on loopback, behind a filter that can fail its requests."""
+
+import logging
+import os
+import threading
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import httpx
+import pytest
+from moto.moto_server.werkzeug_app import create_backend_app
+from obstore.store import from_url
+from werkzeug.serving import make_server
+
+CREDENTIALS = {
+    "AWS_ACCESS_KEY_ID": "DUMMYKEYID",
+    "AWS_SECRET_ACCESS_KEY": "dummysecretkey",
+    "AWS_SESSION_TOKEN": "dummysessiontoken",
+}
+# S3's refusals echo parts of the request.
+REFUSAL_BODY = f"<Error><Code>InvalidAccessKeyId</Code>{' '.join(CREDENTIALS.values())}</Error>"
+
+
+class S3Server:
+    """One bucket. `store` reaches it as the nodes do."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.refused_methods: set[str] = set()
+        self.is_responsive = threading.Event()
+        self.is_responsive.set()
+        self._application = create_backend_app("s3")
+        self.server = make_server("127.0.0.1", 0, self._handle_request, threaded=True)
+        self.endpoint = f"http://127.0.0.1:{self.server.port}"
+        self.bucket_name = f"bucket-{uuid.uuid4().hex}"
+        self.url = f"s3://{self.bucket_name}/forkline/runs"
+        for name in [name for name in os.environ if name.startswith(("AWS_", "AZURE_"))]:
+            monkeypatch.delenv(name)
+        options = {"AWS_ENDPOINT": self.endpoint, "NO_PROXY": "*"}
+        for name, value in (CREDENTIALS | options).items():
+            monkeypatch.setenv(name, value)
+        self.store = from_url(self.url, client_options={"allow_http": True})
+
+    def list_archive_keys(self) -> list[str]:
+        keys = (entry["path"] for entry in self.store.list().collect())
+        return sorted(key for key in keys if key.endswith(".archive"))
+
+    def _handle_request(self, environment, start_response):
+        self.is_responsive.wait()
+        if environment["REQUEST_METHOD"] in self.refused_methods:
+            start_response("403 Forbidden", [("Content-Length", str(len(REFUSAL_BODY)))])
+            return [REFUSAL_BODY.encode()]
+        return self._application(environment, start_response)
+
+
+@contextmanager
+def run_s3_server(monkeypatch: pytest.MonkeyPatch) -> Iterator[S3Server]:
+    """Also points the environment of this process and of its children at the server."""
+    logging.getLogger("werkzeug").setLevel(logging.ERROR)
+    server = S3Server(monkeypatch)
+    threading.Thread(target=server.server.serve_forever, args=[0.02], daemon=True).start()
+    try:
+        httpx.put(f"{server.endpoint}/{server.bucket_name}", trust_env=False).raise_for_status()
+        yield server
+    finally:
+        server.is_responsive.set()
+        server.server.shutdown()

@@ -1,0 +1,88 @@
+"""obstore against an S3 server, and the errors that reach logs and statuses."""
+
+import asyncio
+import random
+import traceback
+
+import pytest
+
+from forkline.archives.tier.object_store import MissingObjectError, ObjectStoreError
+from forkline.archives.tier.remote_object_store import PART_BYTES, RemoteObjectStore
+from forkline.errors import ConfigurationError, UnavailableError
+from forkline.node.configuration import validate_settings
+from forkline.settings import NodeSettings
+from tests.archives.s3_server import CREDENTIALS, run_s3_server
+
+
+@pytest.fixture
+def bucket(monkeypatch):
+    with run_s3_server(monkeypatch) as server:
+        yield server
+
+
+async def read_content(store, key):
+    return b"".join([chunk async for chunk in store.read_object(key)])
+
+
+def test_objects_are_written_listed_read_and_deleted(bucket):
+    store, large_content = RemoteObjectStore(bucket.url), random.Random(0).randbytes(PART_BYTES + 9)
+
+    async def iterate_chunks():
+        yield large_content[:100]
+        yield large_content[100:]
+
+    async def use_store():
+        await store.write_object("run/1/small", b"content")
+        await store.write_object("run/10/large", iterate_chunks())
+        assert await store.list_keys("run/1") == ["run/1/small"]
+        assert await read_content(store, "run/1/small") == b"content"
+        assert await read_content(store, "run/10/large") == large_content
+        for _ in range(2):
+            await store.delete_object("run/1/small")
+        assert await store.list_keys("run") == ["run/10/large"]
+        with pytest.raises(MissingObjectError):
+            await read_content(store, "run/1/small")
+
+    asyncio.run(use_store())
+
+
+def test_upload_whose_source_fails_leaves_no_object(bucket):
+    async def iterate_chunks():
+        yield b"first chunk"
+        raise UnavailableError("the archive was removed")
+
+    with pytest.raises(UnavailableError):
+        asyncio.run(RemoteObjectStore(bucket.url).write_object("a.archive", iterate_chunks()))
+    assert bucket.list_archive_keys() == []
+
+
+@pytest.mark.parametrize("provider", ["s3", "az"])
+def test_refusal_names_its_status_and_no_credential(bucket, monkeypatch, provider):
+    monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_NAME", "account")
+    monkeypatch.setenv("AZURE_STORAGE_ENDPOINT", bucket.endpoint)
+    monkeypatch.setenv("AZURE_STORAGE_SAS_KEY", "sv=1&sig=dummysignature")
+    store = RemoteObjectStore(f"{provider}://{bucket.bucket_name}")
+    bucket.refused_methods = {"GET", "PUT", "POST", "DELETE"}
+    for send_request in (
+        lambda: store.write_object("key", b""),
+        lambda: read_content(store, "key"),
+        lambda: store.list_keys("key"),
+        lambda: store.delete_object("key"),
+    ):
+        with pytest.raises(ObjectStoreError, match="403, InvalidAccessKeyId") as raised:
+            asyncio.run(send_request())
+        text = "".join(traceback.format_exception(raised.value))
+        assert [s for s in (*CREDENTIALS.values(), "dummysignature") if s in text] == []
+
+
+@pytest.mark.parametrize(
+    "url",
+    ["s3://id:hunter2@bucket", "az://bucket?sig=hunter2", "file:///a", "bucket", "s3://b/../a"],
+)
+def test_invalid_url_is_refused_without_its_value(url):
+    settings = NodeSettings(
+        name="n", data_directory="d", metadata_urls=("http://127.0.0.1:1",), object_store_url=url
+    )
+    with pytest.raises(ConfigurationError, match="object_store_url must be") as raised:
+        validate_settings(settings)
+    assert "hunter2" not in str(raised.value)

@@ -1,0 +1,172 @@
+"""Real nodes whose archives are in an S3 server. The simulator covers crashes and races."""
+
+import json
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+import forkline
+from tests.archives.s3_server import CREDENTIALS, run_s3_server
+from tests.cluster.helpers import (
+    assert_pools,
+    count_archives,
+    create_sealed_run,
+    export_raw,
+    generate_records,
+    send_request,
+    wait_until,
+)
+from tests.cluster.release_fixtures import extract_cluster
+
+MANUAL_PATH = Path(__file__).parents[2] / "docs" / "object-storage.md"
+
+
+@pytest.fixture
+def bucket(monkeypatch):
+    with run_s3_server(monkeypatch) as server:
+        yield server
+
+
+def build_arguments(bucket):
+    return [f"--object-store-url={bucket.url}", "--archive-cache-gib=0"]
+
+
+def wait_for_eviction(cluster, bucket, object_count):
+    wait_until(lambda: len(bucket.list_archive_keys()) >= object_count, "all are uploaded")
+    wait_until(lambda: not any(count_archives(cluster)), "all are evicted")
+
+
+def export_worker_ids(client, run_id, **options):
+    return sorted(record.worker_id for record in export_raw(client, run_id, **options))
+
+
+def list_worker_ids(records):
+    return sorted(record["worker_id"] for record in records)
+
+
+def test_evicted_runs_are_read_from_new_disks_and_deleted(bucket, start_cluster):
+    cluster = start_cluster(node_arguments=build_arguments(bucket))
+    names = ("exported", "explained", "a", "b", "late")
+    records = {name: generate_records(30, seed) for seed, name in enumerate(names)}
+    late_records = generate_records(2, seed=9)
+    with forkline.Client(cluster.urls) as client:
+        for name in names:
+            client.create_run(name, roster=list_worker_ids(records[name]))
+            client.submit_many(name, records[name])
+            client.seal(name)
+        wait_for_eviction(cluster, bucket, 2 * len(names))
+        for index, node in enumerate(cluster.nodes):
+            cluster.kill_node(index)
+            shutil.rmtree(node.data_directory)
+            cluster.restart_node(index)
+        wait_until(lambda: client.get_cluster_status().is_healthy)
+        assert count_archives(cluster) == [0, 0, 0]
+
+        assert export_worker_ids(client, "exported") == list_worker_ids(records["exported"])
+        assert_pools(client.get_explanation("explained").result, records["explained"])
+        expected = forkline.compare(records["a"], records["b"])
+        assert client.compare("a", "b").interval == expected.interval
+        assert len(client.submit_many("late", records["late"])) == 30
+        with pytest.raises(forkline.RunSealedError):
+            client.submit_many("late", late_records)
+        assert export_worker_ids(client, "late", late=True) == list_worker_ids(late_records)
+
+        for name in names[1:]:
+            client.delete_run(name)
+        wait_until(lambda: len(bucket.list_archive_keys()) == 2, "the objects are deleted")
+        cluster.kill_node(0)
+        assert client.get_cluster_status().under_replicated_run_count == 0
+
+
+def test_refusing_or_silent_bucket_stops_no_seal_and_keeps_local_copies(bucket, start_cluster):
+    cluster, records = start_cluster(node_arguments=build_arguments(bucket)), generate_records(10)
+    with forkline.Client(cluster.urls) as client:
+        create_sealed_run(client, "evicted", records)
+        wait_for_eviction(cluster, bucket, 1)
+        bucket.refused_methods = {"GET", "PUT", "POST", "DELETE"}
+        create_sealed_run(client, "refused", records)
+        wait_until(lambda: str(client.get_cluster_status().problems).count("403") == 3)
+        reply = send_request(cluster.nodes[0], "GET", "/v1/runs/evicted/records")
+        assert (reply.status_code, "InvalidAccessKeyId" in reply.text) == (503, True)
+        metrics = send_request(cluster.nodes[0], "GET", "/metrics").text
+        assert "forkline_object_store_up 0" in metrics
+        pattern = re.compile(r"forkline_object_store_\w+")
+        assert set(pattern.findall(metrics)) == set(pattern.findall(MANUAL_PATH.read_text()))
+        texts = [reply.text, str(client.get_cluster_status())]
+
+        bucket.is_responsive.clear()
+        create_sealed_run(client, "delayed", records)
+        wait_until(lambda: count_archives(cluster) == [2, 2, 2])
+        wait_until(lambda: all(node.is_ready() for node in cluster.nodes))
+        bucket.refused_methods = set()
+        bucket.is_responsive.set()
+        wait_for_eviction(cluster, bucket, 3)
+        wait_until(lambda: client.get_cluster_status().is_healthy)
+        for run_id in "evicted", "refused", "delayed":
+            assert export_worker_ids(client, run_id) == list_worker_ids(records)
+    logs = [node.log_path.read_text() for node in cluster.nodes]
+    assert all("InvalidAccessKeyId" in log for log in logs)
+    assert [s for s in CREDENTIALS.values() if any(s in text for text in texts + logs)] == []
+
+
+def test_clusters_on_one_prefix_keep_their_objects_apart(bucket, start_cluster):
+    first, second = (start_cluster(1, node_arguments=build_arguments(bucket)) for _ in range(2))
+    records = generate_records(10)
+    with forkline.Client(first.urls) as client, forkline.Client(second.urls) as other_client:
+        create_sealed_run(client, "run", records)
+        create_sealed_run(other_client, "run", records)
+        wait_for_eviction(first, bucket, 2)
+        other_client.delete_run("run")
+        wait_until(lambda: len(bucket.list_archive_keys()) == 1)
+        assert bucket.list_archive_keys()[0].startswith(client.get_cluster_status().cluster_id)
+        assert export_worker_ids(client, "run") == list_worker_ids(records)
+
+
+def test_damaged_objects_are_reported_and_never_served(bucket, start_cluster):
+    cluster = start_cluster(1, node_arguments=build_arguments(bucket))
+    keys = {}
+    with forkline.Client(cluster.urls) as client:
+        for seed, run_id in enumerate(("missing", "empty", "truncated", "flipped", "swapped")):
+            create_sealed_run(client, run_id, generate_records(10, seed))
+            wait_for_eviction(cluster, bucket, seed + 1)
+            [keys[run_id]] = set(bucket.list_archive_keys()).difference(keys.values())
+        contents = {name: bytes(bucket.store.get(key).bytes()) for name, key in keys.items()}
+        flipped = bytearray(contents["flipped"])
+        flipped[len(flipped) // 2] ^= 1
+        bucket.store.delete(keys["missing"])
+        bucket.store.put(keys["empty"], b"")
+        bucket.store.put(keys["truncated"], contents["truncated"][:-1])
+        bucket.store.put(keys["flipped"], bytes(flipped))
+        bucket.store.put(keys["swapped"], contents["missing"])
+        assert send_request(cluster.nodes[0], "GET", "/v1/runs/swapped/records").status_code == 503
+        client.start_scrub()
+        expected = f"runs {', '.join(sorted(keys))} have no intact copy"
+        wait_until(lambda: expected in str(client.get_cluster_status().problems))
+        assert client.get_cluster_status().nodes[0].replica.object_store.damaged_object_count == 5
+
+        for run_id, key in keys.items():
+            bucket.store.put(key, contents[run_id])
+        wait_until(lambda: client.get_cluster_status().is_healthy)
+        for seed, run_id in enumerate(keys):
+            assert export_worker_ids(client, run_id) == list_worker_ids(generate_records(10, seed))
+
+
+@pytest.mark.parametrize(
+    "fixture_name", ["0.1.0-six-nodes", "0.2.0-stopped", "0.3.0-stopped", "0.4.0-six-nodes"]
+)
+def test_archives_of_earlier_releases_are_uploaded(bucket, start_cluster, tmp_path, fixture_name):
+    extract_cluster(f"release-{fixture_name}", tmp_path)
+    runs = json.loads((tmp_path / "runs.json").read_text())
+    arguments = ["--replication-factor=3", *build_arguments(bucket)]
+    cluster = start_cluster(6, data_directory=tmp_path, node_arguments=arguments)
+    sealed_ids = [run_id for run_id in runs if not run_id.startswith("open")]
+    wait_for_eviction(cluster, bucket, len(sealed_ids))
+    with forkline.Client(cluster.urls) as client:
+        for run_id, run in runs.items():
+            for is_late, kind in enumerate(("records", "late_records")):
+                exported = export_raw(client, run_id, late=bool(is_late))
+                assert {record.record_id for record in exported} == run[kind].keys()
+        for run_id in sealed_ids:
+            assert client.export_result(run_id).decode() == runs[run_id]["result"]

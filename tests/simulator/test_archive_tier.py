@@ -1,0 +1,246 @@
+"""Uploads, evictions and deletions of archives under crashes and faults of the object store."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from forkline.service.cluster_service import ClusterService
+from tests.simulator import progress
+from tests.simulator.cluster import RESERVED_DISK_BYTES
+from tests.simulator.disk import CAPACITY_BYTES
+from tests.simulator.object_store import ObjectServer
+from tests.simulator.rolling_replacement import wait_until_ready, wipe_disk
+from tests.simulator.script import run_script
+
+LARGE_CACHE_BYTES = 2**30
+
+
+def get_stream(script):
+    return script.checker.stored.streams[0]
+
+
+def count_files(script):
+    volumes = [machine.file_system.files for machine in script.cluster.nodes.values()]
+    return [sum(path.endswith(".archive") for path in files) for files in volumes]
+
+
+async def wait_until(condition):
+    await progress.wait_until_resolved(lambda: None if condition() else "the test's condition")
+
+
+async def wait_until_idle(script):
+    await progress.wait_until_resolved(lambda: progress.find_unfinished_work(script.cluster))
+
+
+async def seal_run(script):
+    assert await script.client.seal(script.cluster.machines[0], True) == "ok"
+
+
+async def seal_and_upload(script):
+    await seal_run(script)
+    await wait_until_idle(script)
+
+
+async def restart_nodes(script, **settings):
+    for machine in script.cluster.machines:
+        machine.settings = replace(machine.settings, **settings)
+        await script.restart(machine)
+        await wait_until_ready(script.cluster, [machine])
+
+
+@pytest.mark.parametrize("event", ["write object", "read object"])
+@pytest.mark.parametrize("delay_seconds", [0, 0.002, 0.005, 0.01])
+def test_upload_survives_the_loss_of_its_disk_and_leaves_one_object(event, delay_seconds):
+    async def steps(script):
+        cluster = script.cluster
+        cluster.triggers[event] = lambda machine: cluster.controller.call_later(
+            delay_seconds, wipe_disk, cluster, machine
+        )
+        await seal_and_upload(script)
+        assert not cluster.triggers
+        assert cluster.bucket.list_archive_keys() == [get_stream(script).stored_object.key]
+        assert count_files(script) == [0, 0, 0]
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value"),
+    [
+        *(("refused_operations", {name}) for name in ("write", "read", "list")),
+        ("corruption_probability", 1),
+    ],
+)
+def test_failing_bucket_keeps_all_copies_and_is_reported(attribute, value):
+    async def steps(script):
+        cluster, healthy_value = script.cluster, getattr(script.cluster.bucket, attribute)
+        setattr(cluster.bucket, attribute, value)
+        await seal_run(script)
+        await asyncio.sleep(2)
+        assert (count_files(script), get_stream(script).stored_object) == ([1, 1, 1], None)
+        assert all(machine.get_status().object_store.error for machine in cluster.machines)
+        await wait_until_ready(cluster, cluster.machines)
+        setattr(cluster.bucket, attribute, healthy_value)
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("is_removal", [False, True])
+@pytest.mark.parametrize("trigger", ["scrub", "eviction"])
+def test_damaged_object_is_replaced_from_the_last_cached_copy(is_removal, trigger):
+    async def steps(script):
+        cluster = script.cluster
+        await seal_and_upload(script)
+        for machine in cluster.machines[1:]:
+            wipe_disk(cluster, machine)
+            await wait_until_ready(cluster, [machine])
+        assert count_files(script) == [1, 0, 0]
+        damaged = get_stream(script).stored_object
+        cluster.bucket.damage_object(damaged.key, is_removal=is_removal)
+        if trigger == "scrub":
+            await progress.run_operation(cluster, ClusterService.start_scrub)
+        else:
+            await restart_nodes(script, archive_cache_bytes=0)
+        await wait_until(lambda: get_stream(script).stored_object not in (None, damaged))
+
+    run_script(steps, archive_cache_bytes=LARGE_CACHE_BYTES)
+
+
+@pytest.mark.parametrize("state", ["closed", "archived"])
+def test_upload_that_the_metadata_has_forgotten_is_found(state):
+    """A recovery of the metadata keeps a stream's digest, but can choose a value from before."""
+
+    async def steps(script):
+        await seal_run(script)
+        manifest = get_stream(script).manifest if state == "closed" else None
+        await wait_until_idle(script)
+        stream = get_stream(script)
+        script.checker.stored = script.checker.stored.replace_stream(stream.stream_id, state=state)
+
+        async def forget_upload(service):
+            await service._context.registry.modify_run(
+                script.client.run_id,
+                lambda run: run.replace_stream(
+                    stream.stream_id, state=state, manifest=manifest, stored_object=None
+                ),
+            )
+
+        assert await progress.run_operation(script.cluster, forget_upload) == "ok"
+        await wait_until_idle(script)
+        assert get_stream(script).stored_object == stream.stored_object
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def test_objects_stay_until_the_tombstone_is_confirmed():
+    async def steps(script):
+        bucket = script.cluster.bucket
+        await seal_and_upload(script)
+        blockage = script.block("WitnessRuns")
+        assert await script.client.delete_run(script.cluster.machines[0]) == "unavailable"
+        await asyncio.sleep(5)
+        assert script.checker.stored.is_deleted
+        assert len(bucket.list_archive_keys()) == 1
+        bucket.refused_operations = {"delete"}
+        script.unblock(blockage)
+        await restart_nodes(script)
+        bucket.refused_operations = set()
+        await wait_until(lambda: not bucket.list_archive_keys())
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def test_scrub_deletes_an_upload_that_arrived_after_the_deletion():
+    async def steps(script):
+        bucket = script.cluster.bucket
+        await seal_and_upload(script)
+        objects = bucket.objects.copy()
+        assert await script.client.delete_run(script.cluster.machines[0]) == "ok"
+        await wait_until_idle(script)
+        bucket.objects.update(objects)
+        await progress.run_operation(script.cluster, ClusterService.start_scrub)
+        await wait_until(lambda: not bucket.list_archive_keys())
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("has_other_bucket", [False, True])
+def test_node_without_the_clusters_bucket_reports_it_and_changes_no_object(has_other_bucket):
+    async def steps(script):
+        cluster, other_bucket = script.cluster, ObjectServer(script.cluster, script.cluster.rng)
+        await seal_and_upload(script)
+        stored = get_stream(script).stored_object
+        for machine in cluster.machines:
+            machine.bucket = other_bucket if has_other_bucket else None
+        await restart_nodes(script)
+        await progress.run_operation(cluster, ClusterService.start_scrub)
+        assert await script.client.export_records(machine) == "unavailable"
+        await asyncio.sleep(2)
+        assert "--object-store-url" in machine.get_status().object_store.error
+        assert (get_stream(script).stored_object, other_bucket.objects) == (stored, {})
+        for machine in cluster.machines:
+            machine.bucket = cluster.bucket
+        await restart_nodes(script)
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def test_uploaded_run_survives_the_removal_of_all_its_replicas():
+    async def steps(script):
+        cluster = script.cluster
+        await seal_and_upload(script)
+        home_names = cluster.list_homes(script.client.run_id)[0].names
+        names = tuple(sorted(cluster.nodes.keys() - {*home_names}))
+        stream_id = get_stream(script).stream_id
+
+        async def move_stream(service):
+            await service._context.registry.modify_run(
+                script.client.run_id, lambda run: run.replace_stream(stream_id, replicas=names)
+            )
+
+        await progress.run_operation(cluster, move_stream)
+        await wait_until_idle(script)
+        for name in names:
+            cluster.nodes.pop(name).lose_power()
+        await progress.complete_membership_changes(cluster, list(names))
+        await wait_until(lambda: {*get_stream(script).replicas} == {*home_names})
+        assert count_files(script) == [0, 0, 0]
+
+    run_script(steps, 6, archive_cache_bytes=0)
+
+
+def test_silent_node_is_replaced_without_a_copy_while_the_bucket_is_down():
+    async def steps(script):
+        cluster = script.cluster
+        await seal_and_upload(script)
+        cluster.bucket.refused_operations = {"read"}
+        name = get_stream(script).replicas[0]
+        cluster.nodes.pop(name).lose_power()
+        await wait_until(lambda: progress.list_nodes(cluster, "removed") == [name])
+        assert {*get_stream(script).replicas} == cluster.nodes.keys()
+        cluster.bucket.refused_operations = set()
+
+    run_script(steps, 4, archive_cache_bytes=0, replace_after_seconds=1)
+
+
+def test_disk_that_is_short_of_space_evicts_below_the_cache_size():
+    async def steps(script):
+        await seal_and_upload(script)
+        file_system = script.cluster.machines[0].file_system
+        file_system.free_bytes = RESERVED_DISK_BYTES
+        await wait_until(lambda: count_files(script) == [0, 1, 1])
+        file_system.free_bytes = CAPACITY_BYTES
+
+    run_script(steps, archive_cache_bytes=LARGE_CACHE_BYTES)
+
+
+def test_fetch_that_outlasts_the_timeout_of_a_replica_succeeds_on_one_node():
+    async def steps(script):
+        cluster = script.cluster
+        await seal_and_upload(script)
+        cluster.bucket.min_latency_seconds = cluster.bucket.max_latency_seconds = 1
+        assert await script.client.export_records(cluster.machines[0]) == "ok"
+        assert sum(m.get_status().object_store.fetch_count for m in cluster.machines) == 1
+
+    run_script(steps, archive_cache_bytes=0)
