@@ -56,6 +56,12 @@ def test_upload_whose_source_fails_leaves_no_object(bucket):
     assert bucket.list_archive_keys() == []
 
 
+def test_credential_with_a_line_break_fails_the_request_and_not_the_replica(bucket, monkeypatch):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "DUMMYKEYID\n")
+    with pytest.raises(ObjectStoreError, match="line break"):
+        asyncio.run(RemoteObjectStore(bucket.url).write_object("key", b""))
+
+
 @pytest.mark.parametrize("provider", ["s3", "az"])
 def test_refusal_names_its_status_and_no_credential(bucket, monkeypatch, provider):
     monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_NAME", "account")

@@ -5,6 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from forkline.archives.tier import object_queue
+from forkline.archives.tier.object_store import ObjectStoreError
 from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress
 from tests.simulator.cluster import RESERVED_DISK_BYTES
@@ -103,6 +105,28 @@ def test_damaged_object_is_replaced_from_the_last_cached_copy(is_removal, trigge
         else:
             await restart_nodes(script, archive_cache_bytes=0)
         await wait_until(lambda: get_stream(script).stored_object not in (None, damaged))
+
+    run_script(steps, archive_cache_bytes=LARGE_CACHE_BYTES)
+
+
+def test_unreadable_object_is_retried_with_backoff_and_its_file_stays(monkeypatch):
+    async def steps(script):
+        async def refuse_archives(key):
+            if key.endswith(".archive"):
+                refused_keys.append(key)
+                raise ObjectStoreError("injected refusal")
+            yield b""
+
+        await seal_and_upload(script)
+        with monkeypatch.context() as patch:
+            refused_keys = []
+            patch.setattr(script.cluster.bucket, "read_object", refuse_archives)
+            await restart_nodes(script, archive_cache_bytes=0)
+            await asyncio.sleep(2)
+            refused_keys.clear()
+            await asyncio.sleep(10 * object_queue.MAX_RETRY_SECONDS)
+            assert count_files(script) == [1, 1, 1]
+            assert len(refused_keys) <= 3 * 11
 
     run_script(steps, archive_cache_bytes=LARGE_CACHE_BYTES)
 

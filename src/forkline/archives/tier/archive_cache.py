@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from forkline.archives.tier.archive_objects import ArchiveObjects
+from forkline.archives.tier.object_reconciler import ObjectReconciler
 from forkline.archives.tier.object_store import ObjectStoreError
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.concurrency import Jobs, run_concurrently
@@ -33,7 +34,6 @@ class ArchiveCache:
     """Invariant: a file is removed only after this node has just read its object back intact.
 
     Args:
-        report_failure: Receives the ID of a run whose object could not be read, and that object.
         report_change: Receives the ID of a run after one of its files was installed or removed.
     """
 
@@ -43,7 +43,7 @@ class ArchiveCache:
         objects: ArchiveObjects,
         monitor: ObjectStoreMonitor,
         jobs: Jobs[str],
-        report_failure: Callable[[str, StoredObject], None],
+        reconciler: ObjectReconciler,
         report_change: Callable[[str], None],
     ) -> None:
         self.fetch_count = 0
@@ -52,7 +52,7 @@ class ArchiveCache:
         self._objects = objects
         self._monitor = monitor
         self._jobs = jobs
-        self._report_failure = report_failure
+        self._reconciler = reconciler
         self._report_change = report_change
         self._loop = asyncio.get_running_loop()
         # By stream ID, the least recently used first.
@@ -64,13 +64,13 @@ class ArchiveCache:
     def track_run(self, run: Run) -> None:
         """Note which files of `run` can be evicted. `run` can be outdated."""
         for stream in run.streams:
-            stream_id = stream.stream_id
-            if run.is_deleted:
+            stream_id, stored = stream.stream_id, stream.stored_object
+            if run.is_deleted or (stored and self._reconciler.is_suspect(run.run_id, stored)):
                 self._entries.pop(stream_id, None)
-            elif stream.stored_object and self._archives.has_file(stream_id):
+            elif stored and self._archives.has_file(stream_id):
                 entry = self._entries.get(stream_id)
                 used_at = entry.used_at if entry else -math.inf
-                self._entries[stream_id] = _CacheEntry(stream.stored_object, used_at)
+                self._entries[stream_id] = _CacheEntry(stored, used_at)
 
     def mark_used(self, stream_id: str) -> None:
         if entry := self._entries.pop(stream_id, None):
@@ -102,7 +102,7 @@ class ArchiveCache:
                 await self._objects.verify_object(stored)
             except (CorruptDataError, ObjectStoreError):
                 self._entries.pop(stream_id, None)  # `track_run` follows once that is resolved
-                self._report_failure(get_run_id(stream_id), stored)
+                self._reconciler.report_failure(get_run_id(stream_id), stored)
                 raise
         if (entry := self._entries.get(stream_id)) and self._is_in_use(entry):
             raise UnavailableError(f"the archive of {stream_id!r} is being read")
@@ -140,7 +140,7 @@ class ArchiveCache:
                 await self._objects.download_object(stream, stored.key)
         except ForklineError as error:
             if isinstance(error, CorruptDataError | ObjectStoreError):
-                self._report_failure(run_id, stored)
+                self._reconciler.report_failure(run_id, stored)
                 error = UnavailableError(f"cannot fetch the archive of {stream_id!r}: {error}")
             self._fetches[stream_id].set_result(error)
             self._loop.call_later(FETCH_ERROR_SECONDS, self._fetches.pop, stream_id)

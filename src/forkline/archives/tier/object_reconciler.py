@@ -59,7 +59,7 @@ class ObjectReconciler:
         self._objects = objects
         self._monitor = monitor
         self._report_run = report_run
-        self._suspect_keys: set[str] = set()  # of objects that a read has failed on
+        self._suspect_keys: dict[str, set[str]] = {}  # by run ID: objects whose last read failed
 
     def track_run(self, run: Run) -> None:
         """Queue `run` if its objects need work. `run` can be outdated."""
@@ -73,8 +73,12 @@ class ObjectReconciler:
 
     def report_failure(self, run_id: str, stored: StoredObject) -> None:
         """Have an object read again, and replaced if it is missing or damaged."""
-        self._suspect_keys.add(stored.key)
-        self.queue.add_run(run_id)
+        if not self.is_suspect(run_id, stored):  # else the run keeps its backoff
+            self._suspect_keys.setdefault(run_id, set()).add(stored.key)
+            self.queue.add_run(run_id)
+
+    def is_suspect(self, run_id: str, stored: StoredObject) -> bool:
+        return stored.key in self._suspect_keys.get(run_id, ())
 
     async def check_uploader(self, request: CheckUploader) -> bool:
         run_id = get_run_id(request.stream_id)
@@ -88,6 +92,7 @@ class ObjectReconciler:
         """Raises `ForklineError` if work remains."""
         await self._monitor.wait_until_usable()
         run = await self._context.registry.get_run(run_id)
+        suspect_keys = self._suspect_keys.pop(run_id, set())
         if run.is_deleted:
             await self._delete_objects(run)
             return
@@ -96,11 +101,13 @@ class ObjectReconciler:
             try:
                 if self._needs_object(stream):
                     await self._obtain_object(run, stream)
-                elif stream.stored_object and stream.stored_object.key in self._suspect_keys:
+                elif stream.stored_object and stream.stored_object.key in suspect_keys:
                     await self._verify_suspect(run, stream, stream.stored_object)
                 self.absent_ids.discard(stream.stream_id)
             except ForklineError as error:
                 errors.append(error)
+                if stream.stored_object:
+                    self._suspect_keys.setdefault(run_id, set()).add(stream.stored_object.key)
         self._report_run(run)
         if errors:
             raise max(errors, key=lambda error: isinstance(error, ObjectStoreError))
@@ -146,7 +153,6 @@ class ObjectReconciler:
             await self._commit_object(run, stream, None)
             logger.error("the uploaded archive of %s is damaged: %s", stream.stream_id, error)
             self.damaged_object_count += 1
-        self._suspect_keys.discard(stored.key)
 
     async def _commit_object(self, run: Run, stream: Stream, stored: StoredObject | None) -> None:
         """Replace `stream.stored_object`, unless anything but the stream's nodes has changed."""

@@ -6,7 +6,6 @@ from contextlib import contextmanager, suppress
 from datetime import timedelta
 
 import obstore
-from obstore.exceptions import BaseError
 from obstore.store import from_url
 
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStoreError
@@ -42,7 +41,7 @@ class RemoteObjectStore:
                 },
                 retry_config={"max_retries": MAX_RETRY_COUNT},
             )
-        except (BaseError, ValueError, OSError) as error:
+        except Exception as error:
             raise ConfigurationError(
                 f"cannot configure object_store_url {url!r} from the environment variables of its "
                 f"provider: {describe_error(error)}"
@@ -79,6 +78,8 @@ class RemoteObjectStore:
 
 def describe_error(error: Exception) -> str:
     """Return the type of an obstore error, and those of its details that hold no credential."""
+    if type(error).__name__ == "RustPanic":
+        return "invalid request; check for a line break in a credential, or an endpoint without ://"
     details = ("".join(groups) for groups in _PUBLIC_DETAILS.findall(str(error)))
     return ", ".join(dict.fromkeys([type(error).__name__, *details]))
 
@@ -87,6 +88,8 @@ def describe_error(error: Exception) -> str:
 def _convert_errors(operation: str, key: str) -> Iterator[None]:
     try:
         yield
-    except (BaseError, ValueError, OSError) as error:
+    except MissingObjectError:
+        raise
+    except Exception as error:  # obstore exports no class for a panic
         message = f"cannot {operation} {key!r} in the object store: {describe_error(error)}"
         raise ObjectStoreError(message) from None
