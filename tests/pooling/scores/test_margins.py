@@ -230,3 +230,8 @@ def test_small_forks_keep_the_allowance_for_skewed_effects():
     rows = np.ones((16, 20))
     rows[:2, 0] = 0
     assert pool(build_forks(rows, has_scores=True)).interval.lower < 0.97
+
+
+def test_fourteen_large_forks_keep_the_offset_for_an_unseen_one():
+    rows = np.tile(np.arange(1000) >= 5, (14, 1))
+    assert pool(build_forks(rows, has_scores=True)).interval.lower < 0.99

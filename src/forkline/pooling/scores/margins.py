@@ -30,7 +30,7 @@ _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
 # These are fitted, so that each bound misses in at most 3.5% of runs with the largest effects.
 _LONG_SIDE_SKEWNESS, _SHORT_SIDE_SKEWNESS, _NOISE_SHARE = 0.9, 2, 0.6
 _MAX_CANCELLED_SHARE, _SLOW_DECAY_GROUP_COUNT = 0.6, 12
-_MAX_OFFSET_GROUP_RATIO, _MIN_OFFSET_NOISE_SHARE = 26, 1 / 16
+_MAX_OFFSET_GROUP_RATIO, _MIN_OFFSET_NOISE_SHARE = 32, 0.25
 _MIN_AGREEING_GROUP_COUNT, _AGREEING_OFFSET_SLOPE = 20, 0.08
 # If few tests differ, and by the whole range, t is too narrow. The variance then has two more such
 # tests. They fade beyond this many that differ.
@@ -357,10 +357,8 @@ def _compute_offset(bound: Any, term: Any, position: Position, error: float) -> 
     imbalance, stddev = 2 * position.rate - 1, math.sqrt(rate * (1 - rate))
     offset = bound.johnson_factor * imbalance * imbalance * imbalance * stddev / count
     offset *= _compute_multiple_test_share(term)
-    variance, max_noise = error * error, stddev * stddev * term.cell_square_sum
-    if not bound.is_monotone:
-        variance -= min(max_noise, term.noise_variance / position.width / position.width) / 2
-    error = math.sqrt(max(variance, _MIN_OFFSET_NOISE_SHARE * max_noise))
+    noise_share = 1.0 if bound.is_monotone else _MIN_OFFSET_NOISE_SHARE
+    error = max(error, noise_share * stddev * math.sqrt(term.cell_square_sum))
     limit = _MAX_OFFSET_GROUP_RATIO / count * term.critical_value * error
     if bound.is_monotone:
         limit += offset * _AGREEING_OFFSET_SLOPE * max(0, _MIN_AGREEING_GROUP_COUNT - count)
