@@ -162,6 +162,32 @@ def test_read_sums_only_the_new_records_and_those_that_they_tie_with(monkeypatch
     assert run.indexes[0].kept_tables.size_bytes > 0
 
 
+@pytest.mark.parametrize("missing_score", ["unknown", "random", 0.0])
+@pytest.mark.parametrize("repeat_count", [1, 2])
+def test_roster_without_lineages_needs_no_old_scores(missing_score, repeat_count, monkeypatch):
+    """Each record changes the share of the missing workers in every other record's entries."""
+
+    def count_and_list_steps(table, request, changes):
+        counts.append(len(changes.added))
+        return list_steps(table, request, changes)
+
+    rng, counts, list_steps = random.Random(0), [], kept_tables.KeptTable.list_steps
+    tests, options = [f"t{n}" for n in range(60)], PoolingOptions(missing_score=missing_score)
+    entries = [{"trial": str(n), "tests": tests, "repeats": repeat_count} for n in range(300)]
+    records = (
+        {"worker_id": str(n), "trial": str(n), "lineage": ["root", str(n % 4)]}
+        | {"scores": {test: rng.choices([0, 1], k=repeat_count) for test in tests}}
+        for n in range(200)
+    )
+    stored = list(encode_records(records))
+    run = PartitionedRun(b"".join(ValidRoster(entries).iterate_placeholders())).add_records(stored)
+    for count in 196, 200:
+        columns, snapshots = run.take_snapshots(stored[:count])
+        run_rounds(compute_result(columns, options), snapshots)
+        monkeypatch.setattr(kept_tables.KeptTable, "list_steps", count_and_list_steps)
+    assert max(counts) <= 8  # four records and their placeholders
+
+
 def test_failed_update_leaves_no_partial_sums(monkeypatch):
     def add_and_fail(*arguments):
         add_records(*arguments)
