@@ -14,7 +14,7 @@ from forkline.errors import ConfigurationError
 from forkline.settings import GIB, NodeSettings, TlsSettings
 
 NODE_NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
-# obstore also has file://, but it does not fsync.
+# Not file://: an eviction relies on the durability of the store.
 OBJECT_STORE_URL_PATTERN = r"(s3|gs|az)://[a-z0-9][a-z0-9._-]*(/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*/?"
 MIN_SECRET_LENGTH = 16
 MAX_DEFAULT_CORE_COUNT = 8

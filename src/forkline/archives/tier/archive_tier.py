@@ -49,7 +49,7 @@ class ArchiveTier:
         self._reconciler = ObjectReconciler(replica, runs, objects, monitor, self._follow_attempt)
         self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
         self.cache = ArchiveCache(
-            replica, objects, monitor, jobs, self._reconciler.report_failure, self._notify_listeners
+            replica, objects, monitor, jobs, self._reconciler, self._notify_listeners
         )
 
     def get_handlers(self) -> Handlers:
