@@ -586,7 +586,8 @@ def test_reason_names_an_option_that_the_page_has(cluster, page, run_id):
     summary = open_comparison(cluster, page, run_id)
     expect(summary).to_contain_text("set the option allow_incomplete")
     names = {*PoolingQuery.__struct_fields__, *GateOptions.__struct_fields__}
-    assert set(page.locator("select option").all_inner_texts()) == names - {"at_least", "at_most"}
+    bound_names = {"at_least", "at_most", "pass_at_k", "pass_hat_k"}  # The page sets no bound.
+    assert set(page.locator("select option").all_inner_texts()) == names - bound_names
     page.get_by_label("Option").select_option("allow_incomplete")
     page.get_by_role("button", name="Set").click()
     expect(summary).to_contain_text("A is higher")
