@@ -53,3 +53,23 @@ We ran it with the capability and with neither. The limit's effect is from the k
 
 [Prompt refusal](ingress-admission.md) of all excess cannot serve 90% of the peak. Leaving it unread is free, and runs still take turns, so requests now wait and the two modes of refusal are one.
 A client with a pool then queues its own calls. How soon latency recovers depends on that queue: it takes about the clients' timeout.
+
+With eager clients, the cluster served 47,100 records a second of 51,600 offered, and 44,300 of 129,000. With the Python client's rules and a timeout of 1 s, it served 37,500 and 31,500 in two trials, of a peak
+near 43,000. The generator lagged by 2 and 5 s in those. Latency was normal 2 s and 1 s after the load fell.
+
+## Results
+
+Every trial of the final client: `benchmarks.scenarios.node_failure --scores pass-fail --load-fraction 0.6 --fault-seconds 15`, which measures the peak just before. No other node failed a readiness probe.
+
+| Fault | Peak a second | p99 in the fault, ms | p99 in the catch-up, ms | Generator's lag at p99, ms |
+|---|--:|--:|--:|--:|
+| Kill | 39,600; 46,000 | 77; 56 | 80; **262** | 2; 3 |
+| Wipe | 40,200 | 66 | 78 | 3 |
+| Pause | 42,700; 48,200 | **996**; 45 | **866**; 60 | 36; 1 |
+| One-way partition | 43,400; 49,000 | **2,640**; 58 | **2,038**; 53 | 52; 3 |
+| Slow disk | 37,800 | 60 | 96 | 6 |
+| Rolling restart | 42,900; 52,700 | **486**; 116 | 53; 40 | 4; 2 |
+
+The second trials ran on a quieter machine. With a tenth of its capacity to spare, a cluster whose cores slow down by that much builds a backlog.
+
+At 70% of 46,200, a kill had a p99 of 491 ms, and the slowest acknowledgement took 703 ms. Latency was normal 6 s after the node's command was started. A start takes about 4 s of that.
