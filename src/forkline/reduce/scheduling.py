@@ -53,7 +53,7 @@ SLACK_SECONDS: dict[tuple[Purpose, CostClass], float] = {
     ("tail", "indexed"): 0.3,
 }
 DEFAULT_SLACK_SECONDS = 0.1
-# The further slack of a large read, or of indexing ahead, while a seal or a gate is in progress.
+# The further slack of a large read, or of indexing ahead, during a large seal or gate.
 YIELD_SECONDS = 2.0
 # A queue refuses reads while this many wait in it, and the first of them has waited this long.
 MIN_OVERLOAD_READ_COUNT, MIN_OVERLOAD_SECONDS = 8, 2.0
@@ -92,7 +92,8 @@ class _Operation:
             items = (item for item in (self, *self.running) if item.stream_id == self.stream_id)
             return min(item.get_slack_seconds(may_hold_lock=False) for item in items)
         must_yield = not (self.is_decision or self.cost_class == "small") and any(
-            item.is_decision and item.cost_class != "partitioned" for item in self.running
+            item.is_decision and item.cost_class in ("indexed", "unindexed")
+            for item in self.running
         )
         slack_seconds = SLACK_SECONDS.get((self.purpose, self.cost_class), DEFAULT_SLACK_SECONDS)
         return slack_seconds + must_yield * YIELD_SECONDS
@@ -234,7 +235,11 @@ class DeadlineExecutor(ThreadPoolExecutor):
         """Give the first jobs their turn, and return those of them that need a thread."""
         with self._lock:
             now, new_jobs = time.monotonic(), []
-            jobs = [job for job in self._jobs if (job.resumed_at or now) > now - MAX_STEP_SECONDS]
+            # Each running operation lengthens the steps of the others. With a fixed limit, a node
+            # that lacks CPU time would start ever more of them.
+            running_count = len({job.operation for job in self._jobs if job.resumed_at})
+            min_time = now - MAX_STEP_SECONDS * max(1, running_count) ** 2
+            jobs = [job for job in self._jobs if (job.resumed_at or now) > min_time]
             if len(jobs) < len(self._jobs):  # what yields must not take the interpreter lock either
                 jobs = [job for job in jobs if job.compute_deadline() < now + YIELD_SECONDS / 2]
             jobs.sort(key=_Job.compute_deadline)
