@@ -18,6 +18,12 @@ from forkline.pooling import methods
 from forkline.reduce import dispatch, scheduling
 from forkline.reduce.coordinator.root import Root
 from forkline.reduce.memory import index_cache
+from forkline.reduce.memory.node_usage import (
+    NodeUsage,
+    UsageKind,
+    create_usage_memory,
+    has_decisions,
+)
 from forkline.reduce.partitions.stream_index import StreamIndex
 from forkline.reduce.scheduling import PollMerger, ReduceQueues
 from forkline.replication.replica_messages import Locate
@@ -235,6 +241,22 @@ def test_read_of_the_same_run_gets_no_turn_during_a_decision(monkeypatch, purpos
 
     run_on_executor(run)
     assert steps[steps.index(purpose) :][:100].count("poll") <= 1  # the step that had begun
+
+
+@pytest.mark.parametrize(
+    ("operation", "is_reported"),
+    [(("comparison", "unindexed"), True), (("seal", "small"), False), (("poll", "indexed"), False)],
+)
+def test_only_a_large_decision_is_reported_to_the_supervisor(operation, is_reported):
+    memory = create_usage_memory(2)
+    set_count = functools.partial(NodeUsage(memory, 1).set_own_value, UsageKind.DECISIONS)
+
+    async def run():
+        async with ReduceQueues(set_count).admit(*operation, "run"):
+            return [has_decisions(memory, slot) for slot in range(2)]
+
+    assert asyncio.run(run()) == [False, is_reported]
+    assert not has_decisions(memory, 1)
 
 
 def test_long_backlog_refuses_reads_and_no_seal(monkeypatch):

@@ -35,7 +35,7 @@ class Child:
     listener: socket.socket
     run: Callable[[], None]  # raises ConfigurationError if a restart cannot help
     memory: RestartMemory  # emptied when all children restart
-    is_background: bool = False  # see `forkline.node.throttle`
+    may_throttle: Callable[[], bool] = lambda: False  # see `forkline.node.throttle`
     pid: int | None = None
     start_time: float = 0.0  # monotonic; in the future while a restart is pending
     restart_delay_seconds: float = MIN_RESTART_DELAY_SECONDS
@@ -69,7 +69,7 @@ class ChildGroup:
             received = _wait_for_signal(signals, min(deadlines))
             if received in TERMINATION_SIGNALS:
                 return
-            pids = [child.pid for child in self._children if child.pid and child.is_background]
+            pids = [child.pid for child in self._children if child.pid and child.may_throttle()]
             self._throttle.update_policy(pids, received == STARVATION_SIGNAL)
             has_changed = bool(exits := self._reap_children())
             for child, exit_code in exits:

@@ -20,7 +20,7 @@ from forkline.node.children import STOP_SIGNAL, Child
 from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
 from forkline.node.throttle import STARVATION_SIGNAL
-from forkline.reduce.memory.node_usage import create_usage_memory
+from forkline.reduce.memory.node_usage import create_usage_memory, has_decisions
 from forkline.reduce.reducer_process import run_archiver, run_reducer
 from forkline.replication.witness.witness_store import WitnessFormatError
 from forkline.restart_memory import RestartMemory
@@ -62,10 +62,15 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
     metrics_fd = create_counter_file()
     on_starvation = partial(os.kill, os.getpid(), STARVATION_SIGNAL)
 
+    def may_throttle(role: str) -> bool:
+        if role.startswith(REDUCER_ROLE_PREFIX):
+            return not has_decisions(usage_memory, int(role.removeprefix(REDUCER_ROLE_PREFIX)))
+        return role == ARCHIVER_ROLE
+
     def create_child(role: str, listener: socket.socket, main: Main) -> Child:
         memory = RestartMemory()
         run = partial(_run_role, settings, role, addresses, listener, memory, main)
-        return Child(role, listener, run, memory, is_background=role in background_mains)
+        return Child(role, listener, run, memory, partial(may_throttle, role))
 
     replica_main = partial(
         run_replica, addresses=addresses, host=LinuxHost(settings.data_directory)

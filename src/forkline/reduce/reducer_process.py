@@ -6,6 +6,7 @@ import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.context import NodeContext, serve_peers
@@ -21,7 +22,7 @@ from forkline.reduce.coordinator.stored_id_lister import StoredIdLister
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.memory.index_cache import IndexCache
-from forkline.reduce.memory.node_usage import NodeUsage
+from forkline.reduce.memory.node_usage import NodeUsage, UsageKind
 from forkline.reduce.memory.reducer_heap import maintain_heap, share_heap_among_threads
 from forkline.reduce.partitions.root_placement import RootAssigner, RootLocator
 from forkline.reduce.partitions.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
@@ -60,8 +61,9 @@ async def run_reducer(
     KERNEL_THREADS.extra_thread_count = min(settings.ingress_count - 1, MAX_EXTRA_THREAD_COUNT)
     dispatcher = Dispatcher(context)
     reader = StreamReader(context, storage, dispatcher)
-    cache = IndexCache(reader, int(budget_bytes), settings, NodeUsage(usage_memory, slot))
-    queues = ReduceQueues()
+    usage = NodeUsage(usage_memory, slot)
+    cache = IndexCache(reader, int(budget_bytes), settings, usage)
+    queues = ReduceQueues(partial(usage.set_own_value, UsageKind.DECISIONS))
     endpoint = Endpoint(settings.name, f"{REDUCER_ROLE_PREFIX}{slot}")
     tree = TreeNode(endpoint, context.transport, cache, dispatcher)
     roots = RootLocator(dispatcher)

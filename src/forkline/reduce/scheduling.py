@@ -86,14 +86,18 @@ class _Operation:
         """Whether a seal or a gate waits for it."""
         return self.purpose in ("seal", "comparison", "survey")
 
+    @property
+    def is_large_decision(self) -> bool:
+        """A partitioned one takes too long for other work to wait."""
+        return self.is_decision and self.cost_class in ("indexed", "unindexed")
+
     def get_slack_seconds(self, *, may_hold_lock: bool) -> float:
         """With `may_hold_lock`, return the least slack on its stream: others need the index too."""
         if may_hold_lock:
             items = (item for item in (self, *self.running) if item.stream_id == self.stream_id)
             return min(item.get_slack_seconds(may_hold_lock=False) for item in items)
         must_yield = not (self.is_decision or self.cost_class == "small") and any(
-            item.is_decision and item.cost_class in ("indexed", "unindexed")
-            for item in self.running
+            item.is_large_decision for item in self.running
         )
         slack_seconds = SLACK_SECONDS.get((self.purpose, self.cost_class), DEFAULT_SLACK_SECONDS)
         return slack_seconds + must_yield * YIELD_SECONDS
@@ -134,9 +138,10 @@ class _Queue:
 
 
 class ReduceQueues:
-    """Bounds the operations in progress."""
+    """Bounds the operations in progress, and reports how many are large decisions."""
 
-    def __init__(self) -> None:
+    def __init__(self, set_decision_count: Callable[[int], None] = lambda _: None) -> None:
+        self._set_decision_count = set_decision_count
         self._queues = {
             (purpose, cost_class): _Queue(limit)
             for purpose, limits in MAX_CONCURRENCY.items()
@@ -153,12 +158,17 @@ class ReduceQueues:
                 require_waiting_caller()
             operation = _Operation(purpose, cost_class, stream_id, self._running, time.monotonic())
             self._running.append(operation)
+            self._report_decisions()
             token = _OPERATION.set(operation)
             try:
                 yield
             finally:
                 self._running.remove(operation)
+                self._report_decisions()
                 _OPERATION.reset(token)
+
+    def _report_decisions(self) -> None:
+        self._set_decision_count(sum(item.is_large_decision for item in self._running))
 
 
 @dataclass(eq=False)

@@ -440,8 +440,8 @@ class IndexCache:
                     self._spills[entry] = asyncio.create_task(self._spill_index(key, entry))
                 else:
                     self._drop_index(key)
-        self._usage.set_own_bytes(UsageKind.INDEXES, used_bytes)
-        self._usage.set_own_bytes(UsageKind.ACTIVE_INDEXES, self._measure_active_bytes())
+        self._usage.set_own_value(UsageKind.INDEXES, used_bytes)
+        self._usage.set_own_value(UsageKind.ACTIVE_INDEXES, self._measure_active_bytes())
         self.evicted_at = {
             stream_ids: evicted_at
             for stream_ids, evicted_at in self.evicted_at.items()

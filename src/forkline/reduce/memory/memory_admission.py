@@ -47,7 +47,7 @@ class MemoryAdmission:
     def end_admission(self, operation: Hashable) -> None:
         with self._lock:
             self._sizes.pop(operation, None)
-            self._usage.set_own_bytes(self._kind, sum(self._sizes.values()))
+            self._usage.set_own_value(self._kind, sum(self._sizes.values()))
 
     def _try_admission(self, operation: Hashable, size_bytes: float, *, is_first: bool) -> bool:
         size_bytes = min(size_bytes, self._limit_bytes)
@@ -62,5 +62,5 @@ class MemoryAdmission:
                 has_capacity = True  # small builds elsewhere must not block one of nearly the limit
             if operation in self._sizes or (is_first and has_capacity):
                 self._sizes[operation] = size_bytes
-                self._usage.set_own_bytes(self._kind, sum(self._sizes.values()))
+                self._usage.set_own_value(self._kind, sum(self._sizes.values()))
             return operation in self._sizes

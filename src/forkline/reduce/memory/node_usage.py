@@ -1,4 +1,4 @@
-"""The memory that each reducer of a node uses, so that they can share one budget."""
+"""Counters of each reducer of a node, by which they share one memory budget and the cores."""
 
 import mmap
 from enum import IntEnum
@@ -9,11 +9,17 @@ class UsageKind(IntEnum):
     ACTIVE_INDEXES = 1  # those of open runs that were used recently
     ADMISSIONS = 2  # the projected growth of the builds and loads in progress
     SMALL_ADMISSIONS = 3  # the same, for small runs
+    DECISIONS = 4  # not bytes: the large seals and gates in progress
 
 
 def create_usage_memory(reducer_count: int) -> mmap.mmap:
     """Return the memory of `NodeUsage`, which forked processes share."""
     return mmap.mmap(-1, 8 * len(UsageKind) * reducer_count)
+
+
+def has_decisions(memory: mmap.mmap, slot: int) -> bool:
+    """Return whether reducer `slot` is computing the seal or the gate of a large run."""
+    return memoryview(memory).cast("q")[slot * len(UsageKind) + UsageKind.DECISIONS] > 0
 
 
 class NodeUsage:
@@ -24,10 +30,10 @@ class NodeUsage:
         self._first_index = slot * len(UsageKind)
         self.reducer_count = len(self._counters) // len(UsageKind)
         for kind in UsageKind:  # a previous process of this slot may have been killed
-            self.set_own_bytes(kind, 0)
+            self.set_own_value(kind, 0)
 
-    def set_own_bytes(self, kind: UsageKind, size_bytes: float) -> None:
-        self._counters[self._first_index + kind] = int(size_bytes)
+    def set_own_value(self, kind: UsageKind, value: float) -> None:
+        self._counters[self._first_index + kind] = int(value)
 
     def get_other_bytes(self, kind: UsageKind) -> int:
         """Return the sum over the node's other reducers."""
