@@ -122,8 +122,11 @@ func newEvaluationRun(evaluation Evaluation, seed uint64) *evaluationRun {
 			first.arrivalTime += 0.5
 		}
 		e.executions = append(e.executions, first)
-		if drawUniform(2) < retryFraction {
-			e.executions = append(e.executions, execution{worker, 1, first.arrivalTime + 0.2*drawUniform(3)})
+		retry := execution{worker, 1, first.arrivalTime + 0.2*drawUniform(3)}
+		// Metadata is no part of a record's ID, so two executions with only nulls would be one record.
+		isSameRecord := e.isSingleTask && e.drawFirstOutcome(first).isNull && e.drawFirstOutcome(retry).isNull
+		if drawUniform(2) < retryFraction && !isSameRecord {
+			e.executions = append(e.executions, retry)
 		}
 	}
 	slices.SortStableFunc(e.executions, func(a, b execution) int { return cmp.Compare(a.arrivalTime, b.arrivalTime) })
@@ -248,7 +251,6 @@ func (e *evaluationRun) appendRecord(buffer []byte, recordIndex int) []byte {
 		buffer = fmt.Appendf(buffer, `,"retry":%d`, x.retry)
 	}
 	if e.isSingleTask {
-		// Without this, two executions of a worker with null scores would be one record.
 		buffer = fmt.Appendf(buffer, `,"metadata":{"execution_id":"%016x"}`, seed)
 	} else {
 		model := "candidate"
