@@ -1,0 +1,71 @@
+# Seals and gates beside 100 reads a second
+
+## Problem
+
+Three nodes of 4 cores, one of them down, must seal and gate a run of 40,000 workers in 2 s while dashboards read 100 times a second.
+About 23 of those reads reduce one of three growing runs, and 27 reduce a small run. A node had one reducer, which computes on about
+one core, so all of that shared two cores.
+
+All figures are single trials on a shared 32-core Intel Xeon VM with a load average of 10 to 32, and up to 12% of steal time. The method and the
+index became faster between the trials, so few changes have a gain of their own here. The load is
+`benchmarks.main_job --shape SHAPE --reads-per-second 100 --gates --node-down --metadata etcd --seconds 30`.
+
+## The limit
+
+Cores that each part used or would need, of 8:
+
+| | `single-task` | `realistic` |
+|---|--:|--:|
+| Ingress and replica processes at 9,300 records a second | 2.3 | 3.5 |
+| Indexing and progress counts | 0.1 | 0.5 |
+| 27 small reduces a second | 0.7 (27 ms each) | 1.5 (55 ms) |
+| 23 large reduces a second, if each is computed | 2.4 (105 ms) | 7.5 (320 ms) |
+| CPU seconds of a seal's reduce | 0.15 | 1.4 |
+| CPU seconds of a gate whose baseline is not in memory | 0.55 | 4.8 |
+
+A read waits for the round in progress and then for its own, so 0.5 s at p99 needs rounds of under 0.25 s, explanations included. `single-task` is within a factor
+of two or three of that. `realistic` does not fit the cores, whatever the schedule. The command line's start adds 0.7 s to every gate.
+
+## Using the cores
+
+| Option | Outcome |
+|---|---|
+| Threads | [Multiply the CPU time](reduce-scheduling.md#one-operation-at-a-time) |
+| A forked process for each read | Not built. The child's updates of the kept sums would be lost, and it would fault in its whole heap |
+| A reducer for each core, chosen by hash | Not built. Two of three runs share one of eight reducers in 34% of all cases |
+| A reducer for each core, and the least loaded one for each large run | Kept |
+
+The assignment is an offset of the existing hash, so partitions and failover keep their rules. It is soft state in one reducer, and callers pass their cached
+value to its successor. Dividing the memory budget by four would have partitioned a comparison of two `realistic` runs, so the reducers share it through counters.
+The price is a heap for each reducer: a node of the default workload peaked at 2.5 to 2.9 GiB, summed over its processes.
+
+## Work around the method
+
+| Cost | Change | Gain |
+|---|---|---|
+| A read decoded the roster and compared two sets of strings | A hash table beside the index, which also serves progress counts | A count from the index takes 0.1 to 0.2 ms of CPU |
+| An explanation read the whole run for the texts of 20 IDs | The index names the holders, and only their batches are read | Not measured alone |
+| A run's index was built again from its archive, seconds after the seal | The index of the log is kept if its digest matches | Not measured alone |
+| The seal's check of the stored IDs took 45 to 80 ms, after a reduce of 35 ms | Another reducer lists them, from the start of the seal | Median seal of means at 9,300 records a second: 215 ms, and 156 ms on a less busy machine |
+| A slow call was hedged on an idle reducer, which rebuilt the index | Removed | Not measured alone. A reducer that answers pings and computes slowly now delays its runs |
+
+## Priorities
+
+- **All reads at niceness 5** starved the small ones: their median went from 0.11 s to 0.3 and 1 s, in trials that also confined them to half of the reducers. They share no work, so
+  their queue only grows. Large reads merge when they wait, so only they kept the lower priority.
+- **Yielding to every seal** was wrong. Each read's roster check counts as a seal, so a large read beside small ones got one turn in 2 s. Only large decisions count now.
+- **The [throttle](failure-at-peak.md) of the reducers** was active for 58% of a `realistic` trial, and a baseline's index took 12 s for 2.3 s of CPU. A reducer is now exempt
+  during a large decision. The one trial afterwards showed no gain: seals took up to 7.5 s against 9.4 s, and gates up to 45 s against 21 s, with every core busy.
+
+## A warm standby
+
+`experiments/warm_standby.patch` has a run's second reducer index it and keep its sums too. We sent one `realistic` run at 4,000 records a second, without reads,
+killed its root's node after the last acknowledgement, and sealed.
+
+| | Rebuild | Standby |
+|---|--:|--:|
+| Seal | 3.0 s | 0.54 s |
+| CPU seconds of all reducers before the failure | 4.7 | 8.6 |
+| Resident size of the reducers with the run | 1.3 GiB | 2.3 GiB |
+
+Only the standby meets 2 s for a run whose root dies in its last seconds. It nearly doubles the cost of every run, and CPU time is what the main job lacks, so the rebuild stays.
