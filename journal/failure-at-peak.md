@@ -64,12 +64,12 @@ Every trial of the final client: `benchmarks.scenarios.node_failure --scores pas
 | Fault | Peak a second | p99 in the fault, ms | p99 in the catch-up, ms | Generator's lag at p99, ms |
 |---|--:|--:|--:|--:|
 | Kill | 39,600; 46,000 | 77; 56 | 80; **262** | 2; 3 |
-| Wipe | 40,200 | 66 | 78 | 3 |
+| Wipe | 40,200; 48,000 | 66; 123 | 78; 118 | 3; 4 |
 | Pause | 42,700; 48,200 | **996**; 45 | **866**; 60 | 36; 1 |
 | One-way partition | 43,400; 49,000 | **2,640**; 58 | **2,038**; 53 | 52; 3 |
 | Slow disk | 37,800 | 60 | 96 | 6 |
 | Rolling restart | 42,900; 52,700 | **486**; 116 | 53; 40 | 4; 2 |
 
-The second trials ran on a quieter machine. With a tenth of its capacity to spare, a cluster whose cores slow down by that much builds a backlog.
+The second trials ran on a quieter machine. Only the second wipe compared its sealed results with offline pooling, and all 27 were equal. With a tenth of its capacity to spare, a cluster whose cores slow down by that much builds a backlog.
 
 At 70% of 46,200, a kill had a p99 of 491 ms, and the slowest acknowledgement took 703 ms. Latency was normal 6 s after the node's command was started. A start takes about 4 s of that.
