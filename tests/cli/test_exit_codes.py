@@ -43,7 +43,7 @@ def test_crash_has_its_own_exit_code(monkeypatch, error, expected_code):
 
 
 def test_failed_import_is_not_a_failed_gate(monkeypatch):
-    monkeypatch.setitem(sys.modules, "forkline.cli.app", None)
+    monkeypatch.setitem(sys.modules, "forkline.cli.command_groups", None)
     with pytest.raises(SystemExit) as raised:
         main(GATE)
     assert raised.value.code == 70

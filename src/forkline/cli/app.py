@@ -1,7 +1,5 @@
 """The command tree."""
 
-import sys
-from collections.abc import Callable
 from typing import Annotated
 
 import typer
@@ -21,25 +19,9 @@ from forkline.cli import (
     token_command,
     transfer,
 )
-from forkline.cli.exit_codes import ExitCode
-from forkline.cli.options import expand_option_groups, join_range_arguments
+from forkline.cli.command_groups import build_group, run_group
 
-
-def _build_group(help_text: str, **commands: Callable[..., None]) -> typer.Typer:
-    # Plain help, because loading Rich for it would double the time of --help.
-    group = typer.Typer(
-        help=help_text,
-        no_args_is_help=True,
-        rich_markup_mode=None,
-        pretty_exceptions_enable=False,
-        context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
-    )
-    for name, command in commands.items():
-        group.command(name.replace("_", "-"))(expand_option_groups(command))
-    return group
-
-
-app = _build_group(
+app = build_group(
     "Pool estimates from forked eval sandboxes into one honest confidence interval.",
     demo=simulate.run_demo,
     pool=pool_command.pool_files,
@@ -51,7 +33,7 @@ app = _build_group(
     node=node_command.run_node_command,
 )
 app.add_typer(
-    _build_group(
+    build_group(
         "Create, fill, seal and inspect runs.",
         create=run_commands.create_run,
         list=run_commands.list_runs,
@@ -72,7 +54,7 @@ app.add_typer(
     name="runs",
 )
 app.add_typer(
-    _build_group(
+    build_group(
         "Start a local cluster, or inspect and maintain one.",
         up=cluster_up.start_cluster,
         init=cluster_commands.initialize_cluster,
@@ -89,7 +71,7 @@ app.add_typer(
     ),
     name="cluster",
 )
-app.add_typer(_build_group("Create access tokens.", create=token_command.print_token), name="token")
+app.add_typer(build_group("Create access tokens.", create=token_command.print_token), name="token")
 
 
 def _print_version(is_requested: bool) -> None:
@@ -111,19 +93,5 @@ def _declare_global_options(
 
 
 def run_app(arguments: list[str] | None = None) -> None:
-    """Run the command line and exit. Only a `typer.Exit` of a command exits with a gate's code."""
-    try:
-        app(
-            join_range_arguments(sys.argv[1:] if arguments is None else arguments),
-            prog_name="forkline",
-        )
-    except SystemExit as request:
-        cause = request.__context__
-        if isinstance(cause, typer.Exit) or request.code in (0, ExitCode.INVALID_INPUT):
-            raise
-        # Typer exits with 1 after a broken pipe, an `EOFError` or an interrupted prompt.
-        if isinstance(cause, BrokenPipeError):
-            raise cause from None
-        if isinstance(cause, typer.Abort) and isinstance(cause.__context__, KeyboardInterrupt):
-            raise cause.__context__ from None
-        raise RuntimeError(f"a library requested the exit code {request.code!r}") from request
+    """Run the command line and exit."""
+    run_group(app, arguments)

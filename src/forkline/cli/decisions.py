@@ -235,10 +235,7 @@ def compare_runs(
     With --at-least or --at-most, gate on the difference as `check` does.
     """
     from forkline.cli.gate_views import build_gate_fields, describe_decision, explain_decision
-    from forkline.cli.markdown import print_report
-    from forkline.cli.result_views import render_comparison
     from forkline.cli.sources import collect_test_names, open_sources
-    from forkline.cli.terminal import print_sections
 
     gate = options.build_gate(
         selection, needs_bound=False, allow_different_tests=allow_different_tests
@@ -249,15 +246,20 @@ def compare_runs(
         sides, connection, selection, given, options.allow_incomplete, roster, selectors
     ) as sources:
         report = options.evaluate_sources(sources, given, gate)
+    if options.as_json:
+        print_json(build_gate_fields(report))
+        raise typer.Exit(EXIT_CODES[report.decision])
+    from forkline.cli.markdown import print_report
+    from forkline.cli.result_views import render_comparison
+    from forkline.cli.terminal import print_sections
+
     assert report.comparison
     heading, sentences, details = "comparison", [], []
     if report.decision:
         heading, sentences = report.decision.upper(), [describe_decision(report, "A - B")]
         details = explain_decision(report, "AB")
     tables = render_comparison(report.comparison, name_a, name_b, collect_test_names(sources))
-    if options.as_json:
-        print_json(build_gate_fields(report))
-    elif options.as_markdown:
+    if options.as_markdown:
         print_report(f"Forkline: {heading}", [*sentences, *details], tables)
     else:
         print_sections(*tables, *details, *(f"{heading}: {text}" for text in sentences))

@@ -5,7 +5,6 @@ from typing import Any
 
 import msgspec
 
-from forkline.cli.result_views import NumberFormat, describe_fixed_tags, format_share
 from forkline.gates.gate_schema import GateReport
 
 _VERBS = {"pass": "is", "fail": "is not", "inconclusive": "may or may not be"}
@@ -33,6 +32,9 @@ def describe_decision(report: GateReport, subject: str) -> str:
 
 def explain_decision(report: GateReport, names: Sequence[str]) -> list[str]:
     """Return sentences on the interval of the decision, and on what would decide otherwise."""
+    # Loads Rich, which --json does not need.
+    from forkline.cli.result_views import NumberFormat, describe_fixed_tags, format_share
+
     document, interval, missing = (
         report.comparison or report.result,
         report.gate_interval,

@@ -1,5 +1,7 @@
 """The files and runs that commands read, and the settings with which they are pooled."""
 
+from __future__ import annotations
+
 import contextlib
 import dataclasses
 import functools
@@ -10,7 +12,7 @@ import resource
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain, islice
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
@@ -31,18 +33,8 @@ from forkline.errors import (
 )
 from forkline.gates.completeness import Completeness, check_complete
 from forkline.gates.exports import get_run_arguments
-from forkline.importers import FileSet, ImportOptions
-from forkline.importers.consistency import check_consistency
-from forkline.importers.definition_checks import check_compared_scores, check_pooled_scores
-from forkline.importers.file_reader import get_file_name
-from forkline.importers.import_options import format_names
-from forkline.importers.imported_log import ImportedLog
-from forkline.importers.run_labels import apply_run_labels
-from forkline.importers.score_definition import DefinedScores, ImportedRecords
-from forkline.records.export_mark import OPTIONS_EXPORT_FIELD
-from forkline.records.placeholders import ValidRoster
-from forkline.records.record_files import parse_record_chunks
 from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
 from forkline.results import (
     Explanation,
     Result,
@@ -56,6 +48,12 @@ from forkline.schema import (
     Roster,
     RunInfo,
 )
+
+if TYPE_CHECKING:  # A gate on runs loads no importer.
+    from forkline.importers import ImportOptions
+    from forkline.importers.imported_log import ImportedLog
+    from forkline.importers.score_definition import DefinedScores, ImportedRecords
+    from forkline.records.placeholders import ValidRoster
 
 PROGRESS_INTERVAL = 256
 MIN_MEMORY_LIMIT_BYTES = 2**28
@@ -126,6 +124,10 @@ class FileSource:
         allow_unused_options: bool = False,
         allow_unknown_gaps: bool = False,
     ) -> None:
+        from forkline.importers import FileSet
+        from forkline.importers.file_reader import get_file_name
+        from forkline.importers.import_options import format_names
+
         gc.set_threshold(GC_THRESHOLD)
         self.name = format_names([get_file_name(path) for path in paths])
         self._print_diagnostic_once = functools.cache(print_diagnostic)
@@ -139,7 +141,7 @@ class FileSource:
         self._paths = paths
         self.roster: ValidRoster | None = None  # what the files should report
 
-    def __enter__(self) -> "FileSource":
+    def __enter__(self) -> FileSource:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -163,6 +165,8 @@ class FileSource:
 
     def set_roster(self, given: Roster | None) -> None:
         """Use the roster of `--roster`, or else the one that accompanies an export."""
+        from forkline.records.placeholders import ValidRoster
+
         if roster := given or read_sidecar(self._paths):
             self.roster = ValidRoster(roster)
 
@@ -287,6 +291,8 @@ class RunSource:
     @functools.cached_property
     def roster(self) -> ValidRoster | None:
         """The roster if it lists tests, which pooling in this process then needs."""
+        from forkline.records.placeholders import ValidRoster
+
         has_tests = self.run.planned_entry_count
         return ValidRoster(self.client.export_roster(self.name)) if has_tests else None
 
@@ -306,7 +312,7 @@ class RunSource:
     def check_sealed(self) -> None:
         """Raise a `ConflictError` unless the run is sealed, and has records."""
         _require_sealed(self.run)
-        if not self.result.record_count:
+        if not (self.run.received_count or self.result.record_count):
             raise RunIncompleteError(f"run {self.name!r} has no records")
         if self.run.has_late_records:
             print_diagnostic(
@@ -325,6 +331,9 @@ class RunSource:
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records."""
+        from forkline.importers.score_definition import ImportedRecords
+        from forkline.records.record_files import parse_record_chunks
+
         chunks = map(b"".join, download_ndjson(self.client, self.run, for_gate=True))
         self._imports = ImportedRecords(f"run {self.name!r}")
         # A small export, whose end is a chunk of its own, is then parsed without loading Numba.
@@ -334,6 +343,8 @@ class RunSource:
 
     def read_late_records(self) -> list[bytes]:
         """Return the stored late records, unless a gate refuses the run because of them."""
+        from forkline.records.record_files import parse_record_chunks
+
         if not (self.run.has_late_records and self.completeness.has_known_size):
             return []
         chunks = self.client.export_ndjson(self.name, late=True, raw=True, for_gate=True)
@@ -438,6 +449,8 @@ def _list_logs(sources: Sequence[Source]) -> list[ImportedLog]:
 
 def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
     """Give the logs' selected metric the name under which the other side has its own."""
+    from forkline.importers.import_options import format_names
+
     logs = _list_logs(sources)
     names, source_names = {log.metric for log in logs}, {log.source_metric for log in logs}
     run_names = set()
@@ -465,6 +478,8 @@ def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
 
 def _check_definitions(sources: Sequence[Source], options: ImportOptions) -> None:
     """Refuse a source that mixes measurements, or two sources that measure different things."""
+    from forkline.importers.definition_checks import check_compared_scores, check_pooled_scores
+
     metric = min((log.metric for log in _list_logs(sources)), default=options.metric)
     sides = [source.read_defined_scores(metric, options.allow_incomplete) for source in sources]
     for parts in sides:
@@ -530,6 +545,13 @@ def open_sources(
                 client = client or stack.enter_context(connection.open_client())
                 if run := _find_run(client, name):
                     runs[index] = RunSource(client, run)
+        has_file_options = selection != ImportSelection() or roster_path or selectors
+        if len(runs) == len(sides) and not has_file_options:
+            yield list(runs.values())  # Their cluster checks their definitions.
+            return
+        from forkline.importers.consistency import check_consistency
+        from forkline.importers.run_labels import apply_run_labels
+
         run_arguments = resolve_arguments(arguments, list(runs.values()))
         options = selection.build_options(arguments, allow_incomplete, run_arguments)
         for item in runs.values():
