@@ -1,4 +1,4 @@
-"""Runs in object storage: the time until eviction, and reads that need a fetch."""
+"""The time until an export begins, for runs that are evicted to object storage and cached."""
 
 import statistics
 import time
@@ -25,7 +25,8 @@ def time_export_start(system: System, run_id: str) -> float:
 def wait_for_eviction(system: System) -> None:
     def is_evicted() -> bool:
         replicas = system.list_replicas()
-        return not any(item["archive_count"] or item["pending_run_count"] for item in replicas)
+        names = ("archive_count", "pending_run_count", "log_bytes")
+        return not any(replica[name] for replica in replicas for name in names)
 
     wait_until(is_evicted, "the evictions", 300)
 
@@ -44,16 +45,17 @@ def main() -> None:
         plan = replace(build_plan(options, system, options.rate), streams=[stream])
         plan = replace(plan, duration_seconds=3600, max_backlog_seconds=60)  # it ends with the runs
         sealed_runs = measure_load(system, plan).sealed_runs
-        started_at = time.monotonic()
         wait_for_eviction(system)
-        figures: Figures = {"last_eviction_seconds": round(time.monotonic() - started_at, 1)}
+        figures: Figures = {}
         times = [
             [time_export_start(system, run.spec.run_id) for _ in range(2)] for run in sealed_runs
         ]
         for name, values in zip(("evicted", "cached"), zip(*times, strict=True), strict=True):
             figures[f"{name}_export_median_ms"] = round(statistics.median(values))
             figures[f"{name}_export_max_ms"] = round(max(values))
-        replica = max(system.list_replicas(), key=lambda item: item["archive_count"])
+        replicas = system.list_replicas()
+        figures["fetch_count"] = sum(item["object_store"]["fetch_count"] for item in replicas)
+        replica = max(replicas, key=lambda item: item["archive_count"])
         figures["archive_mb"] = round(replica["archive_bytes"] / replica["archive_count"] / 1e6, 1)
     print_figures(figures | verify_sealed_runs(options, sealed_runs))
 

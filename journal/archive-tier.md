@@ -1,0 +1,102 @@
+# Archives in object storage
+
+## Problem
+
+At 2,000 runs a day, three copies of every archive put 9.7 TB on each node within a year, and replacing a node takes 12 to 16 hours. Both figures are
+extrapolated from 60 full runs. The archives had to move to a bucket, without weakening "a record that got 200 is in every later export".
+
+## Decisions
+
+These options were compared by argument, and only the chosen ones were built.
+
+### The key of an object
+
+The replicas' archives of one stream can differ in their bytes, and a write can arrive long after its timeout.
+
+| Option | Outcome |
+|---|---|
+| One key for each stream | A delayed or second upload replaces the verified object |
+| That, with a conditional write | obstore then sends no multipart upload, and a corrupt object could only be replaced by deleting it |
+| The hash of the bytes | A repeated write that is damaged on its way still replaces the verified one |
+| A random key in a directory of the stream | Chosen. A lost race leaves a further object until the run is deleted |
+
+An uploader never deletes even its own failed object: its read may have been damaged in transit, while a peer has verified and committed that object.
+
+### An upload that the metadata forgets
+
+A recovery of etcd keeps a run's facts, such as a stream's digest, but can choose a value from before the stream was archived. That was harmless while the files stayed.
+
+| Option | Outcome |
+|---|---|
+| Make the upload a fact | A damaged object must be replaced, and a tombstone drops it, so it is no monotonic fact. It would also make more forks of the store undecidable |
+| Treat the field as an index, and list the stream's directory whenever it is unset | Chosen. The digest decides whether an object is the archive. The same step resumes an upload after a crash, and finds an object that an operator has put back. The recovery did not change |
+
+So a damaged object needs no state of its own. Clearing the field makes the stream an ordinary archived one, which the existing code copies, counts or reports as lost.
+
+Safety needs only that an object which was read once stays. An outdated listing costs a second upload, or a loss that is reported until the next search.
+
+### What an eviction checks
+
+| Option | Outcome |
+|---|---|
+| Nothing: the uploader has verified it | A cache can hold the last intact copy of an object that was lost weeks after its upload |
+| The object's size | Misses corruption |
+| The checksum of the whole object | Chosen. It needs no disk space, and costs one download for each replica: about 1 MB/s at 2,000 runs of 13 MB a day |
+
+### Smaller choices
+
+- **The tier has its own queue and scrub.** In the reconciler's 256 jobs, a silent bucket would stop the archiving of new runs. In its sweeps, a scrub of 30 TB would block a drain for days.
+- **A reader polls its replica during a fetch.** A reducer answers no ping while a call to its replica is pending, so one long call would be hedged on the other nodes, and each would fetch.
+- **A marker object binds the cluster to its bucket.** A missing bucket, a wrong prefix and a lost object all give 404. Comparing URLs would forbid a move, and miss a wrong endpoint.
+- **Only a run with an object has metadata version 3.** A cluster without a bucket writes the same bytes as before.
+- **No `file://`.** An eviction relies on the store's durability, which a local directory does not promise.
+- **A clone of all directories can delete its original's objects.** It has the same cluster ID, and looks like a cluster that has moved. The manual says so.
+
+## Wrong guesses
+
+| Guess | Found |
+|---|---|
+| `AWS_ALLOW_HTTP` works beside our timeouts | Any `client_options` replace those of the environment, so every request to a local server failed |
+| obstore raises only its documented errors | A line break in a key ID, or an endpoint without a scheme, is a Rust panic, which would have ended the replica |
+| One queue entry with a backoff bounds the retries | The evictor took an unreadable object up again after each attempt, and reset the backoff: 450 reads in a simulated interval that allows 33 |
+
+obstore's errors quote the URL and the reply's body, which can hold a SAS token or a key ID. Removing known secrets would miss those of a machine's identity, so only the status and the error code are kept.
+
+## Measurements
+
+Three nodes of three cores, etcd and MinIO 2025-01-20 shared one disk of a 32-core machine that had other work. The manual has the time of a fetch.
+`benchmarks.main_job --seconds 20 --scores pass-fail`, at 9,300 records a second, in alternating trials:
+
+| | No bucket | A bucket, and no cache |
+|---|---|---|
+| Acknowledgement p99, ms | 31, 28, 57, 27, 26 | 32, 117, 611, 43, 26 |
+| Seal p99, ms | 265, 314, 299, 327, 265 | 281, 347, 284, 403, 247 |
+| CPU for a record, us | 270, 264, 277, 278, 261 | 274, 279, 266, 294, 264 |
+
+The two slow trials are unexplained: MinIO's writes and the other work used the log's disk. Unlike a build, an upload does not wait for a congested log.
+
+The simulator passed 3,000 seeds with `--object-store`, from 94000000. The first 2,000 had 15,707 writes, 152 damaged objects and 65 forced recoveries.
+
+## Not built: the bucket as a backup, and a small etcd
+
+The layout leaves room for these, under the same `CLUSTER/v1/`.
+
+| Key | Content |
+|---|---|
+| `summaries/RUN/METHOD-DIGEST` | A sealed run's summary, which a gate fetches in place of the archive. It is a cache that names its own inputs, so it needs no field in etcd and no read-back. A deletion must list this directory too |
+| `changes/NODE/GENERATION-REVISION-RANDOM` | The confirmed run values, tombstones included, that a home node has stored since its previous such object, which it names. One write every few seconds, and not one for each change |
+| `snapshots/SLOT/GENERATION-REVISION` | All values of one of the 1,024 slots. Older changes can then be pruned |
+
+**Restore.** One object for each run would take 2.2 million reads. With snapshots, a new cluster reads 1,024 objects and a day's changes, keeps the
+latest value of each run by `includes_run`, and commits them with replicas of its own. It copies no archive: `StoredObject.key` is relative to the prefix,
+and not to the cluster's directory, so it can name the original's object. A deletion lists only the cluster's own directory, so the copy cannot delete
+those. The original can, so the copy must move each foreign key to its own directory in the background, with a server-side copy, the same read-back, and a commit.
+The loss of a whole cluster then costs its open runs, the streams that were not uploaded, and the changes within the lag.
+
+**Backup.** `cluster backup` can copy by key, and skip what its last manifest has with the same size and checksum, so its cost follows the day's changes.
+
+**A small etcd.** The field takes 136 bytes for each stream. The result's bytes are in the description of the archives that were built after the seal, but an uploaded
+archive of 0.1.0 can lack it, so a migration must check that before etcd keeps only a digest.
+
+**No work for each run.** Replacing a node copies no uploaded archive, but still commits once for each stream that names it, and a start still reads all of
+the node's run values. An uploaded stream should drop `replicas`, and be served by its home group. A handoff of slots then moves it without a commit.
