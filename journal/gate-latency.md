@@ -38,9 +38,12 @@ The test costs one round, and only if workers share a trial.
 ## The command's start
 
 `check` and `compare` load no other command, and on runs no importer. `compare --json` loads no Rich, and `compare` no longer fetches both results before the gate.
+On two runs of 99 tests, the command fell from 0.63 to 0.41 s (medians of nine, at a load of 4). A URL that refuses connections adds nothing.
 Typer and Pydantic are now about half of the imports. Parsing the arguments without them would define every option twice.
 
 ## A stored summary is not built
+
+On three local nodes, the gate of two realistic runs of 40,000 workers took 3.6 s, and `check` 0.45 s (one trial, beside other jobs). The target is missed.
 
 These are the costs of a comparison right after the candidate's seal, by what is already in memory of the baseline. They exclude loading it.
 
