@@ -72,5 +72,7 @@ and without equal weights from the root, another had 83%. Nothing was removed.
 |---|---|
 | A first failure raises no bound | It allows 1e-15 for rounding |
 | Variances of crossed tags add | The expected ratio has Welch's degrees of freedom, and also holds with `cluster_by` |
+| Equal models on 20 workers pass at -0.01 | The last widening moved the bound from -0.0086 to -0.0106. It holds with `branch_depth=0` |
+| Four forks that were pruned by score exclude the true mean | That premise now uses the floor interval; the lower bound of `interval` fell to 0.498 |
 | **Missed:** eight forks at 0.97, width at most 1.3 | 2.2. Under effects of 0.8, a mean 0.035 lower gives forks at least as good as the median run's in over 3.5% of runs. So any monotone lower margin alone takes 1.24 |
 | **Missed:** 20 workers at 0.99, width at most 1.4 | 1.6 before the last widening |

@@ -130,6 +130,7 @@ def test_crashed_tests_do_not_pass(run_command, write_scores):
             run_command(*gate, exit_code=3)
     run_command(*gate, "--allow-different-tests", exit_code=3)
     # On the tests that remain, the two models are equal.
+    gate += ["--branch-depth", 0]
     run_command(*gate, "--allow-incomplete")
     gate[1] = write_scores(omitted)
     run_command(*gate, "--allow-incomplete", exit_code=3)

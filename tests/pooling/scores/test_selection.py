@@ -319,7 +319,7 @@ def test_pruned_forks_of_a_roster_are_missing_scores():
     result = pool(kept, roster=roster)
 
     assert result.missing_scores.share == 1 - len(kept) / 16
-    assert result.filled_estimates[0].interval.lower < 0.5 < result.interval.lower
+    assert result.filled_estimates[0].interval.lower < 0.5 < result.floor_interval.lower
 
 
 @pytest.mark.parametrize("build_records", [build_log, build_sandboxes])
