@@ -198,8 +198,8 @@ def describe_index(data: bytes, has_batches: bool) -> list[bytes] | None:
     except CorruptDataError:
         return None
     order = index.sort_records()
-    # Without the metrics, whose names only the parsers check for valid UTF-8.
-    columns = index.table.build_columns(order.rows, order.record_ids, None)
+    # Without the copies, or the metrics, whose names only the parsers check for valid UTF-8.
+    columns = index.table.build_columns(order.rows, order.record_ids, None, None)
     log = index.take_snapshot(order).scores.selection.log
     arrays = rows, order.record_ids, columns.estimates, columns.node_parents, log.passes, log.values
     arrays += columns.trial_indexes, columns.retries
