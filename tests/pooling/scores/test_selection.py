@@ -445,3 +445,25 @@ def test_failures_that_many_workers_omit_from_their_lists_are_all_missing():
     rows = [[[1, *rng.choices([1], k=rng.randint(1, 3))] for _ in range(30)] for _ in range(10)]
     records = [build_record(worker, name_scores(row)) for worker, row in enumerate(rows)]
     assert pool(records).missing_scores.count == sum(4 - len(x) for row in rows for x in row)
+
+
+def test_metrics_in_separate_records_of_a_trial_keep_their_own_slots():
+    def build_records(metrics):
+        rng = random.Random(0)
+        rows = [
+            [{"score": rng.randrange(2), "cost": rng.random()} for _ in range(30)] for _ in "ab"
+        ]
+        return [
+            build_record(
+                trial,
+                name_scores([{name: x[name] for name in metrics} for x in row]),
+                trial=str(trial),
+            )
+            for trial, row in enumerate(rows)
+        ]
+
+    expected = pool(build_records(["score", "cost"]), missing_score="random")
+    result = pool(build_records(["score"]) + build_records(["cost"]), missing_score="random")
+    assert result.missing_scores is None
+    for name, summary in expected.metrics.items():
+        assert result.metrics[name].estimate == pytest.approx(summary.estimate)

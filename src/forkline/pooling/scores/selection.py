@@ -57,9 +57,8 @@ def select_records(
     if not (selection.replaces_nulls and run.has_shared_trials):
         return [selected]
     scores, test_counts = replace(scores, selection=ScoreSelection(executions)), None
-    if needs_sums:  # Without lists of repeats, every metric has the same slots.
-        key = "slots", executions, columns.metrics.has_repeats and metric
-        test_counts, counts = yield from cache.get_or_run(key, _count_slots(scores))
+    if needs_sums:
+        test_counts, counts = yield from _count_slots(scores)
     return [selected, _select_counted(run, scores, test_counts, counts, cache)]
 
 
