@@ -94,6 +94,7 @@ class RepeatedPassRate(msgspec.Struct, frozen=True, kw_only=True):
     k: int
     pass_at_k: ScoreSummary  # the probability that any attempt passes
     pass_hat_k: ScoreSummary  # pass^k: the probability that every attempt passes
+    short_test_count: int = 0  # the tests with fewer than `k` attempts, even with their nulls
 
 
 class MissingScores(msgspec.Struct, frozen=True, kw_only=True):

@@ -6,6 +6,7 @@ import pytest
 
 import forkline
 from forkline.gates.decision import evaluate_gate
+from forkline.gates.policy import parse_policy
 from tests.cli.test_gate_readings import client, create_run
 from tests.gates.builders import build_gate
 
@@ -93,3 +94,20 @@ def test_gate_on_pass_hat_k_refuses_missing_workers_and_short_tests():
         forkline.evaluate_gate(
             [*RECORDS[:3], RECORDS[3] | {"scores": passed}], pass_hat_k=4, at_least=0.1
         )
+
+
+def test_where_of_a_check_adds_to_the_default():
+    check = {"name": "a", "at_least": 0, "where": {"domain": "retail"}}
+    [parsed] = parse_policy({"where": {"split": "test", "domain": "airline"}, "check": [check]})
+    assert parsed.method_arguments["where"] == {"split": "test", "domain": "retail"}
+
+
+def test_nulls_of_other_tests_do_not_hide_tests_with_too_few_attempts():
+    records = draw_trials(0.8, 1)
+    for index in range(10):
+        del records[3]["scores"][f"t{index}"]
+        for record in records:
+            record["scores"][f"t{100 + index}"] = None
+    policy = {"check": [{"name": "a", "at_least": 0.1, "pass_hat_k": 4, "repeats": "planned"}]}
+    with pytest.raises(forkline.RunIncompleteError, match=r"10 tests of .* fewer than 4"):
+        forkline.evaluate_policy(policy, records)

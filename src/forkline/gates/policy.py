@@ -68,6 +68,8 @@ def _parse_check(name: str, fields: Mapping[str, Any]) -> PolicyCheck:
 def parse_policy(policy: PolicyLike) -> list[PolicyCheck]:
     """Return the checks. A key outside the tables `check` is a default for all of them.
 
+    A check's `where` adds its tags to those of the default.
+
     Raises:
         InvalidRequestError: The message names the check and the key.
     """
@@ -90,6 +92,8 @@ def parse_policy(policy: PolicyLike) -> list[PolicyCheck]:
         with name_check_in_errors((name := table.pop("name", None)) or number):
             if not (name and isinstance(name, str)) or name in checks:
                 raise InvalidRequestError(f"name must be a unique text, got {name!r}", field="name")
+            if all(isinstance(item.get("where"), Mapping) for item in (defaults, table)):
+                table["where"] = {**defaults["where"], **table["where"]}
             checks[name] = _parse_check(name, defaults | table)
     return list(checks.values())
 

@@ -6,7 +6,6 @@ from forkline.errors import InvalidRequestError, RunIncompleteError
 from forkline.gates.bounds import GateInterval
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
-from forkline.gates.missing_parts import get_design
 from forkline.results import Comparison, Interval, ScoreSummary
 
 
@@ -20,9 +19,7 @@ def _get_rate(evidence: GateEvidence, options: GateOptions, side: int) -> ScoreS
         )
     rate = rates[k].pass_at_k if options.pass_at_k else rates[k].pass_hat_k
     # The interval covers the tests that have k attempts only with their null scores.
-    null_count = result.missing_scores.count if result.missing_scores else 0
-    short_count = get_design(result).test_count - rate.test_count - null_count
-    if short_count > 0 and not options.allow_incomplete:
+    if (short_count := rates[k].short_test_count) and not options.allow_incomplete:
         raise RunIncompleteError(
             f"{short_count:,} tests of {name} have fewer than {k} attempts; pass "
             "--allow-incomplete to omit them"

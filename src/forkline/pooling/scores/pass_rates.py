@@ -39,8 +39,15 @@ def list_pass_rates(
     for run in runs if counts else ():
         rows.append((yield from _fit_rates(*run, tags, counts)))
     rates = [fit.cover_fits(*others).build_summary() for fit, *others in zip(*rows, strict=True)]
+    if counts and design.selected.may_lack_scores:
+        [histogram] = yield [AttemptsQuery(design.impute_scores(0.0).sample)]
     return tuple(
-        RepeatedPassRate(k=k, pass_at_k=any_passes, pass_hat_k=all_pass)
+        RepeatedPassRate(
+            k=k,
+            pass_at_k=any_passes,
+            pass_hat_k=all_pass,
+            short_test_count=int(histogram.sums[histogram.keys < k, 0].sum()),
+        )
         for k, any_passes, all_pass in zip(counts, rates[::2], rates[1::2], strict=True)
     )
 
