@@ -26,6 +26,7 @@ from forkline.rpc.node_updates import follow_replica_nodes
 from forkline.rpc.peer_connection import WIRE_VERSION, derive_key
 from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
+from forkline.rpc.shared_listener import SharedListener
 from forkline.rpc.transport import REPLICA_ROLE, Endpoint, Handlers, Transport
 from forkline.settings import NodeSettings
 from forkline.storage.disk import LocalDisk
@@ -156,8 +157,8 @@ def _is_in_order(registry: Registry, cluster_id: bytes) -> bool:
 
 
 async def serve_peers(
-    context: NodeContext, role: str, listener: socket.socket, handlers: Handlers
-) -> asyncio.Server:
+    context: NodeContext, role: str, listener: socket.socket | SharedListener, handlers: Handlers
+) -> asyncio.Server | SharedListener:
     """Start answering peers as this node's process `role`."""
     settings = context.settings
     key = derive_key(settings.secret, context.peer_namespace, Endpoint(settings.name, role))

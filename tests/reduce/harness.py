@@ -32,6 +32,7 @@ from forkline.replication.reducers import GateRequest, Selection
 from forkline.rpc.liveness import Ping
 from forkline.rpc.peer_connection import derive_key
 from forkline.rpc.peers import Peers
+from forkline.rpc.shared_listener import share_listener
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig
 from forkline.settings import NodeSettings
@@ -203,7 +204,7 @@ class ReduceCluster:
         if endpoint.role == "archiver":
             asyncio.run(run_archiver(context, listener))
         else:
-            asyncio.run(run_reducer(context, listener, 0))
+            asyncio.run(run_reducer(context, *share_listener(listener, 1), 0))
 
     def _build_context(self, name: str) -> NodeContext:
         async def resolve_address(endpoint):

@@ -95,9 +95,7 @@ def run_node_command(
     port: Annotated[int, declare_option("port", "HTTP port.", min=1, max=65535)] = DEFAULTS.port,
     peer_port: Annotated[
         int,
-        declare_option(
-            "peer-port", "First of 2 + reducer-count peer ports; 0: ephemeral.", min=0, max=65535
-        ),
+        declare_option("peer-port", "First of three peer ports; 0: ephemeral.", min=0, max=65535),
     ] = DEFAULTS.peer_port,
     zone: Annotated[
         str | None, declare_option("zone", "Failure domain; a run's replicas use distinct zones.")

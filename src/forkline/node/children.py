@@ -13,6 +13,7 @@ from forkline.metadata.model import NodeRestartError
 from forkline.node.linux import exit_with_parent, set_process_name
 from forkline.node.throttle import STARVATION_SIGNAL, Throttle
 from forkline.restart_memory import RestartMemory
+from forkline.rpc.shared_listener import SharedListener
 
 TERMINATION_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
 # Children block the termination signals and stop on this one. A SIGTERM or Ctrl-C sent to the
@@ -32,7 +33,7 @@ class Child:
     """One role of a node, and the process that currently fills it."""
 
     role: str
-    listener: socket.socket
+    listener: socket.socket | SharedListener
     run: Callable[[], None]  # raises ConfigurationError if a restart cannot help
     memory: RestartMemory  # emptied when all children restart
     may_throttle: Callable[[], bool] = lambda: False  # see `forkline.node.throttle`

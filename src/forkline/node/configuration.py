@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from forkline.errors import ConfigurationError
+from forkline.rpc.shared_listener import MAX_PROCESS_COUNT
 from forkline.settings import GIB, NodeSettings, TlsSettings
 
 NODE_NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
@@ -18,7 +19,8 @@ NODE_NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
 OBJECT_STORE_URL_PATTERN = r"(s3|gs|az)://[a-z0-9][a-z0-9._-]*(/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*/?"
 MIN_SECRET_LENGTH = 16
 MAX_DEFAULT_CORE_COUNT = 8
-MAX_DEFAULT_REDUCER_COUNT = 8  # with the replica and the archiver, ten peer ports
+MAX_DEFAULT_REDUCER_COUNT = 8
+PEER_PORT_COUNT = 3  # of the replica, the archiver and all reducers
 MIN_BUDGET_BYTES_PER_REDUCER = 2 * GIB
 MAX_PORT = 65535
 
@@ -100,7 +102,11 @@ def _validate_addresses(settings: NodeSettings) -> None:
             "advertised_host must be an address at which clients and peers reach this node, "
             f"got {settings.advertised_host!r}: set --advertised-host"
         )
-    last_peer_port = settings.peer_port + 1 + settings.reducer_count
+    if settings.reducer_count > MAX_PROCESS_COUNT:
+        raise ConfigurationError(
+            f"reducer_count must be at most {MAX_PROCESS_COUNT}, got {settings.reducer_count}"
+        )
+    last_peer_port = settings.peer_port + PEER_PORT_COUNT - 1
     if settings.peer_port and (
         last_peer_port > MAX_PORT or settings.peer_port <= settings.port <= last_peer_port
     ):

@@ -7,7 +7,7 @@ import socket
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, AsyncExitStack
 from functools import partial
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import uvloop
 
@@ -17,6 +17,7 @@ from forkline.errors import ConfigurationError
 from forkline.logs import configure_logging, log_loop_exception
 from forkline.metadata.model import NodeRestartError
 from forkline.node.children import STOP_SIGNAL, Child
+from forkline.node.configuration import PEER_PORT_COUNT
 from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
 from forkline.node.throttle import STARVATION_SIGNAL
@@ -24,6 +25,7 @@ from forkline.reduce.memory.node_usage import create_usage_memory, has_decisions
 from forkline.reduce.reducer_process import run_archiver, run_reducer
 from forkline.replication.witness.witness_store import WitnessFormatError
 from forkline.restart_memory import RestartMemory
+from forkline.rpc.shared_listener import share_listener
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE
 from forkline.server.ingress_process import run_ingress
 from forkline.server.recovery_responder import respond_until_open
@@ -50,14 +52,16 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
         background_mains[f"{REDUCER_ROLE_PREFIX}{slot}"] = partial(
             _run_in_background, reducer_main, REDUCER_NICENESS
         )
-    peer_listeners = {
-        role: open_listener(settings.host, settings.peer_port and settings.peer_port + index)
-        for index, role in enumerate([REPLICA_ROLE, *background_mains])
-    }
-    addresses = {
-        role: (settings.advertised_host, listener.getsockname()[1])
-        for role, listener in peer_listeners.items()
-    }
+    listeners = [
+        open_listener(settings.host, settings.peer_port and settings.peer_port + index)
+        for index in range(PEER_PORT_COUNT)
+    ]
+    ports = [listener.getsockname()[1] for listener in listeners]
+    addresses, peer_listeners = {}, {}
+    shares: list[Any] = [*listeners[:-1], *share_listener(listeners[-1], settings.reducer_count)]
+    for index, role in enumerate([REPLICA_ROLE, *background_mains]):
+        addresses[role] = settings.advertised_host, ports[min(index, PEER_PORT_COUNT - 1)]
+        peer_listeners[role] = shares[index]
     http_listeners = open_shared_listeners(settings.host, settings.port, settings.ingress_count)
     metrics_fd = create_counter_file()
     on_starvation = partial(os.kill, os.getpid(), STARVATION_SIGNAL)

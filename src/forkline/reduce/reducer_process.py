@@ -31,6 +31,7 @@ from forkline.reduce.scheduling import DeadlineExecutor, ReduceQueues
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION
 from forkline.rpc.liveness import Ping
+from forkline.rpc.shared_listener import SharedListener
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint, Handlers
 
 # The rest of a node's budget is for process images, ingest queues and the reduces in progress.
@@ -47,7 +48,7 @@ GIL_SWITCH_INTERVAL_SECONDS = 0.0005
 
 
 async def run_reducer(
-    context: NodeContext, listener: socket.socket, slot: int, usage_memory: mmap.mmap | None = None
+    context: NodeContext, listener: SharedListener, slot: int, usage_memory: mmap.mmap | None = None
 ) -> None:
     """Serve as this node's reducer number `slot`. `usage_memory` is from `create_usage_memory`."""
     settings = context.settings

@@ -14,6 +14,7 @@ from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, LimitExceededError, UnavailableError, build_error
 from forkline.rpc.dialing import dial_repeatedly
 from forkline.rpc.peer_connection import HANDSHAKE_TIMEOUT_SECONDS, PeerConnection, check_frame_size
+from forkline.rpc.shared_listener import select_process
 from forkline.rpc.transport import (
     REDUCER_ROLE_PREFIX,
     REPLICA_ROLE,
@@ -241,9 +242,12 @@ class Peers:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 host, port = connection.address = await self._resolve_address(endpoint)
+                stream = await dial_repeatedly(host, port)
+                if endpoint.role.startswith(REDUCER_ROLE_PREFIX):
+                    select_process(stream, int(endpoint.role.removeprefix(REDUCER_ROLE_PREFIX)))
                 await asyncio.get_running_loop().create_connection(
                     lambda: connection,
-                    sock=await dial_repeatedly(host, port),
+                    sock=stream,
                     ssl=self._tls_context,
                     server_hostname=host if self._tls_context else None,
                 )

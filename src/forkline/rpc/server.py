@@ -13,6 +13,7 @@ import msgspec
 from forkline.concurrency import BackgroundTasks
 from forkline.errors import ForklineError, UnavailableError
 from forkline.rpc.peer_connection import PeerConnection, check_frame_size
+from forkline.rpc.shared_listener import SharedListener
 from forkline.rpc.transport import Handlers, PeerRequest
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING
 
@@ -27,7 +28,7 @@ class _ServerConnection(PeerConnection):
         key: bytes,
         handlers: Handlers,
         decoder: "msgspec.msgpack.Decoder[Any]",
-        server: asyncio.Server,
+        server: asyncio.Server | SharedListener,
     ) -> None:
         super().__init__(key, is_server=True)
         self._handlers = handlers
@@ -73,10 +74,17 @@ class _ServerConnection(PeerConnection):
 
 
 async def start_server(
-    listener: socket.socket, handlers: Handlers, key: bytes, tls_context: ssl.SSLContext | None
-) -> asyncio.Server:
+    listener: socket.socket | SharedListener,
+    handlers: Handlers,
+    key: bytes,
+    tls_context: ssl.SSLContext | None,
+) -> asyncio.Server | SharedListener:
     """Answer each request that arrives on `listener` in a task of its own, until `close`."""
     decoder = msgspec.msgpack.Decoder(functools.reduce(operator.or_, handlers))
+    if isinstance(listener, SharedListener):
+        create_connection = functools.partial(_ServerConnection, key, handlers, decoder, listener)
+        listener.start_serving(create_connection, tls_context)
+        return listener
     server: asyncio.Server = await asyncio.get_running_loop().create_server(
         lambda: _ServerConnection(key, handlers, decoder, server),
         sock=listener,
