@@ -143,6 +143,15 @@ def test_gate_refuses_the_run_of_a_failed_task(client, run_id, write_log):
         client.evaluate_gate(run_id, at_least=0.05)
 
 
+def test_gate_refuses_a_task_that_fails_before_its_keys_are_known(client, run_id, write_log):
+    write_log(draw_samples([{"correct": 1}]), scorer=keyed())
+    samples = [make_sample([ERROR], "first")]
+    assert write_log(samples, scorer=keyed(), name="other").status == "error"
+    client.seal(run_id)
+    with pytest.raises(forkline.RunIncompleteError, match="lacks the logs of other"):
+        client.evaluate_gate(run_id, at_least=0.05)
+
+
 def test_outage_does_not_fail_the_evaluation(client, run_id, write_log, monkeypatch):
     monkeypatch.setattr(inspect_reporter, "REQUEST_TIMEOUT_SECONDS", 0.3)
     with socket.create_server(("127.0.0.1", 0)) as silent, monkeypatch.context() as patch:

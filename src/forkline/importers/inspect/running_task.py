@@ -5,7 +5,6 @@ replaces the null of the plan, and the log replaces both.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import replace
 
 from inspect_ai.log import EvalLog, EvalSample
@@ -17,6 +16,7 @@ from forkline.importers.inspect.log_reader import convert_log, convert_plan, des
 from forkline.importers.inspect.log_scores import find_cluster_keys, list_declared_metrics
 from forkline.importers.log_records import encode_logs
 from forkline.importers.tag_selection import assign_tags
+from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import MAX_RETRY
 
 _RETRY_OFFSET = MAX_RETRY // 2  # above the creation time of any log, in milliseconds
@@ -26,7 +26,7 @@ class RunningTask:
     """Converts the plan and the finished samples of the task that has the log `header`."""
 
     def __init__(self, header: EvalLog) -> None:
-        self.header, self._is_planned = header, False
+        self.header = header
         headline, reducers = header.eval.headline_metric, header.eval.config.epochs_reducer
         self._reducer = (headline and headline.reducer) or (reducers or ["mean"])[0]
         self._selected_score: tuple[str | None, str | None] = None, None  # scorer and key
@@ -47,17 +47,13 @@ class RunningTask:
         scorer, key = (None, None) if options.metric else self._selected_score
         return replace(options, test_id="name", reducer=self._reducer, scorer=scorer, score_key=key)
 
-    def encode_plan(
-        self, options: ImportOptions, scored_metrics: Iterable[str] = ()
-    ) -> list[bytes]:
+    def encode_plan(self, options: ImportOptions) -> list[bytes]:
         """Return a null for each planned epoch. Gates refuse their run until it has the log.
 
-        A null names its metric, so only the first call that knows the metrics returns records.
+        If the scorers declare no keys, a null of the default metric stands for all metrics.
         """
-        metrics = list(scored_metrics) or list_declared_metrics(self.header)
-        if self._is_planned or not metrics:
-            return []
-        self._is_planned, options = True, self.select_options(options)
+        metrics = list_declared_metrics(self.header) or [DEFAULT_METRIC]
+        options = self.select_options(options)
         imported = convert_plan(self.header, metrics, options)
         imported.absent_logs = [AbsentLog(self.header.eval.task, (imported.manifest_keys[0],))]
         return _encode_provisional_log(imported, options)
@@ -87,9 +83,8 @@ class RunningTask:
         imported.content_hashes = dict.fromkeys(
             imported.executions, hash_content(describe_question(sample))
         )
-        records = self.encode_plan(options, imported.scores)
         has_scores = any(imported.executions.values())
-        return records + (_encode_provisional_log(imported, options) if has_scores else [])
+        return _encode_provisional_log(imported, options) if has_scores else []
 
 
 def _remove_unfinished_epochs(imported: ImportedLog) -> None:
