@@ -146,6 +146,34 @@ def test_swe_bench_report_counts_every_instance(tmp_path, cause):
     assert (result.estimate, bool(gaps)) == (0.25, cause == "incomplete_ids")
 
 
+def write_swe_bench_report(path, indexes, is_resolved):
+    report = {"total_instances": len(indexes), "resolved_ids": [], "unresolved_ids": []}
+    for index in indexes:
+        report["resolved_ids" if is_resolved(index) else "unresolved_ids"].append(f"a__b-{index}")
+    write_json(path, report | {"resolved_instances": len(report["resolved_ids"])})
+
+
+@pytest.mark.parametrize("adds_tests", [False, True])
+def test_rerun_that_is_larger_than_the_swe_bench_shards_does_not_count(tmp_path, adds_tests):
+    for shard in range(4):
+        indexes = range(10 * shard, 10 * shard + 10)
+        write_swe_bench_report(tmp_path / f"m.shard{shard}.json", indexes, lambda index: index % 2)
+    indexes = range(0, 44 if adds_tests else 40, 2)
+    write_swe_bench_report(tmp_path / "m.rerun.json", indexes, lambda index: index % 4)
+    if adds_tests:
+        with pytest.raises(ConflictError, match="1 to 2 trials"):
+            pool_files(tmp_path)
+    else:
+        assert pool_files(tmp_path)[0].estimate == 0.5
+
+
+def test_swe_bench_reports_of_two_models_are_not_pooled(tmp_path):
+    for name, divisor in ("new-4.1", 2), ("old", 3):
+        write_swe_bench_report(tmp_path / f"{name}.run.json", range(9), divisor.__rmod__)
+    with pytest.raises(forkline.ForklineError, match=r"new-4\.1.*old|old.*new-4\.1"):
+        pool_files(tmp_path)
+
+
 def test_reports_of_single_swe_bench_instances_are_partial(tmp_path):
     for name in "a__b-1", "a__b-2":
         report = {name: {"patch_successfully_applied": True, "resolved": name == "a__b-1"}}

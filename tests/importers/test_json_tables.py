@@ -6,6 +6,7 @@ import pandas as pd
 import pytest
 
 from forkline.errors import InvalidRecordError
+from forkline.importers.tables.json_tables import read_json_table
 from tests.importers.test_agent_harnesses import pool_files
 
 FRAME = pd.DataFrame({"id": list("abcde"), "score": [1, 0, None, 1, 1], "repo": list("xxyyy")})
@@ -52,3 +53,9 @@ def test_invalid_line_is_named(tmp_path, line, message):
     (path := tmp_path / "a.jsonl").write_text(LINES + line)
     with pytest.raises(InvalidRecordError, match=message):
         pool_files(path)
+
+
+@pytest.mark.parametrize("row", [b"{}", b'{"id": null, "score": null}'])
+def test_row_without_a_value_is_refused(row):
+    with pytest.raises(InvalidRecordError, match="line 2: a row must have a test ID"):
+        read_json_table(b'{"id": "a", "score": 1}\n' + row, len)

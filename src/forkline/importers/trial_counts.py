@@ -81,10 +81,14 @@ class TrialCounter:
 
     def _list_trials(self) -> list[tuple[str, frozenset[str]]]:
         """Return the source and tests of each trial, in order, without their retries."""
-        items = sorted(
-            self._tests.items(),
-            key=lambda item: (self._start_times[item[0][0]], -len(item[1]), item[0]),
-        )
+        counts = Counter(key for test_ids in self._tests.values() for key in test_ids)
+
+        def get_order(key: tuple[str, str]) -> tuple[object, ...]:
+            """Without start times, a trial that has a test of its own is no mere rerun."""
+            has_own_test = any(counts[test_id] == 1 for test_id in self._tests[key])
+            return self._start_times[key[0]], not has_own_test, -len(self._tests[key]), key
+
+        items = [(key, self._tests[key]) for key in sorted(self._tests, key=get_order)]
         trials, earlier_tests = [], defaultdict[str, set[str]](set)
         for (source, trial), test_ids in items:
             trials.append((source, frozenset(test_ids - earlier_tests[trial])))
@@ -95,6 +99,10 @@ class TrialCounter:
         if self._counts is None:
             self._counts = Counter(key for _, tests in self._list_trials() for key in tests)
         return self._counts
+
+    @property
+    def has_start_times(self) -> bool:
+        return all(self._start_times.values())
 
     def get_count_range(self) -> tuple[int, int]:
         """Return the lowest and the highest number of trials that a test has."""
@@ -189,5 +197,7 @@ def remove_possible_reruns(all_logs: Sequence[ImportedLog], on_notice: Diagnosti
                 "planned if no score chose these tests"
             )
     for task, counter in _count_trials_by_task(logs).items():
-        if counter.has_repeated_failures():
+        # Without start times, the scores cannot show which of two overlapping logs came first.
+        is_unordered = len(set(counter.get_count_range())) > 1 and not counter.has_start_times
+        if is_unordered or counter.has_repeated_failures():
             raise build_rerun_error(f"task {task!r}", counter.get_count_range())

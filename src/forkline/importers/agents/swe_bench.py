@@ -27,7 +27,7 @@ def read_swe_bench_report(data: bytes, path: Path | None) -> list[AgentJob]:
     job = AgentJob(
         job_id=f"swe-bench/{hash_content(scores)[:16]}",
         task=None,
-        model=None,
+        model=(path and path.stem.rpartition(".")[0]) or None,  # The file is MODEL.RUN_ID.json.
         metric="resolved",
         episodes=[
             Episode(name, {"resolved": score}, {"repo": name.rpartition("-")[0].replace("__", "/")})

@@ -74,6 +74,11 @@ def read_json_table(data: bytes, count_known_columns: Callable[[list[str]], int]
     for position, row in rows:
         if not isinstance(row, dict):
             raise InvalidRecordError(f"{position}: a row must be a JSON object, got {row!r:.100}")
+        if all(value in (None, "") for value in row.values()):  # It may be a task that crashed.
+            raise InvalidRecordError(
+                f"{position}: a row must have a test ID, and null for a missing score, "
+                f"got {row!r:.100}"
+            )
         if _SWE_BENCH_KEY in row and len(rows) == 1:
             row[INCOMPLETE_EXPORT_FIELD] = _SWE_BENCH_GAP
     names = dict.fromkeys(chain.from_iterable(row for _, row in rows))
