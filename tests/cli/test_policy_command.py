@@ -60,3 +60,9 @@ def test_markdown_links_to_the_runs(run_on_cluster, cluster, table, run_id):
     assert r"| `headline \| <b>` | PASS |" in text
     outcome = run_on_cluster("gate", policy, f"{run_id}-new", "absent", exit_code=4)
     assert "absent" in outcome.stderr
+
+
+def test_check_of_a_pass_rate_does_not_show_the_mean_as_that_rate(run_command, table):
+    arguments = table, "--where", "model=new", "--pass-hat-k", 2, "--at-least", 0.1
+    first_line = run_command("check", *arguments).stdout.splitlines()[0]
+    assert first_line.endswith("is at least 0.1.")

@@ -205,7 +205,8 @@ def check_run(
         print_json(build_gate_fields(report))
     else:
         lines = [
-            f"{heading}: {sentence}: {summarize_result(result)}",
+            f"{heading}: {sentence}"
+            + ("." if report.pass_rate else f": {summarize_result(result)}"),
             f"The interval is for {describe_estimand(result)}.",
             *details,
         ]
