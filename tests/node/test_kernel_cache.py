@@ -82,3 +82,17 @@ def test_kernel_with_zeroed_machine_code_is_cached_again(tmp_path: Path) -> None
     path.write_bytes(content)
     outputs = [subprocess.check_output(command, env=environment, text=True) for _ in range(2)]
     assert outputs == ["1 0\n", "1 1\n"]  # the result, and the number of cache hits
+
+
+def test_portable_kernel_loads_beside_another_cache_directory(tmp_path: Path) -> None:
+    (create_package(tmp_path) / "constants.py").write_text("VALUE = 1")
+
+    def run_kernel(**variables: str) -> str:
+        command = [sys.executable, "-B", "-c", "import forkline.kernel"]
+        environment = {"PYTHONPATH": str(tmp_path), **variables}
+        return subprocess.check_output(command, env=environment, text=True)
+
+    oldest_cpu = [*kernel_cache.PORTABLE_CPUS][-1]
+    assert run_kernel(NUMBA_CPU_NAME=oldest_cpu, NUMBA_CPU_FEATURES="") == "1 0\n"
+    assert run_kernel(NUMBA_CACHE_DIR=str(tmp_path / "other")) == "1 1\n"
+    assert run_kernel(NUMBA_CACHE_DIR=str(tmp_path / "other"), NUMBA_BOUNDSCHECK="1") == "1 0\n"

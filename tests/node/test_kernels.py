@@ -1,7 +1,11 @@
 """No child process compiles or loads a kernel: the supervisor has loaded them all."""
 
+import os
 import subprocess
 import sys
+
+from forkline.compiled.kernel_list import read_kernel_list
+from forkline.compiled.parallel_compile import compile_kernels
 
 # In a fresh interpreter, because other tests load kernels into this one.
 SCRIPT = """
@@ -62,3 +66,17 @@ def test_no_kernel_is_omitted() -> None:
 def test_realistic_runs_need_no_further_kernel() -> None:
     completed = subprocess.run([sys.executable, "-c", SCRIPT], capture_output=True, text=True)
     assert completed.returncode == 0, completed.stderr
+
+
+def test_listed_kernels_compile_into_the_cache_that_a_call_reads(tmp_path) -> None:
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+    module, names = "forkline.records.kernels.json_scan", ["count_line_feeds", "find_record_end"]
+    kernels = [item for item in read_kernel_list() if item.name.removeprefix(f"{module}:") in names]
+    assert compile_kernels(kernels, environment)
+    script = f"""
+from {module} import {", ".join(names)}
+for kernel in {", ".join(names)}:
+    kernel(b"{{}}", 0)
+    assert kernel.stats.cache_hits
+"""
+    subprocess.run([sys.executable, "-c", script], env=environment, check=True)

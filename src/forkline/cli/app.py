@@ -9,6 +9,7 @@ from forkline.cli import (
     backup_commands,
     cluster_commands,
     cluster_up,
+    compile_command,
     decisions,
     node_command,
     plan_command,
@@ -31,6 +32,7 @@ app = build_group(
     plan=plan_command.plan_runs,
     simulate=simulate.simulate_run,
     node=node_command.run_node_command,
+    compile=compile_command.compile_all_kernels,
 )
 app.add_typer(
     build_group(

@@ -37,7 +37,13 @@ def compile_kernel(function: Function) -> Function:
 
     It cannot allocate: without Numba's runtime, passing an array costs no atomic reference count.
     """
-    return compile_cached(function, nogil=True, **_KERNEL_OPTIONS)
+    return compile_cached(function, _compile_on_first_use, nogil=True, **_KERNEL_OPTIONS)
+
+
+def _compile_on_first_use(name: str, load_kernel: Callable[[], Any]) -> Any:
+    from forkline.compiled.parallel_compile import FIRST_USE_COMPILER  # A warm start needs none.
+
+    return FIRST_USE_COMPILER.compile_and_load(name, load_kernel)
 
 
 def compile_inline(function: Function) -> Function:

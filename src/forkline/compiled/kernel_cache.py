@@ -9,19 +9,32 @@ import functools
 import hashlib
 import os
 import pickle
+import platform
 import re
 import stat
 import tempfile
 import warnings
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, TypeAlias, TypeVar, cast
 
 import numba
+from llvmlite import binding
 from numba.core.caching import FunctionCache, IndexDataCacheFile
 
 F = TypeVar("F", bound=Callable[..., Any])
+# Gets the name of a kernel that the cache lacks, and a function that loads it. Returns it, or None.
+MissHandler: TypeAlias = Callable[[str, Callable[[], Any]], Any]
 
+# The processors for which `forkline compile --portable` compiles, fastest first, with the features
+# that each adds to the next.
+PORTABLE_CPUS = {"generic": ""}
+if platform.machine() == "x86_64":
+    PORTABLE_CPUS = {
+        "x86-64-v4": "avx512f avx512bw avx512cd avx512dq avx512vl",
+        "x86-64-v3": "avx avx2 bmi bmi2 f16c fma lzcnt movbe xsave",
+        "x86-64-v2": "cx16 popcnt sahf sse3 sse4.1 sse4.2 ssse3",
+    }
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _IMPORT_PATTERN = re.compile(r"^from forkline\.?([\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 _CHECKSUM_SIZE = hashlib.sha256().digest_size
@@ -51,11 +64,31 @@ class _VerifiedCacheFile(_IndexDataCacheFile):  # type: ignore[misc]
 class _BestEffortCache(_FunctionCache):  # type: ignore[misc]
     """Numba does not fsync its cache, so a power loss can truncate a file or zero its blocks."""
 
-    def __init__(self, function: Callable[..., Any]) -> None:
+    def __init__(self, function: Callable[..., Any], handle_miss: MissHandler | None) -> None:
         super().__init__(function)
-        self._cache_file.__class__ = _VerifiedCacheFile
+        self._cache_file.__class__, self._handle_miss = _VerifiedCacheFile, handle_miss
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
+        load_kernel = functools.partial(self._load_own, sig, target_context)
+        kernel = load_kernel() or self._load_portable(sig, target_context)
+        if kernel is None and self._handle_miss:
+            name = f"{self._py_func.__module__}:{self._py_func.__name__}"
+            return self._handle_miss(name, load_kernel)
+        return kernel
+
+    def _load_portable(self, sig: Any, target_context: Any) -> Any:
+        """Load from the package's directory, which need not be writable."""
+        directory = Path(self._py_func.__code__.co_filename).with_name("__pycache__")
+        stamp = self._impl.locator.get_source_stamp()
+        cache_file = _VerifiedCacheFile(str(directory), self._impl.filename_base, stamp)
+        _, (triple, *_), code_hashes = self._index_key(sig, target_context.codegen())
+        for cpu_name in _list_supported_cpus():
+            with contextlib.suppress(Exception):  # unpickling a damaged index can raise any type
+                if data := cache_file.load((sig, (triple, cpu_name, ""), code_hashes)):
+                    return self._impl.rebuild(target_context, data)
+        return None
+
+    def _load_own(self, sig: Any, target_context: Any) -> Any:
         try:
             return super().load_overload(sig, target_context)
         except Exception:  # unpickling a damaged index can raise any type
@@ -68,23 +101,38 @@ class _BestEffortCache(_FunctionCache):  # type: ignore[misc]
             super().save_overload(sig, data)
 
 
-def compile_cached(function: F, **options: Any) -> F:
+def compile_cached(function: F, handle_miss: MissHandler | None = None, **options: Any) -> F:
     """Return `numba.njit(**options)(function)`, cached by all the source that it can depend on."""
     # The qualified name is part of the cache file's name.
     function.__qualname__ += "_" + _hash_sources(Path(function.__code__.co_filename))
     kernel: Any = numba.njit(**options)(function)
     with contextlib.suppress(RuntimeError):  # raised if none of Numba's directories is writable
-        kernel._cache = _BestEffortCache(function)  # `cache=True` sets a `FunctionCache`
+        kernel._cache = _BestEffortCache(
+            function, handle_miss
+        )  # `cache=True` sets a `FunctionCache`
         return cast(F, kernel)
     if directory := _create_fallback_directory():
         # Numba reads this setting only while it creates a cache.
         configured = vars(numba.config)["CACHE_DIR"]
         vars(numba.config)["CACHE_DIR"] = directory
         try:
-            kernel._cache = _BestEffortCache(function)
+            kernel._cache = _BestEffortCache(function, handle_miss)
         finally:
             vars(numba.config)["CACHE_DIR"] = configured
     return cast(F, kernel)
+
+
+@functools.cache
+def _list_supported_cpus() -> list[str]:
+    """Return those of `PORTABLE_CPUS` whose code runs here, unless the user has chosen the code."""
+    if vars(numba.config)["CPU_NAME"] or vars(numba.config)["BOUNDSCHECK"]:
+        return []
+    features, names = binding.get_host_cpu_features(), []
+    for name, required in reversed(PORTABLE_CPUS.items()):
+        if not all(features.get(feature) for feature in required.split()):
+            break
+        names.append(name)
+    return names[::-1]
 
 
 @functools.cache

@@ -3,8 +3,8 @@
 import os
 from pathlib import Path
 
+from forkline.directory_lock import lock_directory
 from forkline.errors import ConfigurationError
-from forkline.node.directory_lock import lock_directory
 from forkline.replication.recovery.local_checkpoint import declare_current
 from forkline.storage.disk import LocalDisk
 

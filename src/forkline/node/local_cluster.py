@@ -12,11 +12,11 @@ from typing import Self
 
 import msgspec
 
+from forkline.directory_lock import lock_directory
 from forkline.errors import ConfigurationError
 from forkline.migrations.preconditions import UNCLEAN_UPGRADE_OPTION, require_upgradable
 from forkline.node import configuration
 from forkline.node.atomic_files import write_file_atomically
-from forkline.node.directory_lock import lock_directory
 from forkline.node.listeners import reserve_port
 from forkline.node.local_metadata import LocalMetadata, MetadataKind, run_metadata
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready

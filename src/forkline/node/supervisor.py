@@ -13,11 +13,11 @@ import resource
 from collections.abc import Sequence
 from pathlib import Path
 
+from forkline.directory_lock import lock_directory
 from forkline.logs import configure_logging
 from forkline.node.atomic_files import write_file_atomically
 from forkline.node.children import Child, ChildGroup
 from forkline.node.configuration import validate_settings
-from forkline.node.directory_lock import lock_directory
 from forkline.node.linux import retain_freed_memory, set_process_name
 from forkline.node.listeners import reserve_port
 from forkline.settings import NodeSettings
