@@ -5,11 +5,12 @@ from collections import Counter
 
 import pytest
 
+from forkline.importers import FileSet, ImportOptions
 from forkline.pooling.comparison import survey_reduction
 from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
 from forkline.pooling.record_survey import compute_survey
-from forkline.records.formats.batch import pack_batch
+from forkline.records.formats.batch import pack_batch, pack_coded_batch
 
 START_TIME = 10**12
 
@@ -109,3 +110,17 @@ def test_live_samples_form_one_definition_with_all_tests_and_digests():
     records.append(build_record("w", "a", metadata=describe([], None)))
     assert "sample_digests" in survey_records(records).import_error
     assert not survey_records([build_record("w", "a", metadata={"imported_from": "s3"})]).imports
+
+
+@pytest.mark.parametrize("score", [None, 0.5, 1 / 3, 1])
+def test_imported_scores_are_read_from_coded_batches(tmp_path, score):
+    for name in "ab":
+        rows = [f"{name}{index},{score if index % 2 else 0}" for index in range(40)]
+        (tmp_path / f"{name}.csv").write_text("\n".join(["id,score", *rows]).replace("None", ""))
+    with FileSet([tmp_path], ImportOptions(), print) as files:
+        records = list(files.iterate_records())
+    index = RunIndex(fixed_mask=0, partition=0, partition_count=1)
+    index.add_batches(pack_coded_batch(records))
+    order = index.sort_records()
+    survey = run_rounds(compute_survey(index.build_columns(order)), [index.take_snapshot(order)])
+    assert survey.imports == survey_records(records).imports

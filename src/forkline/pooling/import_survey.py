@@ -13,6 +13,7 @@ from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.copy_table import DIGESTS, FIELDS, KEY_HASHES, MASKS, SCORES, CopySet
 from forkline.pooling.queries import RecordColumns
 from forkline.records.canonical import label_scores
+from forkline.records.formats.decimal_columns import expand_columns
 from forkline.records.gate_metadata import IMPORT_FIELD, LEGACY_IMPORT_FIELD, may_be_imported
 from forkline.records.record_layout import TEST_CASE_MASK
 
@@ -80,7 +81,7 @@ def _list_test_ids(copies: CopySet, notes: Array) -> list[str]:
 
 def _decode_scores(copies: CopySet, notes: Array) -> dict[str, Any]:
     hashes, masks, scores = map(copies.get_text, notes[0, KEY_HASHES : SCORES + 1].tolist())
-    return label_scores(scores, masks, _format_hashes(hashes))
+    return label_scores(expand_columns(scores, len(masks)), masks, _format_hashes(hashes))
 
 
 def _read_digests(copies: CopySet, texts: frozenset[int]) -> list[tuple[str, str]]:

@@ -27,7 +27,7 @@ from forkline.records.record_limits import MAX_IDS_PER_RECORD
 TEST_COUNT, IS_FLAT, SAMPLE_COUNT, METADATA_SIZE, NOTE = range(5)
 # Columns of a note, which a copy has if gates read its metadata. Each is the index of a text: the
 # two of `extract_gate_metadata`, and for an imported record the 64-bit hash of each key, the kind
-# masks and the scores section.
+# masks and the scores section, raw or coded.
 FIELDS, DIGESTS, KEY_HASHES, MASKS, SCORES = range(5)
 _PREFIX_WORDS = tuple(np.frombuffer(b"".join(gate_metadata.FIELD_PREFIXES), np.uint64))
 

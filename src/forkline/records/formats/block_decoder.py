@@ -330,7 +330,8 @@ def _decode_record(
     copy_text(block, position, output[:tail_offset], masks_offset + key_count, path_size)
     copy_text(block, rest_offset, output, scores_end, rest_size)
     columns, scores = block[position + path_size : rest_offset], output[tags_end:scores_end]
-    is_valid = unpack_columns(columns, key_count, scores) and has_valid_columns(output, 0)
+    is_whole = unpack_columns(columns, key_count, scores) == len(scores)
+    is_valid = is_whole and has_valid_columns(output, 0)
     return rest_offset + rest_size if is_valid else _MALFORMED, size, count
 
 

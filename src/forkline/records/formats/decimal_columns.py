@@ -11,6 +11,7 @@ import numpy as np
 
 from forkline.compiled.intrinsics import (
     Bytes,
+    compile_kernel,
     copy_bytes,
     load_byte,
     load_float,
@@ -18,6 +19,7 @@ from forkline.compiled.intrinsics import (
     store_float,
     store_uint32,
     to_int,
+    view_bytes,
 )
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records.kernels.score_access import (
@@ -75,8 +77,8 @@ def pack_columns(scores: Bytes, key_count: int, output: Bytes, position: int) ->
 
 
 @compile_helper
-def unpack_columns(columns: Bytes, key_count: int, scores: Bytes) -> bool:
-    """Write the scores section that `pack_columns` read; return whether it fills `scores`."""
+def unpack_columns(columns: Bytes, key_count: int, scores: Bytes) -> int:
+    """Write the scores section that `pack_columns` read. Return its size, or -1 if it fails."""
     offset = position = 0
     while offset + COLUMN_HEADER_SIZE <= len(columns):
         _, _, _, value_count, end = read_column(columns, offset, key_count)
@@ -84,7 +86,7 @@ def unpack_columns(columns: Bytes, key_count: int, scores: Bytes) -> bool:
         value_count *= bits >= DECIMAL_FLAG
         start = end - (value_count << (bits >> 4 & 3))
         if end > len(columns) or position + start - offset + 8 * value_count > len(scores):
-            return False
+            return -1
         copy_bytes(columns, offset, scores, position, start - offset)
         if value_count:
             store_byte(scores, position + BITS_OFFSET, FLOAT_BITS)
@@ -92,4 +94,15 @@ def unpack_columns(columns: Bytes, key_count: int, scores: Bytes) -> bool:
         for index in range(value_count):
             store_float(scores, position + 8 * index, load_score(columns, start, bits, index))
         offset, position = end, position + 8 * value_count
-    return offset == len(columns) and position == len(scores)
+    return position if offset == len(columns) else -1
+
+
+@compile_kernel
+def _expand_columns(columns: Bytes, key_count: int, scores: Bytes) -> int:
+    return unpack_columns(columns, key_count, scores)
+
+
+def expand_columns(columns: bytes, key_count: int) -> bytes:
+    """Return the scores section of valid `columns`, whether or not `pack_columns` wrote them."""
+    scores = np.empty(8 * len(columns), np.uint8)
+    return scores[: _expand_columns(view_bytes(columns), key_count, scores)].tobytes()

@@ -7,6 +7,7 @@ from forkline.records.formats.batch import pack_batch, pack_coded_batch, unpack_
 from forkline.records.formats.batch_outline import outline_batches
 from forkline.records.formats.block_decoder import BlockDecoder
 from forkline.records.formats.block_format import BLOCK_VERSION, HEADER
+from forkline.records.formats.decimal_columns import expand_columns
 from forkline.records.formats.span_dictionary import SpanDecoder, SpanEncoder
 from forkline.records.ingest import parse_body
 from forkline.records.kernels.json_scan import count_line_feeds, find_record_end
@@ -29,3 +30,4 @@ def load_kernels() -> None:
     batch = pack_batch(records)
     SpanDecoder().decode(SpanEncoder().encode(batch, np.array([[0, 8]])))
     outline_batches(pack_coded_batch(records))
+    expand_columns(b"", 0)
