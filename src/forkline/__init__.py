@@ -28,6 +28,12 @@ from forkline.errors import (
 )
 
 if TYPE_CHECKING:
+    from forkline.analysis.offline_analyses import (
+        find_regressions,
+        rank_runs,
+        read_runs,
+        summarize_tests,
+    )
     from forkline.client import AsyncClient, Client
     from forkline.gates.gate_schema import GateReport
     from forkline.importers import read_records
@@ -72,9 +78,13 @@ __all__ = [
     "evaluate_gate",
     "evaluate_policy",
     "explain",
+    "find_regressions",
     "plan",
     "pool",
+    "rank_runs",
     "read_records",
+    "read_runs",
+    "summarize_tests",
 ]
 
 _MODULES_BY_NAME = {
@@ -95,6 +105,10 @@ _MODULES_BY_NAME = {
     "plan": "pooling.planning",
     "pool": "pooling.pool",
     "read_records": "importers",
+    "find_regressions": "analysis.offline_analyses",
+    "rank_runs": "analysis.offline_analyses",
+    "read_runs": "analysis.offline_analyses",
+    "summarize_tests": "analysis.offline_analyses",
 }
 
 # Hidden from type checkers, which would otherwise accept any misspelled attribute.
@@ -106,7 +120,7 @@ if not TYPE_CHECKING:
         try:
             module = importlib.import_module(f"{__name__}.{_MODULES_BY_NAME[name]}")
         except ModuleNotFoundError as error:
-            if _MODULES_BY_NAME[name].startswith(("pooling.", "importers")):
+            if _MODULES_BY_NAME[name].startswith(("analysis.", "pooling.", "importers")):
                 error.msg += f": forkline.{name} needs the package forkline, not forkline-client"
             raise
         globals()[name] = value = getattr(module, name)

@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 
 from forkline import compare, read_records
-from forkline.cli.table_export import write_score_table
+from forkline.analysis.table_export import write_score_table
 from forkline.errors import InvalidRecordError
 from forkline.importers import FileSet
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, LATE_EXPORT_FIELD, format_late_gap

@@ -42,3 +42,10 @@ def test_design_guide_prints_the_documented_results(capsys):
     expected_lines = re.findall(r"^print_result\(.*  # (.*)", text, re.MULTILINE)
     assert expected_lines
     assert capsys.readouterr().out.splitlines() == expected_lines
+
+
+def test_analysis_example(cluster, run_id, monkeypatch):
+    monkeypatch.setenv("FORKLINE_URL", cluster.urls[0])
+    run_examples("analysis.md", run_id)
+    with forkline.Client() as client:
+        assert client.rank_runs(prefix=run_id).tied_for_best == [f"{run_id}-step-200"]

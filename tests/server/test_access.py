@@ -28,6 +28,8 @@ READ_RUN = {
 }
 READ = READ_RUN | {
     "list_runs",
+    "rank_runs",
+    "find_regressions",
     "get_cluster",
     "get_metrics",
     "get_openapi",

@@ -53,6 +53,8 @@ CALLS = [
     ("get", RUN + "/comparison/{other_run_id}", 200, {"params": {"confidence": 0.9}}),
     ("get", f"{RUN}/gate", 200, {"params": {"at_least": 0.5, "allow_incomplete": True}}),
     ("get", RUN + "/gate/{other_run_id}", 200, {"params": {"allow_incomplete": True}}),
+    ("get", "/v1/rank", 200, {"params": {"label": "added=1", "allow_incomplete": True}}),
+    ("get", "/v1/trend", 200, {"params": {"label": "added=1", "allow_incomplete": True}}),
     ("get", f"{RUN}/missing_workers", 200, {"params": {"limit": 2}}),
     ("get", "/v1/runs", 200, {"params": {"state": "sealed", "limit": 1}}),
     ("get", f"{RUN}/result", 200, {"params": {"include": "record_ids"}}),

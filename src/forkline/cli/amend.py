@@ -15,11 +15,11 @@ from forkline.cli.options import (
     AllowIncompleteFlag,
     ConnectionOptions,
     JsonFlag,
+    Labels,
     RunId,
     parse_assignments,
 )
 from forkline.cli.output import print_result
-from forkline.cli.run_commands import Labels
 from forkline.cli.text import format_count, print_diagnostic
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
 from forkline.schema import MAX_LABEL_LENGTH

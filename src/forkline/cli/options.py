@@ -76,6 +76,9 @@ Where = Annotated[
     list[str] | None,
     typer.Option(metavar="TAG=VALUE", help="Use only the tests with this tag. Repeatable."),
 ]
+Labels = Annotated[
+    list[str] | None, typer.Option("--label", metavar="NAME=VALUE", help="Repeatable.")
+]
 FixedKinds = Annotated[
     list[EvidenceKind] | None,
     typer.Option("--fixed-kind", help="Evidence that the estimate is conditional on. Repeatable."),

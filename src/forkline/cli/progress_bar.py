@@ -3,13 +3,18 @@
 import contextlib
 import sys
 from collections.abc import Callable, Iterator
+from typing import TypeVar
 
 from forkline.cli.text import escape_text
 
+T = TypeVar("T")
+
 
 @contextlib.contextmanager
-def show_progress(description: str, total: int | None = None) -> Iterator[Callable[[int], None]]:
-    """Show a bar on standard error if it is a terminal. Yields a setter of the record count."""
+def show_progress(
+    description: str, total: int | None = None, unit: str | None = "records"
+) -> Iterator[Callable[[int], None]]:
+    """Show a bar on standard error if it is a terminal. Yields a setter of the count of `unit`."""
     if not sys.stderr.isatty():
         yield lambda count: None
         return
@@ -20,7 +25,7 @@ def show_progress(description: str, total: int | None = None) -> Iterator[Callab
     with Progress(
         TextColumn("{task.description}", markup=False),
         BarColumn(),
-        TextColumn(f"{count_format} records"),
+        TextColumn(f"{count_format} {unit}" if unit else ""),
         TimeElapsedColumn(),
         console=Console(stderr=True, markup=False, emoji=False, highlight=False),
         transient=True,
@@ -28,3 +33,11 @@ def show_progress(description: str, total: int | None = None) -> Iterator[Callab
     ) as progress:
         task = progress.add_task(escape_text(description), total=total)
         yield lambda count: progress.update(task, completed=count)
+
+
+def track_rows(rows: Iterator[T], set_progress: Callable[[int], None]) -> Iterator[T]:
+    """Yield `rows`, and report their count now and then."""
+    for count, row in enumerate(rows):
+        if not count % 2**14:
+            set_progress(count)
+        yield row

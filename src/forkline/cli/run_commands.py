@@ -13,6 +13,7 @@ from forkline.cli.options import (
     AllowIncompleteFlag,
     ConnectionOptions,
     JsonFlag,
+    Labels,
     MethodSelection,
     RunId,
     Where,
@@ -43,11 +44,6 @@ class State(StrEnum):
     SEALING = "sealing"
     SEALED = "sealed"
     DELETED = "deleted"
-
-
-Labels = Annotated[
-    list[str] | None, typer.Option("--label", metavar="NAME=VALUE", help="Repeatable.")
-]
 
 
 def create_run(

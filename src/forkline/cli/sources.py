@@ -50,6 +50,7 @@ from forkline.schema import (
 )
 
 if TYPE_CHECKING:  # A gate on runs loads no importer.
+    from forkline.analysis.input_groups import InputGroup
     from forkline.importers import ImportOptions
     from forkline.importers.imported_log import ImportedLog
     from forkline.importers.score_definition import DefinedScores, ImportedRecords
@@ -123,13 +124,14 @@ class FileSource:
         options: ImportOptions,
         allow_unused_options: bool = False,
         allow_unknown_gaps: bool = False,
+        group: InputGroup | None = None,
     ) -> None:
         from forkline.importers import FileSet
         from forkline.importers.file_reader import get_file_name
         from forkline.importers.import_options import format_names
 
         gc.set_threshold(GC_THRESHOLD)
-        self.name = format_names([get_file_name(path) for path in paths])
+        self.name = group.name if group else format_names(list(map(get_file_name, paths)))
         self._print_diagnostic_once = functools.cache(print_diagnostic)
         self.files = FileSet(
             paths,
@@ -137,6 +139,7 @@ class FileSource:
             self._print_diagnostic_once,
             allow_unused_options=allow_unused_options,
             allow_unknown_gaps=allow_unknown_gaps,
+            contents=group.contents if group else (),
         )
         self._paths = paths
         self.roster: ValidRoster | None = None  # what the files should report
@@ -528,8 +531,9 @@ def open_sources(
     allow_incomplete: bool,
     roster_path: Path | None = None,
     selectors: Mapping[int, Mapping[str, str]] | None = None,
+    groups: Sequence[InputGroup] = (),
 ) -> Iterator[list[Source]]:
-    """Yield a source for each of `sides`: one run ID, or files.
+    """Yield a source for each of `sides`: one run ID, or files. Those of `groups` follow.
 
     `selectors` has the conditions that choose a model or run of a side's files, by its index.
     The cluster is contacted only if a name may be a run ID. Logs are read with the metric and
@@ -545,7 +549,7 @@ def open_sources(
                 client = client or stack.enter_context(connection.open_client())
                 if run := _find_run(client, name):
                     runs[index] = RunSource(client, run)
-        has_file_options = selection != ImportSelection() or roster_path or selectors
+        has_file_options = selection != ImportSelection() or roster_path or selectors or groups
         if len(runs) == len(sides) and not has_file_options:
             yield list(runs.values())  # Their cluster checks their definitions.
             return
@@ -563,6 +567,9 @@ def open_sources(
             source = FileSource(sides[index], own, allow_unused_options=True)
             files[index] = stack.enter_context(source)
             source.check_selector(selector)
+        for index, group in enumerate(groups, start=len(sides)):
+            own = dataclasses.replace(options, allow_unscored=True)
+            files[index] = stack.enter_context(FileSource((), own, True, group=group))
         for selector in selectors.values():
             raise InvalidRequestError(f"{dict(selector)} selects rows of a side that is no table")
         if roster_path and not files:
@@ -573,7 +580,7 @@ def open_sources(
         roster = read_roster_file(roster_path) if roster_path else None
         for source in files.values():
             source.set_roster(roster)
-        sources = [runs.get(index) or files[index] for index in range(len(sides))]
+        sources = [runs.get(index) or files[index] for index in range(len(runs) + len(files))]
         kinds = {kind for item in files.values() for kind in item.files.kinds}
         # --test-id content also settles the identities in records that were imported earlier.
         has_exports = any(log.exported_description for log in _list_logs(sources))

@@ -1,15 +1,9 @@
-"""`forkline runs submit` and `forkline runs export`."""
+"""`forkline runs submit`."""
 
 import contextlib
 import dataclasses
-import gzip
-import json
-import os
 import sys
-import tempfile
-from collections.abc import Iterable, Iterator
-from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, BinaryIO, cast
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -25,7 +19,7 @@ from forkline.cli.options import (
     parse_assignments,
 )
 from forkline.cli.output import print_outcome, print_result
-from forkline.cli.roster_files import RosterPath, read_roster_file, read_sidecar, write_sidecar
+from forkline.cli.roster_files import RosterPath, read_roster_file, read_sidecar
 from forkline.cli.text import format_count, print_diagnostic
 from forkline.errors import (
     ConflictError,
@@ -33,7 +27,6 @@ from forkline.errors import (
     InvalidRequestError,
     RunExistsError,
     RunNotFoundError,
-    UnavailableError,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
 
@@ -42,10 +35,6 @@ if TYPE_CHECKING:
     from forkline.client import Client
     from forkline.importers import ImportOptions
     from forkline.schema import Roster, RunInfo
-
-MAX_EXPORT_ATTEMPTS = 3
-# Not JSON, so every reader of a truncated stream fails, even if it ignores the exit code.
-INCOMPLETE_MARKER = b"\nINCOMPLETE EXPORT: records are missing\n"
 
 
 def submit_files(
@@ -275,114 +264,3 @@ def _adapt_to_run(
             f"the run holds scores of the model {run_model!r}, and these files of "
             f"{min(models - {run_model})!r}; pass --allow-mixed-models to pool them"
         )
-
-
-def export_run(
-    run_id: RunId,
-    connection: ConnectionOptions,
-    output: Annotated[
-        Path | None,
-        typer.Option(
-            "--output",
-            "-o",
-            dir_okay=False,
-            readable=False,
-            help="A .csv, .tsv or .parquet file gets the scores. Default: standard output.",
-        ),
-    ] = None,
-    late: Annotated[bool, typer.Option("--late", help="Export the late records instead.")] = False,
-    as_json: Annotated[
-        bool, typer.Option("--json", help="With --output, print the summary as JSON.")
-    ] = False,
-) -> None:
-    """Write a run's records as JSON Lines, or its scores as a table. Both can be pooled."""
-    from forkline.gates.completeness import Completeness
-    from forkline.gates.exports import get_run_arguments
-
-    with connection.open_client() as client:
-        run = client.get_run(run_id)
-        if gap := Completeness.from_run(run).describe_run(includes_late_records=not late):
-            print_diagnostic(f"{gap}, so the export is marked as incomplete")
-        if run.has_late_records and not late:
-            print_diagnostic(f"run {run_id} also has late records; export them with --late")
-        if options := format_method_options(get_run_arguments(run)):
-            print_diagnostic(f"pool the export with the run's options: {' '.join(options)}")
-        if output is None or str(output) == "-":
-            _write_stream(_download_export(client, run, late), sys.stdout.buffer)
-        elif output.exists() and not output.is_file():  # a pipe or a device
-            with output.open("wb") as stream:
-                _write_stream(_download_export(client, run, late), stream)
-        else:
-            count = _export_to_file(client, run, late, output)
-            write_sidecar(client, run, output)
-            document = {"run_id": run_id, "record_count": count, "path": str(output)}
-            print_outcome(f"Wrote {format_count(count, 'record')} to {output}.", document, as_json)
-
-
-def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[list[bytes]]:
-    """Return lists of lines, whose records have the marks that gates need."""
-    from forkline.cli.sources import download_ndjson
-
-    return download_ndjson(client, run, late=late, raw=False)
-
-
-def _write_stream(chunks: Iterable[list[bytes]], stream: BinaryIO) -> int:
-    """Return the number of records written. A failure leaves `INCOMPLETE_MARKER` at the end."""
-    record_count, is_terminal, withheld = 0, stream.isatty(), b""
-    try:
-        for lines in chunks:
-            record_count += len(lines)
-            *first_lines, last_line = map(_escape_line, lines) if is_terminal else lines
-            # The closing brace waits for the next write, so even SIGKILL leaves invalid JSON.
-            stream.write(b"".join((withheld, *first_lines, last_line[:-2])))
-            withheld = last_line[-2:]
-    except BaseException:
-        with contextlib.suppress(OSError):
-            stream.write(INCOMPLETE_MARKER)
-            stream.flush()
-        raise
-    stream.write(withheld)
-    stream.flush()
-    return record_count
-
-
-def _escape_line(line: bytes) -> bytes:
-    """Return `line` in ASCII. JSON leaves C1 controls unescaped, and some terminals obey them."""
-    return json.dumps(json.loads(line), separators=(",", ":")).encode() + b"\n"
-
-
-def _export_to_file(client: "Client", run: "RunInfo", late: bool, output: Path) -> int:
-    """Replace `output` only with a whole export. A broken stream restarts, on any node."""
-    from forkline.cli.table_export import TABLE_SUFFIXES, write_score_table
-
-    target = output.resolve()
-    if not target.parent.is_dir():
-        raise InvalidRequestError(f"the directory of --output {str(output)!r} does not exist")
-    temporary_path = target.with_name(f".forkline-{os.urandom(6).hex()}.incomplete")
-    remaining_attempts = MAX_EXPORT_ATTEMPTS
-    try:
-        while True:
-            try:
-                with temporary_path.open("wb") as stream:
-                    chunks = _download_export(client, run, late)
-                    if output.name.lower().endswith(TABLE_SUFFIXES):
-                        with tempfile.TemporaryFile(dir=target.parent) as export:
-                            count = _write_stream(chunks, export)
-                            write_score_table(export, stream, output.name, print_diagnostic)
-                    elif output.name.lower().endswith(".gz"):
-                        with gzip.GzipFile("", "wb", 3, stream, mtime=0) as compressed:
-                            count = _write_stream(chunks, cast(BinaryIO, compressed))
-                    else:
-                        count = _write_stream(chunks, stream)
-                    stream.flush()
-                    os.fsync(stream.fileno())
-                break
-            except UnavailableError as error:
-                remaining_attempts -= 1
-                if not remaining_attempts:
-                    raise
-                print_diagnostic(f"{error}; starting again")
-        temporary_path.replace(target)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-    return count

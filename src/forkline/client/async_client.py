@@ -4,14 +4,23 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import tempfile
 import time
-from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
+import warnings
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
 from datetime import date
-from typing import Any, Self, TypeVar, Unpack
+from typing import TYPE_CHECKING, Any, Self, TypedDict, TypeVar, Unpack
 from urllib.parse import quote
 
 import msgspec
 
+from forkline.analysis.analysis_schema import (
+    AnalysisArguments,
+    RankReport,
+    TestReport,
+    Trend,
+    split_analysis_arguments,
+)
 from forkline.client.batch_window import (
     DEFAULT_CONCURRENCY,
     TARGET_LATENCY_SECONDS,
@@ -67,6 +76,11 @@ from forkline.schema import (
     StagedPart,
 )
 
+if TYPE_CHECKING:
+    from arro3.core import Table
+
+    from forkline.analysis.table_export import ExportSpool
+
 T = TypeVar("T")
 
 RUNS_PER_PAGE = 500
@@ -88,6 +102,17 @@ class PoolingArguments(MethodArguments, total=False):
 
 class RunGateArguments(GateArguments, PoolingArguments, total=False):
     """The keyword arguments of `evaluate_gate`."""
+
+
+class RunSetArguments(TypedDict, total=False):
+    """The filters that select runs in place of their IDs, as those of `list_runs`."""
+
+    labels: Mapping[str, str] | None
+    prefix: str | None
+
+
+class RunAnalysisArguments(RunSetArguments, AnalysisArguments, PoolingArguments, total=False):
+    """The keyword arguments of `rank_runs` and `find_regressions`."""
 
 
 class RunArguments(MethodArguments, total=False):
@@ -465,6 +490,93 @@ class AsyncClient:
                 reports[check.name] = await gate
         return build_policy_report(reports)
 
+    async def find_runs(
+        self, run_ids: Sequence[str] = (), **filters: Unpack[RunSetArguments]
+    ) -> list[RunInfo]:
+        """Return the runs `run_ids`, or those of `filters` with the oldest first.
+
+        Raises:
+            NotFoundError: A run does not exist, or none matches.
+        """
+        from forkline.analysis.run_selection import check_matches, check_selection
+
+        check_selection(run_ids, any(filters.values()))
+        if run_ids:
+            return [await self.get_run(run_id) for run_id in run_ids]
+        runs = [run async for run in self.list_runs(**filters, order="newest")]
+        check_matches(runs, filters.get("labels") or {}, filters.get("prefix"))
+        return runs[::-1]
+
+    async def rank_runs(
+        self, run_ids: Sequence[str] = (), **options: Unpack[RunAnalysisArguments]
+    ) -> RankReport:
+        """Return `forkline.rank_runs` of `run_ids` or of a filter, computed in the cluster."""
+        path = "/v1/rank" + _build_analysis_query(run_ids, options)
+        return await self._fetch_document(ApiRequest("GET", path, is_long=True), RankReport)
+
+    async def find_regressions(
+        self,
+        run_ids: Sequence[str] = (),
+        *,
+        order_by: str | None = None,
+        **options: Unpack[RunAnalysisArguments],
+    ) -> Trend:
+        """Return `forkline.find_regressions`, computed in the cluster.
+
+        The numbers in the label `order_by` order the runs. Without it, they are in the order of
+        `run_ids`, or of their creation.
+        """
+        path = "/v1/trend" + _build_analysis_query(run_ids, options, order_by=order_by)
+        return await self._fetch_document(ApiRequest("GET", path, is_long=True), Trend)
+
+    async def summarize_tests(
+        self,
+        run_ids: Sequence[str] = (),
+        *,
+        metric: str | None = None,
+        pass_score: float | None = None,
+        where: Mapping[str, str] | None = None,
+        **filters: Unpack[RunSetArguments],
+    ) -> TestReport:
+        """Download the runs, and return `forkline.summarize_tests` of them."""
+        from forkline.analysis.outcome_counts import OutcomeCounter
+        from forkline.analysis.run_selection import remove_amended_runs
+
+        counter = OutcomeCounter(metric, pass_score, where)
+        runs = await self.find_runs(run_ids, **filters)
+        for run in runs if run_ids else remove_amended_runs(runs):
+            async with self._spool_exports([run]) as spool:
+                [(_, read_lines)] = spool.exports
+                await asyncio.to_thread(counter.add_run, run.run_id, read_lines(), run.metric)
+        return counter.build_report()
+
+    async def export_scores(
+        self, run_ids: Sequence[str] | str = (), **filters: Unpack[RunSetArguments]
+    ) -> "Table":
+        """Return an Arrow table with a row for each score of `run_ids`, or of a filter's runs.
+
+        It has the columns of `forkline runs export` for several runs. Missing data is a warning.
+        """
+        from forkline.analysis.table_export import join_run_tables
+        from forkline.analysis.table_files import build_arrow_table
+
+        runs = await self.find_runs([run_ids] if isinstance(run_ids, str) else run_ids, **filters)
+        async with self._spool_exports(runs) as spool:
+            table = await asyncio.to_thread(join_run_tables, spool.exports, warnings.warn)
+            return await asyncio.to_thread(build_arrow_table, table)
+
+    @contextlib.asynccontextmanager
+    async def _spool_exports(self, runs: Sequence[RunInfo]) -> AsyncIterator["ExportSpool"]:
+        from forkline.analysis.table_export import ExportSpool
+
+        with tempfile.TemporaryFile() as file:
+            spool = ExportSpool(file)
+            for run in runs:
+                with spool.add_run(run) as write:
+                    async for chunk in self.export_ndjson(run.run_id):
+                        write(chunk)
+            yield spool
+
     async def export_ndjson(
         self, run_id: str, *, late: bool = False, raw: bool = False, for_gate: bool = False
     ) -> AsyncGenerator[bytes, None]:
@@ -562,6 +674,23 @@ class AsyncClient:
 def decode_records(ndjson: bytes) -> list[Record]:
     """Return the records of whole NDJSON lines."""
     return [Record.from_dict(fields) for fields in msgspec.json.Decoder().decode_lines(ndjson)]
+
+
+def _build_analysis_query(
+    run_ids: Sequence[str], arguments: Mapping[str, Any], **parameters: str | None
+) -> str:
+    from forkline.analysis.run_selection import check_selection
+
+    others = dict(arguments)
+    filters = build_run_filter(labels=others.pop("labels", None), prefix=others.pop("prefix", None))
+    check_selection(run_ids, bool(filters.labels or filters.prefix))
+    for run_id in run_ids:
+        build_run_path(run_id)
+    options, method_options = split_analysis_arguments(others)
+    fields = {name: str(value).lower() for name, value in msgspec.to_builtins(options).items()}
+    fields |= {"runs": ",".join(run_ids), "prefix": filters.prefix}
+    fields["label"] = msgspec.json.encode(filters.labels).decode()
+    return build_options_query(method_options, **fields, **parameters)
 
 
 def _check_record_count(batch: RequestBatch, record_ids: list[str]) -> None:

@@ -5,7 +5,7 @@ import dataclasses
 import os
 import warnings
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
 from pathlib import Path
 from typing import Any, Self
@@ -72,6 +72,7 @@ class FileSet:
         options: Which score to import, and the overrides of the checks.
         on_notice: Receives a line of plain text for each irregularity. Default: `warnings.warn`.
         allow_unused_options: Whether `options` may also be meant for files outside this set.
+        contents: Further tables and logs, which the caller has read with the same `options`.
 
     Raises:
         InvalidRecordError: A file is invalid, or its mean is not the score that it reports.
@@ -88,6 +89,7 @@ class FileSet:
         *,
         allow_unused_options: bool = False,
         allow_unknown_gaps: bool = False,
+        contents: Sequence[Table | ImportedLog] = (),
     ) -> None:
         self._options, self._on_notice = options or ImportOptions(), on_notice or warnings.warn
         self._arguments = arguments = list(paths)
@@ -96,8 +98,8 @@ class FileSet:
         ]
         self.paths = [item for path in arguments for item in expand_directory(path)]
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
-        self._tables: list[Table] = []  # until all files have been opened
-        self.logs: list[ImportedLog] = []
+        self._tables = [x for x in contents if isinstance(x, Table)]  # until all files are open
+        self.logs = [item for item in contents if isinstance(item, ImportedLog)]
         self.archive_paths: list[Path] = []  # of the archives, or of copies while the set is open
         # The distinct marks that `iterate_records` has read. Each late record has its own entry.
         self._marks: dict[tuple[object, ...], dict[str, str]] = {}
@@ -109,7 +111,7 @@ class FileSet:
         self.imported_records = ImportedRecords(format_names(self.paths))
         with contextlib.ExitStack() as self._stack:
             for path, label in zip(
-                self.paths, _build_file_labels(self.paths, self._directories), strict=True
+                self.paths, build_file_labels(self.paths, self._directories), strict=True
             ):
                 self._add_file(path, label)
             self.logs += import_tables(self._tables, self._options, self._on_notice)
@@ -416,7 +418,7 @@ class FileSet:
             )
 
 
-def _build_file_labels(paths: list[str | Path], directories: list[Path]) -> list[str]:
+def build_file_labels(paths: list[str | Path], directories: list[Path]) -> list[str]:
     """Return each path relative to the directory that holds all arguments, without its suffix.
 
     A file of one of the `directories` keeps its label when other files are added to it.

@@ -74,6 +74,7 @@ class Application:
         self._submitter = Submitter(runs, metrics, derive_limits(settings).max_buffered_bytes)
         self._backend = Backend(
             node_name=settings.name,
+            access=self._access,
             runs=runs,
             cluster=cluster,
             metrics=metrics,

@@ -29,6 +29,7 @@ from forkline.schema import (
     RunRestoration,
     UnixTime,
 )
+from forkline.server.access import AccessPolicy
 from forkline.server.export_stream import iterate_export_chunks
 from forkline.server.http.http_context import HttpRequest
 from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS, RESERVED_GATE_EXPORTS
@@ -57,6 +58,7 @@ class Backend:
     """What handlers use."""
 
     node_name: str
+    access: AccessPolicy  # for the runs that a request reads and its path does not name
     runs: RunService
     cluster: ClusterService
     metrics: Metrics

@@ -1,15 +1,17 @@
 """Query parameters: the options of the method, and the filters of the run list."""
 
 import json
+import re
 import reprlib
 from typing import Annotated, Literal
 
 import msgspec
 
-from forkline.documents import build_run_filter
+from forkline.analysis.analysis_schema import AnalysisOptions
+from forkline.documents import build_pooling_options, build_run_filter, convert_document
 from forkline.errors import InvalidRequestError
 from forkline.gates.gate_schema import GateOptions, split_gate_arguments
-from forkline.schema import PoolingOptions, RunFilter, RunOrder, RunState
+from forkline.schema import RUN_ID_PATTERN, PoolingOptions, RunFilter, RunOrder, RunState
 
 
 class PoolingQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -61,14 +63,15 @@ class _GateQuery(ComparisonQuery, frozen=True):
         return split_gate_arguments(msgspec.structs.asdict(self))[0]
 
 
-# A struct has only one base with fields, so those of `GateOptions` are copied.
-GateQuery = msgspec.defstruct(
-    "GateQuery",
-    [(field.name, field.type, field.default) for field in msgspec.structs.fields(GateOptions)],
-    bases=(_GateQuery,),
-    frozen=True,
-    forbid_unknown_fields=True,
-)
+def _add_fields(
+    name: str, base: type[msgspec.Struct], options: type[msgspec.Struct]
+) -> type[msgspec.Struct]:
+    """A struct has only one base with fields, so those of `options` are copied."""
+    fields = [(field.name, field.type, field.default) for field in msgspec.structs.fields(options)]
+    return msgspec.defstruct(name, fields, bases=(base,), frozen=True, forbid_unknown_fields=True)
+
+
+GateQuery = _add_fields("GateQuery", _GateQuery, GateOptions)
 
 
 class ExportQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -88,8 +91,43 @@ class RunListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def parse_filter(self) -> RunFilter:
         """Return the parameters that are the same on every page."""
-        fields = {name: getattr(self, name, None) for name in RunFilter.__struct_fields__}
-        return build_run_filter(**fields | {"labels": _parse_assignments("label", self.label)})
+        return _parse_filter(self, self.label)
+
+
+class _AnalysisQuery(PoolingQuery, frozen=True):
+    runs: str | None = None  # comma-separated run IDs, in place of the filters below
+    label: tuple[str, ...] = ()
+    prefix: str | None = None
+    created_after: str | None = None
+    created_before: str | None = None
+
+    def parse_run_ids(self) -> list[str]:
+        """Return the validated `runs`."""
+        run_ids = self.runs.split(",") if self.runs else []
+        for run_id in run_ids:
+            if not re.fullmatch(RUN_ID_PATTERN, run_id):
+                raise _build_error("runs", run_id, f"each run ID must match {RUN_ID_PATTERN}")
+        return run_ids
+
+    def parse_filter(self) -> RunFilter:
+        return _parse_filter(self, self.label)
+
+    def parse_options(self) -> tuple[AnalysisOptions, dict[str, object]]:
+        """Return the validated options of the analysis, and those of `parse_overrides`."""
+        build_pooling_options(**(overrides := self.parse_overrides()))
+        fields = {name: getattr(self, name) for name in AnalysisOptions.__struct_fields__}
+        return convert_document(fields, AnalysisOptions), overrides
+
+
+RankQuery = _add_fields("RankQuery", _AnalysisQuery, AnalysisOptions)
+TrendQuery = msgspec.defstruct(
+    "TrendQuery", [("order_by", str | None, None)], bases=(RankQuery,), frozen=True
+)
+
+
+def _parse_filter(query: msgspec.Struct, labels: tuple[str, ...]) -> RunFilter:
+    fields = {name: getattr(query, name, None) for name in RunFilter.__struct_fields__}
+    return build_run_filter(**fields | {"labels": _parse_assignments("label", labels)})
 
 
 def _parse_assignments(field: str, texts: tuple[str, ...]) -> dict[str, object]:

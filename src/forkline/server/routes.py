@@ -1,6 +1,7 @@
 """The route table."""
 
 from forkline import errors
+from forkline.analysis.analysis_schema import RankReport, Trend
 from forkline.gates.gate_schema import GateReport
 from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.results import Comparison, Explanation, Result, SurveySummary
@@ -24,7 +25,7 @@ from forkline.schema import (
     RunRestoration,
     StagedPart,
 )
-from forkline.server import handlers
+from forkline.server import analysis_handlers, handlers
 from forkline.server.metrics import METRICS_TYPE
 from forkline.server.page import get_asset, get_page
 from forkline.server.query_parameters import (
@@ -32,8 +33,10 @@ from forkline.server.query_parameters import (
     ExportQuery,
     GateQuery,
     PoolingQuery,
+    RankQuery,
     ResultQuery,
     RunListQuery,
+    TrendQuery,
 )
 from forkline.server.record_schema import RecordsBody
 from forkline.server.routing import Route
@@ -43,6 +46,12 @@ _NODE = "/v1/cluster/nodes/{node_name}"
 _MAX_RESTORATION_BYTES = 2**19  # etcd stores an active run twice in one request
 _MAX_COMMIT_BYTES = 2**21
 _MISSING_RUN = (errors.RunNotFoundError, errors.RunDeletedError)
+_ANALYSIS_ERRORS = (
+    *_MISSING_RUN,
+    errors.NotFoundError,
+    errors.RunIncompleteError,
+    errors.ConflictError,
+)
 
 SUBMIT_ROUTE: Route[handlers.Backend] = Route(
     "POST", f"{_RUN}/records", handlers.submit_records, "submit",
@@ -120,6 +129,10 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
     Route("GET", f"{_RUN}/gate/{{other_run_id}}", handlers.evaluate_difference_gate, "read",
           query_type=GateQuery, response_type=GateReport,
           errors=(*_MISSING_RUN, errors.RunIncompleteError, errors.ConflictError)),
+    Route("GET", "/v1/rank", analysis_handlers.rank_runs, "read",
+          query_type=RankQuery, response_type=RankReport, errors=_ANALYSIS_ERRORS),
+    Route("GET", "/v1/trend", analysis_handlers.find_regressions, "read",
+          query_type=TrendQuery, response_type=Trend, errors=_ANALYSIS_ERRORS),
     Route("GET", f"{_RUN}/records", handlers.export_records, "read",
           query_type=ExportQuery, media_type=NDJSON_TYPE, errors=_MISSING_RUN),
     Route("GET", f"{_RUN}/late_records", handlers.export_late_records, "read",

@@ -81,7 +81,7 @@ def parse_query(query: str, query_type: type[msgspec.Struct]) -> Any:
     pairs = parse_qsl(query)
     parameters: dict[str, object] = dict(pairs)
     for name, value in dict(pairs).items():
-        if name in ("cursor", "prefix"):  # a run ID can hold "+", but no space
+        if name in ("cursor", "prefix", "runs"):  # a run ID can hold "+", but no space
             parameters[name] = value.replace(" ", "+")
         elif name in ("where", "label"):
             parameters[name] = [item for key, item in pairs if key == name]

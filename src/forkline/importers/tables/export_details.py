@@ -7,11 +7,13 @@ import msgspec
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_description import ImportDescription
-from forkline.importers.import_options import ImportOptions
+from forkline.importers.import_options import ImportOptions, format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.tables.cells import Table, format_cell
 
 DETAILS_COLUMN = "forkline_details"  # JSON, in the first row of each record
+# An export of many runs starts with this column and their labels, and also has the second one.
+RUN_ID_COLUMN, METADATA_COLUMN = "run_id", "metadata"
 Evidence = dict[str, list[str]] | list[str]
 
 
@@ -23,11 +25,35 @@ class ExportDetails(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkn
     imported_from: ImportDescription | None = None
 
 
+def _select_run(table: Table, options: ImportOptions) -> Table:
+    """Return the one run that `where` selects in an export of many, as its own export has it."""
+    names = table.header
+    run_names = names[: names.index("worker_id")]
+    if RUN_ID_COLUMN not in run_names:
+        return table
+    for name in options.where.keys() & run_names:
+        cells = map(format_cell, table.read_column(names.index(name)))
+        indexes = [index for index, cell in enumerate(cells) if cell == options.where[name]]
+        if not indexes:
+            raise InvalidRecordError(f"no run has {name}={options.where[name]}")
+        table = table.take_rows(indexes)
+    if len(run_ids := dict.fromkeys(table.read_column(names.index(RUN_ID_COLUMN)))) > 1:
+        raise InvalidRecordError(
+            f"the export has the runs {format_names(run_ids)}; select one with --where "
+            f"{RUN_ID_COLUMN}=ID, or pass --by {RUN_ID_COLUMN} to rank, trend or tests"
+        )
+    omitted = {*run_names, METADATA_COLUMN} - options.where.keys()
+    columns = {name: table.read_column(x) for x, name in enumerate(names) if name not in omitted}
+    return dataclasses.replace(
+        table, header=list(columns), read_column=list(columns.values()).__getitem__
+    )
+
+
 class DetailedExport:
     """Turns an export into a plain `table` and its `options`."""
 
     def __init__(self, table: Table, options: ImportOptions) -> None:
-        self.table, self.options = table, options
+        self.table, self.options = _select_run(table, options), options
         self._details: dict[tuple[str | None, ...], ExportDetails] = {}
         self._tags: dict[str, str] = {}  # by the column's name in `self.table`
         if DETAILS_COLUMN in table.header:

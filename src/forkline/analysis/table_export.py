@@ -1,23 +1,32 @@
 """The scores of exported records as a table, with one row for each score."""
 
-import csv
-import gzip
+import contextlib
+import functools
 import hashlib
 import io
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from itertools import islice
-from typing import Any, BinaryIO
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain, starmap
+from operator import itemgetter
+from typing import IO, BinaryIO, TypeAlias
 
 import msgspec
 
+from forkline.analysis.score_rows import ScoredFields, decode_scored_fields, iterate_repeats
+from forkline.analysis.table_files import ScoreTable, write_table
 from forkline.errors import ConflictError, InvalidRequestError
+from forkline.gates.completeness import Completeness
 from forkline.importers.definition_checks import check_pooled_scores
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.score_definition import ImportedRecords, read_import_description
-from forkline.importers.tables.cells import FORMULA_PATTERN
+from forkline.importers.tables.cells import normalize_column_name
 from forkline.importers.tables.columns import EXPORT_COLUMNS, has_conventional_role
-from forkline.importers.tables.export_details import DETAILS_COLUMN, ExportDetails
+from forkline.importers.tables.export_details import (
+    DETAILS_COLUMN,
+    METADATA_COLUMN,
+    RUN_ID_COLUMN,
+    ExportDetails,
+)
 from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import (
     EXPORT_FIELDS,
@@ -28,25 +37,13 @@ from forkline.records.export_mark import (
     can_cancel_gap,
     list_marked_gaps,
 )
+from forkline.records.gate_metadata import IMPORT_FIELD
 from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.schema import RunInfo
 
-TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
-ROWS_PER_BATCH = 2**16
+LineReader: TypeAlias = Callable[[], Iterable[bytes]]  # Each call starts at the first record.
+
 _DECLARATION_COLUMNS = ("trial", "retry")  # only if some record declares either
-
-
-class _ScoredFields(msgspec.Struct):
-    worker_id: str
-    lineage: list[str] = []
-    trial: str | None = None
-    retry: int = 0
-    scores: dict[str, Any] = {}
-    tags: dict[str, dict[str, str]] = {}
-    metadata: dict[str, Any] = {}
-    evidence: dict[str, list[str]] | list[str] = {}
-
-
-_DECODER = msgspec.json.Decoder(_ScoredFields)
 
 
 def _format_lineage(lineage: list[str]) -> str | None:
@@ -55,33 +52,22 @@ def _format_lineage(lineage: list[str]) -> str | None:
     return "/".join(lineage) or None
 
 
-def _list_other_evidence(record: _ScoredFields) -> dict[str, list[str]] | list[str]:
+def _list_other_evidence(record: ScoredFields) -> dict[str, list[str]] | list[str]:
     if isinstance(record.evidence, list):
         return [item for item in record.evidence if item not in record.scores]
     return {kind: ids for kind, ids in record.evidence.items() if kind != "test_case"}
 
 
-def _iterate_repeats(record: _ScoredFields) -> Iterator[tuple[str, str, list[Any]]]:
-    """Yield each test ID and metric of a record that has scores, with the score of each row."""
-    # A test that is only evidence has a missing score, in any metric of its record.
-    first = next(iter(record.scores.values()))
-    missing = {min(first): None} if isinstance(first, dict) else None
-    named = record.evidence.get("test_case", []) if isinstance(record.evidence, dict) else []
-    unscored = {test_id: missing for test_id in named if test_id not in record.scores}
-    for test_id, value in (record.scores | unscored).items():
-        for metric, item in (value if isinstance(value, dict) else {DEFAULT_METRIC: value}).items():
-            yield test_id, metric, item if isinstance(item, list) else [item]
-
-
 def _iterate_rows(
     lines: Iterable[bytes],
     has_declarations: bool,
+    has_metadata: bool,
     tag_names: list[str],
     declared_tags: dict[str, str] | None,
 ) -> Iterator[tuple[object, ...]]:
     """Unless `declared_tags` is None, the last column is `DETAILS_COLUMN`."""
     execution_counts: Counter[str] = Counter()
-    for record in map(_DECODER.decode, lines):
+    for record in map(decode_scored_fields, lines):
         worker = (
             record.worker_id,
             _format_lineage(record.lineage),
@@ -90,43 +76,22 @@ def _iterate_rows(
         execution_counts[record.worker_id] += 1
         if not record.scores:
             continue
-        declaration = (record.trial, record.retry) if has_declarations else ()
+        shared_cells: list[object] = [record.trial, record.retry] if has_declarations else []
+        if has_metadata:
+            own_names = *EXPORT_FIELDS, IMPORT_FIELD
+            metadata = {key: x for key, x in record.metadata.items() if key not in own_names}
+            shared_cells.append(msgspec.json.encode(metadata).decode())
         details: list[str | None] = []
         if declared_tags is not None:
             description = read_import_description(record.metadata, record.scores)
             fields = ExportDetails(_list_other_evidence(record), declared_tags, description)
             details = [msgspec.json.encode(fields).decode()]
-        for test_id, metric, scores in _iterate_repeats(record):
+        for test_id, metric, scores in iterate_repeats(record):
             tags = list(map(record.tags.get(test_id, {}).get, tag_names))
             for repeat, score in enumerate(scores):
                 cell = None if score is None else float(score)
-                yield *worker, test_id, metric, repeat, cell, *declaration, *tags, *details
+                yield *worker, test_id, metric, repeat, cell, *shared_cells, *tags, *details
                 details = [None] * len(details)
-
-
-def _guard_formula(cell: object) -> object:
-    return f"'{cell}" if isinstance(cell, str) and FORMULA_PATTERN.match(cell) else cell
-
-
-def _write_text(rows: Iterable[Iterable[object]], stream: Any, delimiter: str) -> None:
-    text = io.TextIOWrapper(stream, "utf-8", newline="")
-    csv.writer(text, delimiter=delimiter).writerows(map(_guard_formula, row) for row in rows)
-    text.detach()
-
-
-def _write_parquet(header: list[str], rows: Iterator[tuple[object, ...]], stream: BinaryIO) -> None:
-    from arro3.core import Array, DataType, Field, RecordBatch, RecordBatchReader, Schema
-    from arro3.io import write_parquet
-
-    types = dict.fromkeys(("execution", "repeat", "retry"), DataType.int64())
-    types["score"] = DataType.float64()
-    schema = Schema([Field(name, types.get(name, DataType.string())) for name in header])
-    batches = []
-    while batch := list(islice(rows, ROWS_PER_BATCH)):
-        columns = zip(zip(*batch, strict=True), schema.types, strict=True)
-        arrays = [Array(list(cells), data_type) for cells, data_type in columns]
-        batches.append(RecordBatch.from_arrays(arrays, schema=schema))
-    write_parquet(RecordBatchReader.from_batches(schema, batches), stream, compression="zstd(3)")
 
 
 class _ExportSummary:
@@ -151,10 +116,10 @@ class _ExportSummary:
 
     def _add_record(self, line: bytes) -> dict[str, str]:
         """Return the export marks of the record in `line`."""
-        record = _DECODER.decode(line)
+        record = decode_scored_fields(line)
         self._hash.update(line)
         if record.scores:
-            self._row_count += sum(len(scores) for _, _, scores in _iterate_repeats(record))
+            self._row_count += sum(len(scores) for _, _, scores in iterate_repeats(record))
         metadata, texts = record.metadata, [record.worker_id, *record.scores]
         texts += filter(None, [record.trial])
         self.has_declarations |= bool(record.trial or record.retry)
@@ -192,15 +157,14 @@ class _ExportSummary:
         return omissions
 
 
-def write_score_table(
-    export: BinaryIO, stream: BinaryIO, file_name: str, on_notice: Callable[[str], None]
-) -> None:
-    """Write the scores in the JSON Lines file `export` in the format that `file_name` implies."""
-    export.seek(0)
-    summary = _ExportSummary(export)
+def _build_run_table(
+    read_lines: LineReader, on_notice: Callable[[str], None], is_among_runs: bool = False
+) -> ScoreTable | None:
+    """Return None if no record has scores. With `is_among_runs`, `METADATA_COLUMN` is added."""
+    summary = _ExportSummary(read_lines())
     marks, tag_names = summary.marks, sorted(summary.tag_values)
     if not summary.counts[True]:
-        raise InvalidRequestError("no record has scores, so export the run to a .jsonl file")
+        return None
     for omission in (omissions := summary.list_omissions()):
         on_notice(omission)
     if gaps := summary.gaps + omissions:
@@ -209,8 +173,10 @@ def write_score_table(
         marks = {INCOMPLETE_EXPORT_FIELD: gap} | marks
     header, declared_tags = list(EXPORT_COLUMNS), {}
     header += _DECLARATION_COLUMNS * summary.has_declarations
+    header += [METADATA_COLUMN] * is_among_runs
     for name in tag_names:
         column, used_names = name, (*header, *_DECLARATION_COLUMNS, *EXPORT_FIELDS, DETAILS_COLUMN)
+        used_names += (RUN_ID_COLUMN,) * is_among_runs
         while column in used_names or (column != name and column in tag_names):
             column = f"tag_{column}"
         header.append(column)
@@ -218,21 +184,87 @@ def write_score_table(
             declared_tags[column] = name
     has_details = bool(declared_tags or summary.imports) or summary.has_other_evidence
     header += [DETAILS_COLUMN] * has_details
-    export.seek(0)
     rows = _iterate_rows(
-        export, summary.has_declarations, tag_names, declared_tags if has_details else None
+        read_lines(),
+        summary.has_declarations,
+        is_among_runs,
+        tag_names,
+        declared_tags if has_details else None,
     )
-    if marks:
-        header += marks
-        rows = ((*row, *marks.values()) for row in rows)
-    file_name = file_name.lower()
-    if file_name.endswith(".parquet"):
-        _write_parquet(header, rows, stream)
-        return
-    all_rows = (row for part in ([header], rows) for row in part)
-    delimiter = "\t" if file_name.removesuffix(".gz").endswith(".tsv") else ","
-    if file_name.endswith(".gz"):
-        with gzip.GzipFile("", "wb", compresslevel=3, fileobj=stream, mtime=0) as compressed:
-            _write_text(all_rows, compressed, delimiter)
-    else:
-        _write_text(all_rows, stream, delimiter)
+    return ScoreTable([*header, *marks], ((*row, *marks.values()) for row in rows))
+
+
+def write_score_table(
+    export: BinaryIO, stream: BinaryIO, file_name: str, on_notice: Callable[[str], None]
+) -> None:
+    """Write the scores in the JSON Lines file `export` in the format that `file_name` implies."""
+
+    def read_lines() -> BinaryIO:
+        export.seek(0)
+        return export
+
+    if not (table := _build_run_table(read_lines, on_notice)):
+        raise InvalidRequestError("no record has scores, so export the run to a .jsonl file")
+    write_table(table, stream, file_name)
+
+
+def join_run_tables(
+    exports: Sequence[tuple[RunInfo, LineReader]], on_notice: Callable[[str], None]
+) -> ScoreTable:
+    """Return the rows of each run's own table, with its ID, its labels and the records' metadata.
+
+    Raises:
+        InvalidRequestError: No run has scores.
+    """
+    tables = []
+    for run, read_lines in exports:
+        notices: list[str] = []
+        if table := _build_run_table(read_lines, notices.append, is_among_runs=True):
+            tables.append((run, table))
+        if gap := Completeness.from_run(run).describe_run(includes_late_records=True):
+            on_notice(f"{gap}, so its rows are marked as incomplete")
+        for notice in notices if table else ["no record has scores, so it has no row"]:
+            on_notice(f"run {run.run_id}: {notice}")
+    if not tables:
+        raise InvalidRequestError("no run has scores, so export each to a .jsonl file")
+    # The marks stay last, so that a row which is cut at any byte does not count.
+    last_names = [DETAILS_COLUMN, *sorted(EXPORT_FIELDS, key=ID_EXPORT_FIELD.__eq__)]
+    names = list(dict.fromkeys(name for _, table in tables for name in table.header))
+    names.sort(key=lambda name: last_names.index(name) if name in last_names else -1)
+    labels = sorted({name for run, _ in tables for name in run.labels})
+    header = [RUN_ID_COLUMN]
+    for column in labels:
+        # DuckDB and the importer ignore the case of a column's name.
+        used_names = {*map(normalize_column_name, [*header, *names, *last_names]), "trial", "retry"}
+        while normalize_column_name(column) in used_names:
+            column = f"label_{column}"
+        header.append(column)
+
+    def iterate_rows(run: RunInfo, table: ScoreTable) -> Iterator[tuple[object, ...]]:
+        start = run.run_id, *map(run.labels.get, labels)
+        indexes = (table.header.index(name) if name in table.header else -1 for name in names)
+        select_cells = itemgetter(*indexes)
+        return (start + select_cells((*row, None)) for row in table.rows)
+
+    return ScoreTable(header + names, chain.from_iterable(starmap(iterate_rows, tables)))
+
+
+class ExportSpool:
+    """Holds the JSON Lines exports of many runs in one temporary file, to read each twice."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = file
+        self.exports: list[tuple[RunInfo, LineReader]] = []
+
+    @contextlib.contextmanager
+    def add_run(self, run: RunInfo) -> Iterator[Callable[[bytes], object]]:
+        """Yield a function that appends lines to the export of `run`. An error discards them."""
+        start = self._file.seek(0, io.SEEK_END)
+        yield self._file.write
+        self.exports.append((run, functools.partial(self._read_lines, start, self._file.tell())))
+
+    def _read_lines(self, start: int, end: int) -> Iterator[bytes]:
+        self._file.seek(start)
+        while start < end:
+            start += len(line := self._file.readline())
+            yield line

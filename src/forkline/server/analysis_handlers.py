@@ -1,0 +1,35 @@
+"""The handlers of ranks and trends. Each docstring is in the OpenAPI document."""
+
+from forkline.analysis.ranks import compute_ranking
+from forkline.analysis.regressions import compute_trend
+from forkline.analysis.run_selection import select_runs, sort_by_step
+from forkline.schema import RunInfo
+from forkline.server.handlers import Backend
+from forkline.server.http.http_context import HttpRequest
+from forkline.server.http.responses import Response, build_json_response
+from forkline.service.run_analyses import answer_analysis, find_analysis_runs
+
+
+async def rank_runs(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Get a simultaneous rank interval for each run, and the runs that are tied for best."""
+    query = request.query
+    options, overrides = query.parse_options()
+    runs = select_runs(await _find_permitted_runs(backend, request))
+    analysis = compute_ranking(runs, options, is_filtered=not query.runs)
+    return build_json_response(await answer_analysis(backend.runs, analysis, overrides))
+
+
+async def find_regressions(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Test each run against the earlier ones, and get the regressions."""
+    (options, overrides), order_by = request.query.parse_options(), request.query.order_by
+    runs = select_runs(await _find_permitted_runs(backend, request), order_by)
+    analysis = compute_trend(sort_by_step(runs, order_by) if order_by else runs, options, order_by)
+    return build_json_response(await answer_analysis(backend.runs, analysis, overrides))
+
+
+async def _find_permitted_runs(backend: Backend, request: HttpRequest) -> list[RunInfo]:
+    query = request.query
+    runs = await find_analysis_runs(backend.runs, query.parse_run_ids(), query.parse_filter())
+    for run in runs:
+        backend.access.authorize_request(request.head, "read", run.run_id)
+    return runs

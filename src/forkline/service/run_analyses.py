@@ -1,0 +1,67 @@
+"""Ranks and trends of a cluster's runs. They ask the reducers for gates, and read no record."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from forkline.analysis.analysis_schema import MAX_RUN_COUNT
+from forkline.analysis.gate_queries import REFUSALS, Analysis, GateAnswer, GateQuery
+from forkline.analysis.run_selection import check_matches, check_selection, remove_amended_runs
+from forkline.concurrency import limit_duration
+from forkline.errors import InvalidRequestError
+from forkline.gates.gate_schema import GateReport
+from forkline.schema import RunFilter, RunInfo
+from forkline.service.run_service import RunService
+
+T = TypeVar("T")
+
+# Of one analysis. A release's gate waits for at most so many of its comparisons.
+MAX_CONCURRENT_GATES = 6
+ANALYSIS_TIMEOUT_SECONDS = 300.0  # the client's default for a reduce
+_REPORT_DECODER = msgspec.json.Decoder(GateReport)
+
+
+async def find_analysis_runs(
+    runs: RunService, run_ids: Sequence[str], run_filter: RunFilter
+) -> list[RunInfo]:
+    """Return the runs `run_ids`, or without any those of `run_filter` by creation time."""
+    check_selection(run_ids, run_filter != RunFilter())
+    if run_ids:
+        return [await runs.get_run(run_id) for run_id in run_ids]
+    page = await runs.list_runs(run_filter, MAX_RUN_COUNT, None)
+    if page.next_cursor:
+        raise InvalidRequestError(f"over {MAX_RUN_COUNT:,} runs match; narrow the filter")
+    check_matches(page.runs, run_filter.labels, run_filter.prefix)
+    return remove_amended_runs(page.runs)
+
+
+async def answer_analysis(
+    runs: RunService, analysis: Analysis[T], overrides: Mapping[str, object]
+) -> T:
+    """Answer the queries of `analysis` until it returns. `overrides` are the method's options."""
+    slots = asyncio.Semaphore(MAX_CONCURRENT_GATES)
+
+    async def answer_query(query: GateQuery) -> GateAnswer:
+        async with slots:
+            try:
+                options = {**overrides, **query.overrides}
+                body = await runs.evaluate_gate(query.names, options, query.gate)
+            except REFUSALS as error:
+                return error
+        return _REPORT_DECODER.decode(body)
+
+    tasks: list[asyncio.Future[GateAnswer]] = []
+    async with limit_duration(ANALYSIS_TIMEOUT_SECONDS, "the comparisons"):
+        try:
+            queries = next(analysis)
+            while True:
+                tasks = [asyncio.ensure_future(answer_query(query)) for query in queries]
+                queries = analysis.send(await asyncio.gather(*tasks))
+        except StopIteration as stop:
+            value: T = stop.value
+            return value
+        finally:
+            for task in tasks:
+                task.cancel()

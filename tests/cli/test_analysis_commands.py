@@ -1,0 +1,207 @@
+"""`rank`, `trend`, `tests` and the export of many runs, on tables and on a cluster."""
+
+import asyncio
+import csv
+import json
+
+import duckdb
+import httpx
+import msgspec
+import pyarrow as pa
+import pytest
+
+import forkline
+from tests.analysis.score_series import LANGUAGES, build_record, draw_scores
+
+RATES_BY_STEP = {"step-1000": 0.4, "step-900": 0.7, "step-80": 0.7, "step-1100": 0.4}
+
+
+def write_table(path, rates_by_name, column="step"):
+    with path.open("w", newline="") as file:
+        writer = csv.writer(file)
+        writer.writerow([column, "id", "language", "score"])
+        for seed, (name, rate) in enumerate(rates_by_name.items()):
+            for index, score in enumerate(draw_scores(rate or 0, seed, 200)):
+                writer.writerow([name, f"t{index}", LANGUAGES[index % 4], rate and score])
+    return path
+
+
+def test_table_is_split_by_any_column_as_in_python(run_command, tmp_path):
+    path = write_table(tmp_path / "all.csv", {"a": 0.3, "b": 0.8, "c": 0.3}, "system")
+    ranking = run_command("rank", path, "--by", "system", "--json").parse_json()
+    assert (ranking["entries"][0]["name"], ranking["tied_for_best"]) == ("b", ["b"])
+    assert [entry["rank"] for entry in ranking["entries"]][1:] == [{"lower": 2, "upper": 3}] * 2
+    in_python = forkline.rank_runs(forkline.read_runs(path, "system"))
+    assert json.loads(msgspec.json.encode(in_python)) == ranking
+
+
+def test_files_and_directories_are_one_run_each(run_command, tmp_path):
+    (tmp_path / "old").mkdir()
+    write_table(tmp_path / "old" / "scores.csv", {"1": 0.8})
+    write_table(tmp_path / "new.csv", {"2": 0.3})
+    assert "Best: old/" in run_command("rank", "new.csv", "old/").stdout
+    assert "Regression at new.csv" in run_command("trend", "old/", "new.csv").stdout
+    ordered = run_command("trend", "new.csv", "old/", "--order-by", "step", "--check", exit_code=1)
+    assert "Regression at 2," in ordered.stdout
+
+
+def test_trend_shows_a_crashed_checkpoint_and_is_then_inconclusive(run_command, tmp_path):
+    path = write_table(tmp_path / "all.csv", {"900": 0.6, "1000": None, "80": 0.6})
+    outcome = run_command("trend", path, "--by", "step", "--check", exit_code=3)
+    assert [line.split()[0] for line in outcome.stdout.splitlines()[2:5]] == ["80", "900", "1000"]
+    assert "NOT COMPARED" in outcome.stdout
+    assert "1000 is not compared" in outcome.stderr
+
+
+def test_names_stay_text(run_command, tmp_path):
+    path = write_table(tmp_path / "all.csv", {"@all|[red]\x1b[2J": 0.9, "b": 0.2}, "model")
+    assert "@all|[red]\\x1b[2J" in run_command("rank", path, "--by", "model").stdout
+    markdown = run_command("rank", path, "--by", "model", "--markdown").stdout
+    assert "| `@all\\|[red]\\x1b[2J` |" in markdown
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ("rank", "pass either runs or files, or --label"),
+        ("rank all.csv --label a=b", "pass either runs or files, or --label"),
+        ("rank all.csv all.csv", "'all.csv' is given twice"),
+        ("rank all.csv --by model", "--by 'model' is not a column"),
+        ("rank --label a=b --by model", "splits tables"),
+        ("rank records.jsonl --by model", "records.jsonl is no table"),
+        ("rank records.jsonl", "pass two or more runs"),
+        ("rank all.csv --by step --metric cost", "'cost' is not a column"),
+        ("trend all.csv --by language", "the rows of a test differ in step"),
+        ("trend all.csv --by step --order-by id", "step=step-1000 has the values 't0' and 't1'"),
+        ("tests all.csv --by step --where language=java", "language"),
+    ],
+)
+def test_errors_name_their_cause(run_command, write_records, tmp_path, arguments, message):
+    write_table(tmp_path / "all.csv", RATES_BY_STEP)
+    write_records([build_record([1, 0])])
+    assert message in run_command(*arguments.split(), exit_code=2).stderr
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with forkline.Client(cluster.urls) as client:
+        yield client
+
+
+@pytest.fixture
+def checkpoints(client, run_id):
+    """The records of sealed runs with the labels job=RUN_ID and step, by ID and in step order."""
+    runs = {}
+    for seed, (step, rate) in enumerate(RATES_BY_STEP.items()):
+        runs[name := f"{run_id}+{step}"] = [
+            build_record(draw_scores(rate, seed)) | {"metadata": {"host": f"=h{seed}"}}
+        ]
+        client.create_run(name, labels={"job": run_id, "step": step, "language": "=any"})
+        client.submit_many(name, runs[name])
+        client.seal(name)
+    return dict(sorted(runs.items(), key=lambda item: int(item[0].rpartition("-")[2])))
+
+
+def test_cluster_returns_the_documents_of_the_records(client, cluster, checkpoints, run_id):
+    names, options = list(checkpoints), {"confidence": 0.9, "where": {"language": "go"}}
+    assert client.rank_runs(names, **options) == forkline.rank_runs(checkpoints, **options)
+    assert client.find_regressions(names) == forkline.find_regressions(checkpoints)
+    assert client.summarize_tests(names) == forkline.summarize_tests(checkpoints)
+
+    async def rank_runs():
+        async with forkline.AsyncClient(cluster.urls) as async_client:
+            return await async_client.rank_runs(prefix=run_id, lower_is_better=True)
+
+    assert asyncio.run(rank_runs()) == forkline.rank_runs(checkpoints, lower_is_better=True)
+
+
+def test_label_selects_runs_without_a_download_and_hides_none(
+    run_on_cluster, client, checkpoints, run_id, monkeypatch
+):
+    client.create_run(f"{run_id}-open", labels={"job": run_id, "step": "step-950"})
+    client.create_run(f"{run_id}-unlabelled", labels={"job": run_id})
+    original = f"{run_id}+step-80"
+    client.create_run(
+        f"{original}b", labels={"job": run_id, "step": "step-80", "amended_from": original}
+    )
+    client.submit_many(f"{original}b", checkpoints[original])
+    client.seal(f"{original}b")
+    label = "--label", f"job={run_id}"
+    tests = run_on_cluster("tests", *label, "--json").parse_json()
+    assert (tests["test_count"], len(tests["runs"]), len(tests["notes"])) == (400, 6, 2)
+
+    monkeypatch.delattr(forkline.Client, "export_ndjson")
+    trend = run_on_cluster("trend", *label, "--order-by", "step", "--json").parse_json()
+    assert [item["name"].removeprefix(run_id) for item in trend["checkpoints"]] == (
+        ["+step-80b", "+step-900", "-open", "+step-1000", "+step-1100", "-unlabelled"]
+    )
+    assert [bool(item["problem"]) for item in trend["checkpoints"]] == [0, 0, 1, 0, 0, 1]
+    assert [item["step"] for item in trend["regressions"]] == ["step-1000"]
+    assert f"run '{run_id}-open' is open" in run_on_cluster("rank", *label).stderr
+
+    for arguments, exit_code, message in [
+        (["rank", original, f"{run_id}-open"], 4, "is open"),
+        (["rank", original, "absent"], 4, "absent"),
+        (["rank", "--label", "job=absent"], 4, "no run matches job=absent"),
+        (["trend", *label, "--order-by", "epoch"], 2, "'epoch' is a label of none"),
+        (["trend", *label, "--order-by", "job"], 2, "both have job="),
+    ]:
+        assert message in run_on_cluster(*arguments, exit_code=exit_code).stderr
+
+
+@pytest.mark.parametrize(
+    "query", ["", "runs=a&label=b%3Dc", "runs=a,,b", "label=a%3Db&confidence=2"]
+)
+def test_invalid_query_is_refused(cluster, query):
+    assert httpx.get(f"{cluster.urls[0]}/v1/rank?{query}").status_code == 422
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_export_of_many_runs_is_read_back_with_the_same_trend(
+    run_on_cluster, client, checkpoints, run_id, tmp_path, suffix
+):
+    path = tmp_path / f"all.{suffix}"
+    run_on_cluster("runs", "export", "--label", f"job={run_id}", "-o", path)
+    rows = duckdb.sql(
+        "SELECT run_id, step, label_language, metadata::JSON->>'host', count(*), avg(score), "
+        f"count(DISTINCT language) FROM '{path}' GROUP BY ALL ORDER BY 4"
+    ).fetchall()
+    label = "'=any" if suffix == "csv" else "=any"
+    assert rows == [
+        (name, step, label, f"=h{seed}", 400, pytest.approx(client.get_run(name).estimate), 4)
+        for seed, step in enumerate(RATES_BY_STEP)
+        for name in [f"{run_id}+{step}"]
+    ]
+    arguments = "--order-by", "step", "--json"
+    offline = run_on_cluster("trend", path, "--by", "run_id", *arguments).parse_json()
+    assert offline == run_on_cluster("trend", "--prefix", run_id, *arguments).parse_json()
+    assert "--where run_id=ID" in run_on_cluster("pool", path, exit_code=2).stderr
+    one_run = run_on_cluster("pool", path, "--where", "step=step-80", "--json").parse_json()
+    assert one_run["interval"] == offline["checkpoints"][0]["interval"]
+
+
+def test_arrow_table_joins_runs_with_different_columns(client, run_id):
+    records = {
+        "a": build_record([[1, None]]) | {"trial": "seed-1"},
+        "b": {"worker_id": "w", "scores": {"t": {"cost": 2.5}}, "tags": {"t": {"run_id": "x"}}},
+    }
+    for name, record in records.items():
+        client.create_run(run_id + name, labels={"model": name})
+        client.submit(run_id + name, record)
+    client.seal(f"{run_id}a")
+    with pytest.warns(UserWarning, match=f"'{run_id}b' was not sealed"):
+        scores = client.export_scores(prefix=run_id)
+    columns = ["model", "metric", "score", "trial", "language", "tag_run_id"]
+    assert duckdb.sql(f"SELECT {', '.join(columns)} FROM scores").fetchall() == [
+        ("a", "score", 1.0, "seed-1", "go", None),
+        ("a", "score", None, "seed-1", "go", None),
+        ("b", "cost", 2.5, None, None, "x"),
+    ]
+    frame = pa.table(scores).to_pandas()
+    assert frame["forkline_incomplete"].notna().tolist() == [False, False, True]
+    assert client.export_scores(f"{run_id}a").num_rows == 2
+
+
+def test_export_of_many_runs_needs_a_table_file(run_on_cluster, checkpoints):
+    outcome = run_on_cluster("runs", "export", *checkpoints, "-o", "all.jsonl", exit_code=2)
+    assert ".parquet" in outcome.stderr
