@@ -115,7 +115,9 @@ async def open_context(
 
         peers = Peers(
             resolve_address,
-            lambda endpoint: derive_key(settings.secret, namespace, endpoint.resolve_alias()),
+            lambda endpoint: derive_key(
+                settings.secret, namespace, endpoint.resolve_alias(), settings.previous_secret
+            ),
             create_client_context(settings.tls),
         )
 
@@ -161,7 +163,12 @@ async def serve_peers(
 ) -> asyncio.Server | SharedListener:
     """Start answering peers as this node's process `role`."""
     settings = context.settings
-    key = derive_key(settings.secret, context.peer_namespace, Endpoint(settings.name, role))
+    key = derive_key(
+        settings.secret,
+        context.peer_namespace,
+        Endpoint(settings.name, role),
+        settings.previous_secret,
+    )
     return await start_server(listener, handlers, key, create_server_context(settings.tls))
 
 

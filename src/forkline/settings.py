@@ -33,6 +33,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     zone: str | None = None
     log_level: str = "info"
     secret: str | None = None  # signs tokens and authenticates peers
+    previous_secret: str | None = None  # still accepted from tokens and peers, during a rotation
     tls: TlsSettings | None = None  # for clients and peers
     metadata_tls: TlsSettings | None = None
     metadata_login: MetadataLogin | None = None
@@ -57,6 +58,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     # then serves half of the capacity: journal/failure-at-peak.md.
     max_refusal_ratio: float = 0.1
     retention_seconds: float | None = None  # delete runs this long after their seal; None: never
+    retention_by_prefix: dict[str, float] = {}  # the longest match replaces that; infinity: never
     replace_after_seconds: float = 300.0  # of silence, until other nodes take over; 0: never
     # Form a cluster on an empty store without `forkline cluster init`. `forkline node` sets it only
     # on loopback: elsewhere, empty disks on an emptied store would deny the runs of stopped nodes.

@@ -54,6 +54,7 @@ def test_environment_sets_every_setting(monkeypatch: pytest.MonkeyPatch) -> None
         "FORKLINE_ALLOW_MISSING_NODES": "1",
         "FORKLINE_ALLOW_UNCLEAN_UPGRADE": "1",
         "FORKLINE_AUTO_INIT": "0",
+        "FORKLINE_RETENTION_BY_PREFIX": "a=3 b==never",
     }
     environment = {"FORKLINE_SECRET": "secret"}
     for parameter in typer.main.get_command(app).params:

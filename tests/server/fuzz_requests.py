@@ -19,9 +19,10 @@ from forkline.records.score_policy import ScorePolicy
 from forkline.server.http.kernels import socket_warmup
 from forkline.tokens import create_token
 from tests.records.fuzz import FULL_SIZE_JSON_SEEDS, JSON_SEEDS, are_bounds_checked, mutate
-from tests.server.harness import run_server
+from tests.server.harness import PREVIOUS_SECRET, run_server
 
 SECRET = "a secret for the fuzzer"
+SECRETS = [*[SECRET, PREVIOUS_SECRET] * 10, "an unknown secret"]
 EXPIRIES = [*[None, 4e9, 4 * 10**9, 4e9 + 0.125] * 5, 1.0, -4e9, 4e-9, 4e19]
 SCOPES = [*[("submit", "r1")] * 20, ("operate", None), ("read", "r1"), ("submit", "r" * 100)]
 COMPRESSORS = [
@@ -94,7 +95,13 @@ def generate_request(rng):
     else:
         size = len(body) + (rng.choice([-1, 1]) if rng.random() < 0.05 else 0)
         framing = rng.choice([b"Content-Length: %d", b"content-length:   %07d"]) % size
-    token = create_token(SECRET, *rng.choice(SCOPES), rng.choice(EXPIRIES)).encode()
+    role, scope = rng.choice(SCOPES)
+    run_id, prefix = rng.choice([(scope, None)] * 3 + [(None, scope and scope[:-1])])
+    secret, expires_at = rng.choice(SECRETS), rng.choice(EXPIRIES)
+    subject = rng.choice([None, None, "é,1]"])
+    token = create_token(
+        secret, role, run_id, expires_at, run_prefix=prefix, subject=subject
+    ).encode()
     lines += [b"Host: h", b"Authorization: Bearer " + token, framing]
     lines += rng.choices(HEADER_LINES, k=rng.choice([0, 0, 1, 1, 2]))
     rng.shuffle(lines)

@@ -63,6 +63,9 @@ def encode_get(path, headers=b"", method=b"GET"):
     return b"%b %b HTTP/1.1\r\nHost: localhost\r\n%b\r\n" % (method, path, headers)
 
 
+PREVIOUS_SECRET = "a secret that is being replaced"
+
+
 class ScriptedServices:
     """Stands for both services. Tests set its attributes to choose what happens next."""
 
@@ -203,7 +206,13 @@ class ServerThread:
         self.url = f"{'https' if tls_context else 'http'}://127.0.0.1:{self.port}"
         self._clients = []
         self._started = threading.Event()
-        settings = NodeSettings(name="n1", data_directory="", metadata_urls=(), secret=secret)
+        settings = NodeSettings(
+            name="n1",
+            data_directory="",
+            metadata_urls=(),
+            secret=secret,
+            previous_secret=secret and PREVIOUS_SECRET,
+        )
         coroutine = self._serve(settings, tls_context, limits, counters)
         self.thread = threading.Thread(target=uvloop.run, args=(coroutine,), daemon=True)
         self.thread.start()

@@ -80,6 +80,22 @@ def test_role_permits_exactly_its_routes(secured_server, role, run_id, expected_
     assert {name for name, status in statuses.items() if status != 403} == expected_routes | PUBLIC
 
 
+@pytest.mark.parametrize(
+    ("role", "prefix", "expected_routes"),
+    [
+        ("submit", "r", SUBMIT),
+        ("read", "r", READ_RUN | {"list_runs"}),
+        ("operate", "r1", OPERATE_RUN | {"list_runs"}),
+        ("admin", "r", OPERATE_RUN | {"list_runs", "delete_run", "unpin_run"}),
+        ("admin", "r10", {"list_runs"}),
+    ],
+)
+def test_prefix_permits_exactly_its_routes(secured_server, role, prefix, expected_routes):
+    token = create_token(SECRET, role, run_prefix=prefix)
+    statuses = get_statuses(secured_server, format_authorization(token))
+    assert {name for name, status in statuses.items() if status != 403} == expected_routes | PUBLIC
+
+
 @pytest.mark.parametrize("path", [b"/v1/runs/r1/comparison/r2", b"/v1/runs/r2/comparison/r1"])
 def test_a_comparison_needs_access_to_both_runs(secured_server, path):
     client = secured_server.connect()

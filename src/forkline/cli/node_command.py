@@ -1,6 +1,7 @@
 """`forkline node`: one node of a deployment."""
 
 import os
+import re
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any
@@ -8,6 +9,7 @@ from typing import Annotated, Any
 import typer
 
 from forkline.errors import ConfigurationError
+from forkline.schema import RUN_ID_PATTERN
 from forkline.settings import GIB, MetadataLogin, NodeSettings, TlsSettings
 
 DEFAULTS = NodeSettings(name="", data_directory="", metadata_urls=())
@@ -104,6 +106,10 @@ def run_node_command(
         LogLevel, declare_option("log-level", "Lowest level of the JSON log.", case_sensitive=False)
     ] = LogLevel.INFO,
     secret_file: SecretFile = None,
+    previous_secret_file: Annotated[
+        Path | None,
+        declare_file_option("previous-secret-file", "During a rotation, also accept this secret."),
+    ] = None,
     tls_certificate_file: TlsCertificateFile = None,
     tls_key_file: TlsKeyFile = None,
     tls_ca_file: TlsCaFile = None,
@@ -191,6 +197,15 @@ def run_node_command(
             MIN_DURATION_SECONDS,
         ),
     ] = None,
+    retention_by_prefix: Annotated[
+        list[str] | None,
+        declare_option(
+            "retention-by-prefix",
+            "The retention of runs whose ID starts with PREFIX, in seconds or `never`. Repeatable.",
+            metavar="PREFIX=SECONDS",
+            rich_help_panel="Capacity and limits",
+        ),
+    ] = None,
     replace_after_seconds: Annotated[
         float,
         declare_limit_option(
@@ -254,6 +269,7 @@ def run_node_command(
         zone=zone,
         log_level=log_level.value,
         secret=load_secret(secret_file),
+        previous_secret=read_secret(previous_secret_file),
         tls=build_tls_settings(tls_certificate_file, tls_key_file, tls_ca_file),
         metadata_tls=build_tls_settings(
             metadata_tls_certificate_file, metadata_tls_key_file, metadata_tls_ca_file
@@ -274,6 +290,7 @@ def run_node_command(
         max_connections=max_connections,
         max_refusal_ratio=max_refusal_ratio,
         retention_seconds=retention_seconds,
+        retention_by_prefix=parse_retention_rules(retention_by_prefix or []),
         replace_after_seconds=replace_after_seconds,
         auto_init=configuration.is_loopback_host(host) if auto_init is None else auto_init,
         recover_metadata=recover_metadata,
@@ -291,6 +308,22 @@ def convert_gib_to_bytes(option: str, size_gib: float) -> int:
         return round(size_gib * GIB)
     except (OverflowError, ValueError) as error:
         raise ConfigurationError(f"{option} must be finite, got {size_gib}") from error
+
+
+def parse_retention_rules(rules: list[str]) -> dict[str, float]:
+    """Return the seconds of each `PREFIX=SECONDS`, and infinity for `PREFIX=never`."""
+    periods: dict[str, float] = {}
+    for rule in rules:
+        match = re.fullmatch(rf"({RUN_ID_PATTERN})=(never|[0-9]+(?:\.[0-9]+)?)", rule)
+        seconds = float(match[2].replace("never", "inf")) if match else 0.0
+        # A prefix can contain "=", but no comma, so a list in one value is refused too.
+        if not match or seconds < MIN_DURATION_SECONDS or match[1] in periods:
+            raise ConfigurationError(
+                "--retention-by-prefix must be PREFIX=SECONDS or PREFIX=never, with at least "
+                f"{MIN_DURATION_SECONDS} seconds and once for each prefix, got {rule!r}"
+            )
+        periods[match[1]] = seconds
+    return periods
 
 
 def load_secret(secret_file: Path | None) -> str | None:

@@ -26,7 +26,14 @@ def print_token(
     role: Annotated[Role, typer.Option(help="operate: create, submit, read and seal.")],
     run_id: Annotated[
         str | None,
-        typer.Option("--run", metavar="RUN", help="Confine it to a run. Required for submit."),
+        typer.Option("--run", metavar="RUN", help="Confine it to a run."),
+    ] = None,
+    run_prefix: Annotated[
+        str | None,
+        typer.Option(metavar="PREFIX", help="Confine it to the runs whose ID starts with this."),
+    ] = None,
+    subject: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Its holder, for the log of changes.")
     ] = None,
     expires_in: Annotated[
         str | None, typer.Option(metavar="DURATION", help="Such as 90m, 12h or 7d. Default: never.")
@@ -44,8 +51,11 @@ def print_token(
     if not secret:
         raise InvalidRequestError("no secret: pass --secret-file or set FORKLINE_SECRET")
     expires_at = None if expires_in is None else round(time.time() + parse_duration(expires_in))
-    token = create_token(secret, role.value, run_id, expires_at)
+    token = create_token(
+        secret, role.value, run_id, expires_at, run_prefix=run_prefix, subject=subject
+    )
     document = {"token": token, "role": role.value, "run_id": run_id, "expires_at": expires_at}
+    document |= {"run_prefix": run_prefix, "subject": subject}
     print_outcome(token, document, as_json)
 
 

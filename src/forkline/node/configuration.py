@@ -62,11 +62,14 @@ def validate_settings(settings: NodeSettings) -> None:
     """Raise `ConfigurationError`, naming the setting, unless a node can start with `settings`."""
     if not re.fullmatch(NODE_NAME_PATTERN, settings.name):
         raise ConfigurationError(f"name must match {NODE_NAME_PATTERN}, got {settings.name!r}")
-    if settings.secret is not None and len(settings.secret) < MIN_SECRET_LENGTH:
-        raise ConfigurationError(
-            f"secret must have at least {MIN_SECRET_LENGTH} characters, "
-            f"got {len(settings.secret)}; generate one with `openssl rand -hex 32`"
-        )
+    for name, secret in ("secret", settings.secret), ("previous_secret", settings.previous_secret):
+        if secret is not None and len(secret) < MIN_SECRET_LENGTH:
+            raise ConfigurationError(
+                f"{name} must have at least {MIN_SECRET_LENGTH} characters, "
+                f"got {len(secret)}; generate one with `openssl rand -hex 32`"
+            )
+    if settings.previous_secret and not settings.secret:
+        raise ConfigurationError("previous_secret needs a secret: set --secret-file")
     for name, value in msgspec.structs.asdict(settings).items():
         if isinstance(value, float) and not math.isfinite(value):
             raise ConfigurationError(f"{name} must be finite, got {value}")

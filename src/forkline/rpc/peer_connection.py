@@ -12,12 +12,14 @@ import logging
 import secrets
 import socket
 import struct
-from typing import cast
+from typing import TypeAlias, cast
 
 import msgspec
 
 from forkline.errors import LimitExceededError
 from forkline.rpc.transport import Endpoint
+
+PeerKey: TypeAlias = tuple[bytes, bytes]
 
 WIRE_VERSION = 5
 FRAME_HEADER = struct.Struct("<IQ?")  # body size, call ID, whether the body is an error
@@ -33,9 +35,16 @@ UNACKNOWLEDGED_TIMEOUT_MILLISECONDS = 4000
 logger = logging.getLogger(__name__)
 
 
-def derive_key(secret: str | None, cluster_id: bytes, endpoint: Endpoint) -> bytes:
+def derive_key(
+    secret: str | None, cluster_id: bytes, endpoint: Endpoint, previous_secret: str | None = None
+) -> PeerKey:
+    """Return a part for each secret. Two sides authenticate each other if they share one."""
     message = msgspec.msgpack.encode(("peer", WIRE_VERSION, cluster_id, endpoint))
-    return hmac.digest((secret or "").encode(), message, "sha256")
+    current, previous = (
+        hmac.digest((item or "").encode(), message, "sha256")
+        for item in (secret, previous_secret or secret)
+    )
+    return current, previous
 
 
 def check_frame_size(body: bytes) -> None:
@@ -52,12 +61,12 @@ class PeerConnection(asyncio.BufferedProtocol):
 
     transport: asyncio.Transport
 
-    def __init__(self, key: bytes, *, is_server: bool) -> None:
+    def __init__(self, key: PeerKey, *, is_server: bool) -> None:
         self.is_authenticated = False
         self._key = key
         self._is_server = is_server
         self._nonce = secrets.token_bytes(TOKEN_SIZE)
-        self._expected_proof: bytes | None = None
+        self._expected_proofs: list[bytes] = []
         self._buffer = memoryview(bytearray(4 * TOKEN_SIZE))
         self._filled_size = 0
 
@@ -101,7 +110,7 @@ class PeerConnection(asyncio.BufferedProtocol):
     def _get_next_size(self, offset: int) -> int:
         """Return how many bytes at `offset` are needed to make progress."""
         if not self.is_authenticated:
-            return TOKEN_SIZE
+            return TOKEN_SIZE * (len(self._expected_proofs) or 1)
         if self._filled_size - offset < FRAME_HEADER.size:
             return FRAME_HEADER.size
         body_size: int = FRAME_HEADER.unpack_from(self._buffer, offset)[0]
@@ -113,18 +122,24 @@ class PeerConnection(asyncio.BufferedProtocol):
         if self.is_authenticated:
             _, call_id, is_error = FRAME_HEADER.unpack_from(unit)
             self.handle_frame(call_id, is_error, unit[FRAME_HEADER.size :])
-        elif self._expected_proof is None:
-            self._expected_proof = self._sign_nonces(not self._is_server, bytes(unit) + self._nonce)
-            self.transport.write(self._sign_nonces(self._is_server, self._nonce + unit))
-        elif hmac.compare_digest(unit, self._expected_proof):
+        elif not self._expected_proofs:
+            self._expected_proofs = self._sign_nonces(
+                not self._is_server, bytes(unit) + self._nonce
+            )
+            self.transport.writelines(self._sign_nonces(self._is_server, self._nonce + unit))
+        elif any(
+            hmac.compare_digest(proof, expected)
+            for proof in (unit[:TOKEN_SIZE], unit[TOKEN_SIZE:])
+            for expected in self._expected_proofs
+        ):
             self.is_authenticated = True
             self._handshake_timer.cancel()
             self.handle_authenticated()
         else:
             raise ConnectionError("the secret, cluster ID, node name or wire version differs")
 
-    def _sign_nonces(self, is_server: bool, nonces: bytes) -> bytes:
-        return hmac.digest(self._key, bytes([is_server]) + nonces, "sha256")
+    def _sign_nonces(self, is_server: bool, nonces: bytes) -> list[bytes]:
+        return [hmac.digest(part, bytes([is_server]) + nonces, "sha256") for part in self._key]
 
     def _compact_buffer(self, offset: int, next_size: int) -> None:
         """Move the unread bytes to the front of a buffer that can hold the next unit."""

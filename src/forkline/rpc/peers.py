@@ -13,7 +13,12 @@ import msgspec
 from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, LimitExceededError, UnavailableError, build_error
 from forkline.rpc.dialing import dial_repeatedly
-from forkline.rpc.peer_connection import HANDSHAKE_TIMEOUT_SECONDS, PeerConnection, check_frame_size
+from forkline.rpc.peer_connection import (
+    HANDSHAKE_TIMEOUT_SECONDS,
+    PeerConnection,
+    PeerKey,
+    check_frame_size,
+)
 from forkline.rpc.shared_listener import select_process
 from forkline.rpc.transport import (
     REDUCER_ROLE_PREFIX,
@@ -44,7 +49,7 @@ class _Call(NamedTuple):
 class _ClientConnection(PeerConnection):
     """One connection attempt. It queues requests until the handshake ends."""
 
-    def __init__(self, key: bytes, endpoint: Endpoint) -> None:
+    def __init__(self, key: PeerKey, endpoint: Endpoint) -> None:
         super().__init__(key, is_server=False)
         self.failure: str | None = None
         self.failed_at = 0.0
@@ -186,7 +191,7 @@ class Peers:
     def __init__(
         self,
         resolve_address: Callable[[Endpoint], Awaitable[tuple[str, int]]],
-        get_key: Callable[[Endpoint], bytes],
+        get_key: Callable[[Endpoint], PeerKey],
         tls_context: ssl.SSLContext | None,
     ) -> None:
         self._resolve_address = resolve_address

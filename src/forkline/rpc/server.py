@@ -12,7 +12,7 @@ import msgspec
 
 from forkline.concurrency import BackgroundTasks
 from forkline.errors import ForklineError, UnavailableError
-from forkline.rpc.peer_connection import PeerConnection, check_frame_size
+from forkline.rpc.peer_connection import PeerConnection, PeerKey, check_frame_size
 from forkline.rpc.shared_listener import SharedListener
 from forkline.rpc.transport import Handlers, PeerRequest
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING
@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 class _ServerConnection(PeerConnection):
     def __init__(
         self,
-        key: bytes,
+        key: PeerKey,
         handlers: Handlers,
         decoder: "msgspec.msgpack.Decoder[Any]",
         server: asyncio.Server | SharedListener,
@@ -76,7 +76,7 @@ class _ServerConnection(PeerConnection):
 async def start_server(
     listener: socket.socket | SharedListener,
     handlers: Handlers,
-    key: bytes,
+    key: PeerKey,
     tls_context: ssl.SSLContext | None,
 ) -> asyncio.Server | SharedListener:
     """Answer each request that arrives on `listener` in a task of its own, until `close`."""

@@ -1,6 +1,7 @@
 """Access control: tokens if the node has a secret, and a browser check if it has none."""
 
 import time
+from collections.abc import Sequence
 from functools import lru_cache, partial
 
 from forkline.browser_guard import refuse_foreign_page
@@ -19,15 +20,19 @@ class AccessPolicy:
         self._advertised_host = settings.advertised_host
         # Only valid tokens are cached: lru_cache stores no exception.
         self._verify_token = (
-            lru_cache(_TOKEN_CACHE_SIZE)(partial(verify_token, settings.secret))
+            lru_cache(_TOKEN_CACHE_SIZE)(
+                partial(verify_token, settings.secret, previous_secret=settings.previous_secret)
+            )
             if settings.secret
             else None
         )
 
     def authorize_request(
-        self, head: RequestHead, permission: Permission, run_id: str | None
+        self, head: RequestHead, permission: Permission, run_ids: Sequence[str | None]
     ) -> Claims | None:
         """Return the claims that permit the request, or None if the node has no secret.
+
+        In `run_ids`, None stands for all runs and the cluster.
 
         Raises:
             UnauthenticatedError: The token is missing, invalid or expired.
@@ -48,5 +53,6 @@ class AccessPolicy:
             raise UnauthenticatedError("the header 'Authorization: Bearer TOKEN' is required")
         claims = self._verify_token(token.strip())
         claims.check_expiry(time.time())
-        claims.check_permission(permission, run_id)
+        for run_id in run_ids:
+            claims.check_permission(permission, run_id)
         return claims

@@ -3,8 +3,9 @@
 import logging
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache
+from typing import Any
 
 import msgspec
 
@@ -33,6 +34,7 @@ from forkline.server.http.parsing import RequestHead, parse_head
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
 from forkline.server.openapi import build_openapi_document
+from forkline.server.query_parameters import RunListQuery
 from forkline.server.routes import ROUTES, STAGE_ROUTE, SUBMIT_ROUTE
 from forkline.server.routing import UNMATCHED_ROUTE_NAME, Route, match_route, parse_query
 from forkline.server.submission import Submitter, build_acknowledgement
@@ -69,7 +71,8 @@ class Application:
         self._is_restored_copy = is_restored_copy
         self._cluster_id = format_cluster_id(cluster_id)
         self.common_headers = f"{CLUSTER_ID_HEADER}: {self._cluster_id}\r\n".encode()
-        self.signing_key = derive_signing_key(settings.secret) if settings.secret else None
+        secrets = settings.secret, settings.previous_secret
+        self.signing_keys = [derive_signing_key(secret) for secret in secrets if secret]
         self._access = AccessPolicy(settings)
         self._submitter = Submitter(runs, metrics, derive_limits(settings).max_buffered_bytes)
         self._backend = Backend(
@@ -187,11 +190,20 @@ class Application:
                 f"{expected_id[:200]!r}"
             )
         run_ids = {name: value for name, value in parameters.items() if name.endswith("run_id")}
-        claims = None
+        claims, is_list = None, route.query_type is RunListQuery
         if route.permission is not None:
-            scopes: list[str | None] = [*run_ids.values()]
-            for run_id in scopes or [None]:
-                claims = self._access.authorize_request(head, route.permission, run_id)
+            scopes: Sequence[str | None] = (
+                [*run_ids.values()] if run_ids and not route.needs_all_runs else [None]
+            )
+            claims = self._access.authorize_request(
+                head, route.permission, [] if is_list else scopes
+            )
+        # Probes and links append parameters of their own to public routes.
+        query: Any = parse_query(head.query, route.query_type) if route.permission else None
+        if claims and is_list:
+            assert route.permission
+            query = msgspec.structs.replace(query, prefix=claims.narrow_prefix(query.prefix))
+            claims.check_permission(route.permission, None if claims.run_id else query.prefix)
         for name, run_id in run_ids.items():
             if not _RUN_ID.fullmatch(run_id):
                 raise InvalidRequestError(f"{name} must match {RUN_ID_PATTERN}, got {run_id!r}")
@@ -212,8 +224,8 @@ class Application:
             content_encoding=encoding if encoding in compressions else "",
             resource_id=next(iter(parameters.values()), ""),
             other_run_id=parameters.get("other_run_id", ""),
-            # Probes and links append parameters of their own to public routes.
-            query=parse_query(head.query, route.query_type) if route.permission else None,
+            query=query,
+            subject=claims.subject if claims else None,
             expiring_claims=claims if claims and claims.expires_at is not None else None,
             url_digests=head.get_header(_URL_DIGESTS_NAME) if route.permission else "",
         )
@@ -224,5 +236,6 @@ def _log_operation(request: HttpRequest, response: Response) -> None:
         "route": request.route_name,
         "resource": request.resource_id,
         "status": response.status,
+        "subject": request.subject,
     }
     logger.info("operation finished", extra=fields)

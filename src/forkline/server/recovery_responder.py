@@ -83,7 +83,7 @@ class _Responder:
         try:
             if match_route(ROUTES, head)[0].handler is not handlers.get_cluster:
                 raise UnavailableError(f"{WAIT_MESSAGE}; see `forkline cluster status`")
-            self._access.authorize_request(head, "read", None)
+            self._access.authorize_request(head, "read", [None])
         except ForklineError as error:
             return build_problem_response(error)
         status = ClusterStatus(

@@ -41,6 +41,7 @@ class Route(Generic[ContextT]):
     media_type: str = JSON_TYPE
     errors: tuple[type[ForklineError], ...] = ()  # beyond those that any route can return
     takes_request_id: bool = False  # it makes a change that does not commute with others
+    needs_all_runs: bool = False  # a token for some runs is refused, even for one of those
     pattern: re.Pattern[str] = field(init=False)
 
     def __post_init__(self) -> None:

@@ -18,7 +18,7 @@ from forkline.server.http.kernels.poll_state import (
 )
 from forkline.server.http.kernels.request_scanner import SCANNED_HEADERS, add_template
 from forkline.server.http.kernels.socket_kernels import send_responses, take_groups
-from forkline.server.http.kernels.token_scanner import set_signing_key
+from forkline.server.http.kernels.token_scanner import set_signing_keys
 from forkline.server.http.parsing import HEAD_END, INTERPRETED_HEADERS, UNPARSED_HEAD
 from forkline.server.http.responses import Response, build_problem_response, encode_response
 
@@ -67,8 +67,8 @@ class FastPath:
         state["header_names"][: len(names)], state["header_name_count"] = names, len(names)
         state["hash_seed"] = secrets.randbits(63)
         state["expiry_margin_seconds"] = _EXPIRY_MARGIN_TICKS * server.limits.tick_seconds
-        if server.application.signing_key is not None:
-            set_signing_key(state, server.application.signing_key)
+        if server.application.signing_keys:
+            set_signing_keys(state, server.application.signing_keys)
 
     def add_template(self, data: bytes) -> None:
         """Let the kernels serve heads like the one that `data` starts with, if it is ordinary."""

@@ -32,6 +32,7 @@ class HttpRequest(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     resource_id: str = ""  # the decoded path parameter: a run ID, node name or file name
     other_run_id: str = ""  # the second run of a comparison
     query: Any = None
+    subject: str | None = None  # of the token
     expiring_claims: Claims | None = None
     url_digests: str = ""  # of the URLs of a client that has yet to learn its cluster's ID
     has_client_left: Callable[[], bool] = lambda: False  # set on a copy, for a guarded change
@@ -52,7 +53,7 @@ class ConvertedRequests(msgspec.Struct, frozen=True):
 class HttpApplication(Protocol):
     """What the HTTP layer needs from the application."""
 
-    signing_key: bytes | None  # of tokens; None if requests need none
+    signing_keys: list[bytes]  # of tokens: none if requests need none, or else one or two
     common_headers: bytes  # the lines that every response has
 
     def prepare_request(self, head: bytes) -> HttpRequest:

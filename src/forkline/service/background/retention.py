@@ -1,4 +1,4 @@
-"""Deleting sealed runs after `retention_seconds`, in a way that no single clock can cause.
+"""Deleting sealed runs after their retention period, in a way that no single clock can cause.
 
 A majority of a run's replicas must each find that the period has passed since it stored the seal,
 both on its wall clock and in the time that its process has been running. No timestamp of another
@@ -7,6 +7,7 @@ node counts, and neither does a wall clock alone, which the nodes of one machine
 
 import asyncio
 import logging
+import math
 
 from forkline.concurrency import repeat_forever
 from forkline.errors import ForklineError, UnavailableError
@@ -20,7 +21,8 @@ from forkline.service.lifecycle import Lifecycle
 
 MAX_INTERVAL_SECONDS = 3600.0
 VOTE_TIMEOUT_SECONDS = 0.5
-PAGE_SIZE = 32
+PAGE_SIZE = 1024
+MAX_CONCURRENT_DELETIONS = 32
 
 logger = logging.getLogger(__name__)
 
@@ -30,14 +32,17 @@ class Retention:
         self._lifecycle = lifecycle
         self._replica = replica
         self._witness = witness
-        self._retention_seconds = lifecycle.context.settings.retention_seconds
+        settings = lifecycle.context.settings
+        self._seconds_by_prefix = {"": settings.retention_seconds or math.inf}
+        self._seconds_by_prefix |= settings.retention_by_prefix
+        self._periods = sorted(set(self._seconds_by_prefix.values()) - {math.inf})
 
     def get_handlers(self) -> Handlers:
         return {CheckExpiry: self.check_expiry}
 
     async def run(self) -> None:
-        if self._retention_seconds is not None:
-            interval_seconds = min(self._retention_seconds / 4, MAX_INTERVAL_SECONDS)
+        if self._periods:
+            interval_seconds = min(self._periods[0] / 4, MAX_INTERVAL_SECONDS)
             await repeat_forever(self._delete_expired_runs, interval_seconds)
 
     async def check_expiry(self, request: CheckExpiry) -> QuorumReply:
@@ -45,21 +50,29 @@ class Retention:
             raise UnavailableError(f"{self._replica.name} retains run {request.run_id!r}")
         return QuorumReply(self._replica.get_epochs(request.replicas))
 
+    def _get_period(self, run_id: str) -> float:
+        """Return the seconds of the longest prefix of `run_id`."""
+        return self._seconds_by_prefix[max(filter(run_id.startswith, self._seconds_by_prefix))]
+
     async def _has_expired(self, run_id: str) -> bool:
         copy = await self._witness.read_copy(run_id)
-        if self._retention_seconds is None or copy is None or copy.seal_seen_at is None:
+        if copy is None or copy.seal_seen_at is None:
             return False
         now, then = self._witness.read_clocks(), copy.seal_seen_at
         ages = (now.uptime_seconds - then.uptime_seconds, now.unix_time - then.unix_time)
-        return min(ages) >= self._retention_seconds
+        return min(ages) >= self._get_period(run_id)
 
     async def _delete_expired_runs(self) -> None:
-        assert self._retention_seconds is not None
-        cutoff = self._witness.read_clocks().uptime_seconds - self._retention_seconds
-        after = ""
-        while keys := await self._witness.copies.list_sealed_before(cutoff, after, PAGE_SIZE):
-            await asyncio.gather(*(self._delete_if_expired(get_indexed_run_id(k)) for k in keys))
-            after = keys[-1]
+        for period in self._periods:
+            cutoff, after = self._witness.read_clocks().uptime_seconds - period, ""
+            while keys := await self._witness.copies.list_sealed_before(cutoff, after, PAGE_SIZE):
+                run_ids = [
+                    x for x in map(get_indexed_run_id, keys) if self._get_period(x) == period
+                ]
+                for start in range(0, len(run_ids), MAX_CONCURRENT_DELETIONS):
+                    batch = run_ids[start : start + MAX_CONCURRENT_DELETIONS]
+                    await asyncio.gather(*map(self._delete_if_expired, batch))
+                after = keys[-1]
 
     async def _delete_if_expired(self, run_id: str) -> None:
         if not await self._has_expired(run_id):

@@ -109,6 +109,8 @@ _ARRAYS = {
     "key": (np.uint8, MAX_KEY_SIZE + 8),
     "inner_message": (np.uint8, BLOCK_SIZE + MAX_TOKEN_SIZE),  # of a token's HMAC
     "outer_message": (np.uint8, BLOCK_SIZE + DIGEST_SIZE),
+    "previous_inner_message": (np.uint8, BLOCK_SIZE + MAX_TOKEN_SIZE),  # under the previous secret
+    "previous_outer_message": (np.uint8, BLOCK_SIZE + DIGEST_SIZE),
     "digest": (np.uint8, DIGEST_SIZE + 1),  # and a zero, which completes the last base64 digit
     "claims": (np.uint8, MAX_TOKEN_SIZE),
     "events": (np.uint8, MAX_POLL_EVENTS * EVENT_SIZE),

@@ -26,20 +26,23 @@ _DOT, _ZERO, _NINE, _NULL_START = b".09n"
 _MAX_EXPIRY_DIGIT_COUNT = 18
 
 
-def set_signing_key(state: PollState, key: bytes) -> None:
+def set_signing_keys(state: PollState, keys: list[bytes]) -> None:
     """Store the padded keys of HMAC (RFC 2104), and require a valid token of each request."""
-    padded_key = np.frombuffer(key.ljust(BLOCK_SIZE, b"\0"), np.uint8)
-    state["inner_message"][:BLOCK_SIZE] = padded_key ^ 0x36
-    state["outer_message"][:BLOCK_SIZE] = padded_key ^ 0x5C
+    for prefix, key in ("", keys[0]), ("previous_", keys[-1]):
+        padded_key = np.frombuffer(key.ljust(BLOCK_SIZE, b"\0"), np.uint8)
+        state[f"{prefix}inner_message"][:BLOCK_SIZE] = padded_key ^ 0x36
+        state[f"{prefix}outer_message"][:BLOCK_SIZE] = padded_key ^ 0x5C
     state["has_signing_key"] = True
 
 
-@compile_inline_helper
-def _is_signed(state: PollState, message: Bytes, signature: Bytes) -> bool:
+@compile_helper
+def _is_signed(
+    state: PollState, inner: Bytes, outer: Bytes, message: Bytes, signature: Bytes
+) -> bool:
     """Compare `signature` with that of `message`, in constant time."""
-    copy_bytes(message, 0, state.inner_message, BLOCK_SIZE, len(message))
-    hash_message(state.inner_message[: BLOCK_SIZE + len(message)], state.outer_message[BLOCK_SIZE:])
-    hash_message(state.outer_message[: BLOCK_SIZE + DIGEST_SIZE], state.digest[:DIGEST_SIZE])
+    copy_bytes(message, 0, inner, BLOCK_SIZE, len(message))
+    hash_message(inner[: BLOCK_SIZE + len(message)], outer[BLOCK_SIZE:])
+    hash_message(outer[: BLOCK_SIZE + DIGEST_SIZE], state.digest[:DIGEST_SIZE])
     difference = 0
     for index in range(_SIGNATURE_LENGTH):
         offset, shift = 6 * index // 8, 10 - 6 * index % 8
@@ -85,7 +88,13 @@ def scan_token(state: PollState, token: Bytes) -> int:
     message_size = len(token) - _SIGNATURE_LENGTH - 1
     if not _CLAIMS_OFFSET < message_size <= MAX_TOKEN_SIZE or token[message_size] != _DOT:
         return DECLINED
-    if not _is_signed(state, token[:message_size], token[message_size + 1 :]):
+    message, signature = token[:message_size], token[message_size + 1 :]
+    if not (
+        _is_signed(state, state.inner_message, state.outer_message, message, signature)
+        or _is_signed(
+            state, state.previous_inner_message, state.previous_outer_message, message, signature
+        )
+    ):
         return DECLINED
     # The signer wrote the rest, so it is well formed. Its version is part of the template's key.
     copy_bytes(token, 0, state.claims, 0, _CLAIMS_OFFSET)
