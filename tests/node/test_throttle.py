@@ -25,7 +25,7 @@ def list_policies(clock, starved_milliseconds):
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
         for millisecond in range(2000):
             clock.now = millisecond / 1000
-            switch.update_policy([process.pid], millisecond < starved_milliseconds)
+            switch.update_policy({process.pid: True}, millisecond < starved_milliseconds)
             policies.append(os.sched_getscheduler(process.pid))
     return policies
 
@@ -36,6 +36,18 @@ def test_starvation_leaves_a_tenth_of_the_time_and_has_no_lasting_effect(clock):
     policies = list_policies(clock, 1000)
     assert 90 <= policies[:1000].count(os.SCHED_OTHER) <= 120
     assert set(policies[1250:]) == {os.SCHED_OTHER}
+
+
+def test_process_that_becomes_exempt_while_it_is_throttled_is_restored(clock):
+    if subprocess.run(["chrt", "--idle", "0", "chrt", "--other", "0", "true"]).returncode:
+        pytest.skip("this process may not leave SCHED_IDLE")
+    switch = throttle.Throttle()
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        switch.update_policy({process.pid: True}, is_starved=True)
+        assert os.sched_getscheduler(process.pid) == os.SCHED_IDLE
+        clock.now = switch.end_time
+        switch.update_policy({process.pid: False}, is_starved=True)
+        assert os.sched_getscheduler(process.pid) == os.SCHED_OTHER
 
 
 def test_node_that_could_not_restore_the_policy_never_changes_it(clock, monkeypatch):

@@ -70,8 +70,8 @@ class ChildGroup:
             received = _wait_for_signal(signals, min(deadlines))
             if received in TERMINATION_SIGNALS:
                 return
-            pids = [child.pid for child in self._children if child.pid and child.may_throttle()]
-            self._throttle.update_policy(pids, received == STARVATION_SIGNAL)
+            may_throttle = {item.pid: item.may_throttle() for item in self._children if item.pid}
+            self._throttle.update_policy(may_throttle, received == STARVATION_SIGNAL)
             has_changed = bool(exits := self._reap_children())
             for child, exit_code in exits:
                 if exit_code in (RESTART_ALL_EXIT_CODE, SUPERSEDED_EXIT_CODE):

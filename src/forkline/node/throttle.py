@@ -10,7 +10,7 @@ import math
 import os
 import signal
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -28,22 +28,27 @@ class Throttle:
     def __init__(self) -> None:
         self.end_time = math.inf  # infinite unless the processes are throttled
         self._next_start_time = -math.inf
+        self._throttled_pids: set[int] = set()
         with ThreadPoolExecutor(1) as executor:  # The thread may be left with SCHED_IDLE.
             if executor.submit(_enter_and_leave_idle_policy).exception():
                 logger.info("reducers can delay submissions: the node may not raise priorities")
                 self._next_start_time = math.inf
 
-    def update_policy(self, pids: Collection[int], is_starved: bool) -> None:
-        """Throttle the processes `pids` if `is_starved`, or end that at `end_time`."""
+    def update_policy(self, may_throttle: Mapping[int, bool], is_starved: bool) -> None:
+        """Throttle processes if `is_starved`, or restore them at `end_time`.
+
+        `may_throttle` has the ID of every live child. Its values can change during a throttle.
+        """
         now = time.monotonic()
         if now >= self.end_time:
             self.end_time = math.inf
             for _ in range(2):  # A thread that starts during the first pass inherits SCHED_IDLE.
-                _set_policy(pids, os.SCHED_OTHER)
+                _set_policy(self._throttled_pids & may_throttle.keys(), os.SCHED_OTHER)
             self._next_start_time = now + MIN_UNTHROTTLED_SECONDS
         elif is_starved and now >= self._next_start_time:
             self.end_time, self._next_start_time = now + THROTTLE_SECONDS, math.inf
-            _set_policy(pids, os.SCHED_IDLE)
+            self._throttled_pids = {pid for pid in may_throttle if may_throttle[pid]}
+            _set_policy(self._throttled_pids, os.SCHED_IDLE)
 
 
 def _enter_and_leave_idle_policy() -> None:
