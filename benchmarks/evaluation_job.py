@@ -24,7 +24,13 @@ from benchmarks.generator import (
 )
 from benchmarks.measurement import Measurement, measure_load
 from benchmarks.options import build_plan, build_stream
-from benchmarks.report import Figures, Report, summarize_latencies, summarize_measurement
+from benchmarks.report import (
+    Figures,
+    Report,
+    log_duration,
+    summarize_latencies,
+    summarize_measurement,
+)
 from benchmarks.system import System
 
 LARGE_RUN_SHARES = (0.45, 0.28, 0.17)  # of the load; small runs get the rest
@@ -35,7 +41,7 @@ UNTIMED_LOAD_TIMEOUT_SECONDS = 3600
 EVALUATION_OPTIONS = (
     "reads_per_second",
     "gates",
-    "gate_timeout",
+    "decision_timeout",
     "declarations",
     "node_down",
     "small_runs",
@@ -52,7 +58,7 @@ def add_evaluation_options(parser: argparse.ArgumentParser) -> None:
     add("--shape", choices=EVALUATION_SHAPES, help="three runs of --workers among small runs")
     add("--reads-per-second", type=float, default=0, help="of the dashboard mix")
     add("--gates", action="store_true", help="compare each large run with a baseline, by the CLI")
-    add("--gate-timeout", type=float, default=120, help="seconds until a gate is killed")
+    add("--decision-timeout", type=float, default=60, help="seconds for a seal and its gate")
     add("--declarations", nargs="*", choices=DECLARATIONS, help="without a value, all of them")
     add("--node-down", action="store_true", help="kill the last node as the load starts")
     add("--small-runs", type=int, default=300, help="open runs of 40 to 1,000 workers")
@@ -64,7 +70,7 @@ def check_evaluation_options(parser: argparse.ArgumentParser, options: argparse.
         if getattr(options, name) != parser.get_default(name):
             relation = "does not apply to" if options.shape else "needs"
             parser.error(f"--{name.replace('_', '-')} {relation} --shape")
-    for name in ("reads_per_second", "gate_timeout", "small_runs"):
+    for name in ("reads_per_second", "decision_timeout", "small_runs"):
         if not 0 <= (value := getattr(options, name)) < math.inf:
             parser.error(f"--{name.replace('_', '-')} must be finite and at least 0, got {value}")
     if options.node_down and (options.urls or options.nodes < 3):
@@ -155,24 +161,24 @@ def measure_evaluations(
     options: argparse.Namespace, system: System, rate: float
 ) -> tuple[Report, Sealed | None]:
     """Run the load at `rate` records a second. Return its report and the baseline of its gates."""
-    plan = replace(
-        build_plan(options, system, rate),
-        reads_per_second=options.reads_per_second,
-        gate_timeout_seconds=options.gate_timeout,
-    )
-    _warm_up_cluster(options, system, plan)
+    plan = replace(build_plan(options, system, rate), reads_per_second=options.reads_per_second)
+    with log_duration("warm-up"):
+        _warm_up_cluster(options, system, plan)
     baseline = None
     if options.gates:
         stream = build_evaluation_stream(options, "baseline", rate, options.workers)
-        baseline = _seal_untimed_run(replace(plan, reads_per_second=0), "baseline", stream)
+        with log_duration("baseline run"):
+            baseline = _seal_untimed_run(replace(plan, reads_per_second=0), "baseline", stream)
     gate_command = _build_gate_command(system, baseline) if baseline else ()
-    plan = replace(plan, streams=build_evaluation_streams(options, rate, gate_command))
+    streams = build_evaluation_streams(options, rate, gate_command)
+    plan = replace(plan, streams=streams, decision_timeout_seconds=options.decision_timeout)
 
     def handle_event(event: Event) -> None:
         if options.node_down and isinstance(event, Started):
             os.killpg(system.nodes[-1].pid, signal.SIGKILL)
 
-    measurement = measure_load(system, plan, handle_event)
+    with log_duration("creations, load and drain"):
+        measurement = measure_load(system, plan, handle_event)
     return Report(summarize_evaluations(options, measurement), measurement), baseline
 
 
@@ -198,6 +204,8 @@ def summarize_evaluations(options: argparse.Namespace, measurement: Measurement)
     for name, (metric, label) in series.items():
         latencies = select(metric, seconds, label)
         figures |= {f"{name}_count": latencies.get_count(), **summarize_latencies(name, latencies)}
+    for metric in ("timed_out_seal", "timed_out_final_seal"):
+        figures[f"{metric}_count"] = select(metric).get_count()
     if options.gates:
         figures["timed_out_decision_count"] = select("timed_out_decision", seconds).get_count()
         gates = [sealed.gate for sealed in measurement.sealed_runs if sealed.gate]

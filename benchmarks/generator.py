@@ -100,7 +100,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     # Generators with one `run_prefix` divide the workers of each run. The first shard seals it.
     shard_index: int = 0
     shard_count: int = 1
-    gate_timeout_seconds: float = 120.0  # of `Stream.gate_command`
+    # Of a seal with its gate, and of all seals of incomplete runs together. 0: no timeout.
+    decision_timeout_seconds: float = 0.0
     reads_per_second: float = 0.0  # of dashboards; needs streams with `evaluation`
 
 

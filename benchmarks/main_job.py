@@ -16,7 +16,7 @@ from benchmarks.evaluation_verification import verify_evaluations
 from benchmarks.local_cluster import start_cluster
 from benchmarks.measurement import measure_load
 from benchmarks.options import build_plan, create_parser, prepare_process
-from benchmarks.report import Report, publish_report, summarize_measurement
+from benchmarks.report import Report, log_duration, publish_report, summarize_measurement
 from benchmarks.search import add_search_options, measure_or_search
 from benchmarks.system import System
 from benchmarks.verification import verify_sealed_runs
@@ -55,7 +55,8 @@ def measure_evaluation_job(options: argparse.Namespace, rate: float) -> Report:
     """Run one load of --shape at `rate` records a second and verify its answers."""
     with open_system(options) as system:
         report, baseline = measure_evaluations(options, system, rate)
-    counts = verify_evaluations(options, report.measurement, baseline)
+    with log_duration("verification"):
+        counts = verify_evaluations(options, report.measurement, baseline)
     return Report(report.figures | counts, report.measurement)
 
 

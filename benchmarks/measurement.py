@@ -21,6 +21,8 @@ from benchmarks.generator import (
 from benchmarks.resources import ResourceMonitor, Sample, measure_directory
 from benchmarks.system import System
 
+MAX_DRAIN_SECONDS = 600
+
 
 class Latencies(msgspec.Struct, frozen=True):
     """A histogram with buckets 1% wide. Quantiles are rounded up."""
@@ -50,6 +52,7 @@ class Usage(msgspec.Struct, frozen=True):
     drain_seconds: float  # from the last acknowledgement until idle
     write_ms_by_second: list[float]  # the mean latency of the machine's disk writes
     stolen_cores_by_second: list[float]
+    has_drain_timed_out: bool = False  # the nodes were still busy
 
 
 class Measurement(msgspec.Struct, frozen=True):
@@ -135,10 +138,12 @@ def measure_load(
             handle_event(event)
         usage = None
         if system.nodes:
-            drain_seconds = monitor.wait_until_idle().time - acknowledged_time
+            idle = monitor.wait_until_idle(plan.decision_timeout_seconds / 2 or MAX_DRAIN_SECONDS)
+            drain_seconds = (idle or monitor.samples[-1]).time - acknowledged_time
             samples = [sample for sample in monitor.samples if sample.time >= first_sample.time]
             stored_bytes = _measure_stored_bytes(system) - initial_stored_bytes
             usage = _summarize_usage(samples, stored_bytes, drain_seconds)
+            usage = msgspec.structs.replace(usage, has_drain_timed_out=idle is None)
     generator_cpu_seconds = _get_child_cpu_seconds() - initial_cpu_seconds
     plan = msgspec.structs.replace(plan, token="", secret="")  # It can be written to a file.
     return Measurement(plan, load, sealed_runs, usage, generator_cpu_seconds)

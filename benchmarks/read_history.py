@@ -25,7 +25,7 @@ def check_read_history(
             raise AssertionError(f"record_count is outside [acknowledged, submitted]: {read}")
     for run_id, reads in results_by_run.items():
         _check_monotonicity(reads)
-        _check_record_sets(reads, sealed_results[run_id])
+        _check_record_sets(reads, sealed_results.get(run_id))
 
 
 def _check_monotonicity(reads: Sequence[Observation]) -> None:
@@ -41,14 +41,22 @@ def _check_monotonicity(reads: Sequence[Observation]) -> None:
             )
 
 
-def _check_record_sets(reads: Sequence[Observation], sealed_result: Mapping[str, Any]) -> None:
-    """Check that a query of one record set has one estimate, and that the full set is sealed."""
-    sealed_digest = sealed_result["record_set_digest"]
-    estimates = {(sealed_digest, ""): sealed_result["estimate"]}
+def _check_record_sets(reads: Sequence[Observation], sealed: Mapping[str, Any] | None) -> None:
+    """Check that a query of one record set has one estimate, and that the full set is sealed.
+
+    `sealed` is the sealed result, or None if the seal has timed out.
+    """
+    estimates = {(sealed["record_set_digest"], ""): sealed["estimate"]} if sealed else {}
     for read in reads:
-        is_final = read.state == "sealed" or read.record_count == sealed_result["record_count"]
-        if is_final and read.record_set_digest != sealed_digest:
-            raise AssertionError(f"the sealed record_set_digest is {sealed_digest}: {read}")
+        is_final = sealed and (
+            read.state == "sealed" or read.record_count == sealed["record_count"]
+        )
+        if (
+            sealed
+            and is_final
+            and read.record_set_digest != (digest := sealed["record_set_digest"])
+        ):
+            raise AssertionError(f"the sealed record_set_digest is {digest}: {read}")
         expected = estimates.setdefault((read.record_set_digest, read.query), read.estimate)
         if read.estimate != expected:
             raise AssertionError(f"the same records and query had the estimate {expected}: {read}")

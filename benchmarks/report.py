@@ -1,6 +1,10 @@
 """Turns measurements into figures. As a command, combines the --output files of generators."""
 
 import argparse
+import contextlib
+import sys
+import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +25,14 @@ class Report(msgspec.Struct, frozen=True):
     measurement: Measurement
 
 
+@contextlib.contextmanager
+def log_duration(phase: str) -> Iterator[None]:
+    """Print how long the block took to standard error."""
+    started_at = time.monotonic()
+    yield
+    print(f"{phase}: {time.monotonic() - started_at:.0f} s", file=sys.stderr, flush=True)
+
+
 def summarize_latencies(name: str, latencies: Latencies) -> Figures:
     """Return the median, p99 and maximum under keys that start with `name`."""
     quantiles = {"p50": 0.5, "p99": 0.99, "max": 1.0}
@@ -38,6 +50,7 @@ def summarize_usage(usage: Usage, record_count: int) -> Figures:
         "node_peak_rss_mib": usage.peak_resident_bytes // MIB,
         "node_peak_anonymous_mib": usage.peak_anonymous_bytes // MIB,
         "drain_seconds": round(usage.drain_seconds, 1),
+        "has_drain_timed_out": usage.has_drain_timed_out,
     }
 
 

@@ -95,8 +95,11 @@ class ResourceMonitor:
             self.samples.append(sample)
             return sample
 
-    def wait_until_idle(self) -> Sample:
-        """Wait for background work, such as archiving, to end. Return the first idle sample."""
+    def wait_until_idle(self, timeout_seconds: float) -> Sample | None:
+        """Wait for background work, such as archiving, to end. Return the first idle sample.
+
+        Return None after `timeout_seconds`.
+        """
         first_index = len(self.samples)
         self.take_sample()
 
@@ -109,7 +112,10 @@ class ResourceMonitor:
                 and cpu_seconds <= IDLE_CORES_PER_NODE * node_seconds
             )
 
-        wait_until(is_idle, "the nodes to become idle", timeout_seconds=600)
+        try:
+            wait_until(is_idle, "the nodes to become idle", timeout_seconds)
+        except TimeoutError:
+            return None
         return self.samples[-IDLE_SAMPLE_COUNT - 1]
 
 

@@ -169,14 +169,16 @@ func (f *forkline) requestOnce(ctx context.Context, e *endpoint, method, path, q
 	return reply, checkStatus(response.StatusCode, reply)
 }
 
-// request retries until it succeeds and decodes the reply into document.
-func (f *forkline) request(endpoints []*endpoint, method, path, body string, document any) {
+// request retries until it succeeds and decodes the reply into document, or until ctx expires.
+func (f *forkline) request(ctx context.Context, endpoints []*endpoint, method, path, body string, document any) bool {
 	start := time.Now()
 	for attempt := 0; ; attempt++ {
-		reply, err := f.requestOnce(context.Background(), chooseEndpoint(endpoints), method, path, "", body)
+		reply, err := f.requestOnce(ctx, chooseEndpoint(endpoints), method, path, "", body)
 		if err == nil {
 			exitOnError(json.Unmarshal(reply, document))
-			return
+			return true
+		} else if ctx.Err() != nil {
+			return false
 		}
 		f.recorder.handleFailure(method, err, attempt, start)
 	}
@@ -184,7 +186,7 @@ func (f *forkline) request(endpoints []*endpoint, method, path, body string, doc
 
 func (f *forkline) createRun(spec *RunSpec) []string {
 	var info struct{ URLs []string }
-	f.request(f.network.getEndpoints(nil), http.MethodPut, spec.RunID, spec.buildConfig(), &info)
+	f.request(context.Background(), f.network.getEndpoints(nil), http.MethodPut, spec.RunID, spec.buildConfig(), &info)
 	if f.network.plan.Routing == "any" {
 		return nil
 	}
@@ -196,7 +198,7 @@ func (f *forkline) pollRun(r *run) {
 		RecordCount int64 `json:"record_count"`
 	}
 	start, acknowledgedCount := time.Now(), r.acknowledgedCount.Load()
-	f.request(r.route.Load().endpoints, http.MethodGet, r.RunID+"/result", "", &result)
+	f.request(context.Background(), r.route.Load().endpoints, http.MethodGet, r.RunID+"/result", "", &result)
 	f.recorder.recordLatency("read", r.label, start, 1)
 	if result.RecordCount < acknowledgedCount {
 		log.Fatalf("a read of %s has record_count %d, but %d records were acknowledged before it",
@@ -204,7 +206,7 @@ func (f *forkline) pollRun(r *run) {
 	}
 }
 
-func (f *forkline) sealRun(r *run, metric string) {
+func (f *forkline) sealRun(ctx context.Context, r *run, metric string) {
 	if f.network.plan.ShardIndex > 0 {
 		return
 	} else if f.network.plan.ShardCount > 1 {
@@ -214,12 +216,18 @@ func (f *forkline) sealRun(r *run, metric string) {
 	start := time.Now()
 	isTruncated := r.sentCount < r.WorkerCount
 	body := fmt.Sprintf(`{"allow_incomplete":%t}`, isTruncated || r.evaluationRun != nil && r.evaluationRun.hasMissingWorkers)
-	f.request(r.route.Load().endpoints, http.MethodPost, r.RunID+"/seal", body, &result)
+	isSealed := f.request(ctx, r.route.Load().endpoints, http.MethodPost, r.RunID+"/seal", body, &result)
 	f.recorder.recordLatency(metric, r.label, start, 1)
-	f.dashboard.markSealed(r)
+	if isSealed {
+		f.dashboard.markSealed(r)
+	} else {
+		f.recorder.recordLatency("timed_out_"+metric, r.label, start, 1)
+	}
 	event := map[string]any{"spec": r.getSentSpec(), "result": result}
 	if len(r.gateCommand) > 0 && !isTruncated {
-		event["gate"] = runGate(r, f.recorder, toDuration(f.network.plan.GateTimeoutSeconds))
+		event["gate"] = runGate(ctx, r, f.recorder)
 	}
-	emitEvent("sealed", event)
+	if isSealed {
+		emitEvent("sealed", event)
+	}
 }

@@ -24,13 +24,13 @@ type gateOutput struct {
 }
 
 // runGate executes r.gateCommand until it prints a decision. The latency includes failed attempts.
-// After timeout it returns nil, and the recorded latencies are lower bounds.
-func runGate(r *run, recorder *recorder, timeout time.Duration) *gateOutput {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
+// Once ctx has expired it returns nil, and the recorded latencies are lower bounds.
+func runGate(ctx context.Context, r *run, recorder *recorder) *gateOutput {
 	arguments := slices.Clone(r.gateCommand)
 	arguments[slices.Index(arguments, runIDPlaceholder)] = r.RunID
-	defer recorder.recordLatency("gate", r.label, time.Now(), 1)
+	if ctx.Err() == nil {
+		defer recorder.recordLatency("gate", r.label, time.Now(), 1)
+	}
 	defer recorder.recordLatency("decision", r.label, *r.lastAcknowledgement.Load(), 1)
 	for attempt := 0; ; attempt++ {
 		var stderr bytes.Buffer

@@ -28,7 +28,7 @@ type target interface {
 	wireProtocol
 	createRun(spec *RunSpec) (urls []string)
 	pollRun(r *run)
-	sealRun(r *run, metric string)
+	sealRun(ctx context.Context, r *run, metric string)
 }
 
 type run struct {
@@ -149,6 +149,8 @@ func (l *load) execute() {
 	l.pendingTasks.Wait()
 	stopReads() // Dashboards stay open until the last decision.
 	reads.Wait()
+	finalSealContext, cancel := l.createDecisionContext()
+	defer cancel()
 	for _, r := range lastRuns {
 		if r == nil || r.sentCount == 0 {
 			continue
@@ -156,7 +158,7 @@ func (l *load) execute() {
 		if l.plan.LeaveRunsOpen || l.plan.ShardCount > 1 {
 			emitEvent("left_open", map[string]any{"spec": r.getSentSpec()})
 		} else {
-			l.target.sealRun(r, "final_seal")
+			l.target.sealRun(finalSealContext, r, "final_seal")
 		}
 	}
 	report := l.recorder.buildReport(l.isOverloaded.Load())
@@ -164,6 +166,13 @@ func (l *load) execute() {
 		report["observations"] = l.dashboard.observations
 	}
 	emitEvent("finished", report)
+}
+
+func (l *load) createDecisionContext() (context.Context, context.CancelFunc) {
+	if l.plan.DecisionTimeoutSeconds == 0 {
+		return context.WithCancel(context.Background())
+	}
+	return context.WithTimeout(context.Background(), toDuration(l.plan.DecisionTimeoutSeconds))
 }
 
 func (l *load) createRun(streamIndex, serial int, output chan<- *run) {
@@ -241,7 +250,9 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 		complete := current
 		l.pendingTasks.Go(func() {
 			complete.pendingRequests.Wait()
-			l.target.sealRun(complete, "seal")
+			ctx, cancel := l.createDecisionContext()
+			defer cancel()
+			l.target.sealRun(ctx, complete, "seal")
 		})
 		retried := &run{RunSpec: complete.RunSpec, label: "retry"}
 		retried.route.Store(complete.route.Load())

@@ -19,33 +19,33 @@ import (
 
 // Plan describes one load.
 type Plan struct {
-	Protocol              string   `json:"protocol"` // "forkline" or "postgres"
-	URLs                  []string `json:"urls"`
-	ExcludedURLs          []string `json:"excluded_urls"`
-	Token                 string   `json:"token"`
-	Secret                string   `json:"secret"`
-	SubmitTokens          string   `json:"submit_tokens"` // "none", "run" or "worker"
-	CAFile                string   `json:"ca_file"`
-	RunPrefix             string   `json:"run_prefix"`
-	Seed                  uint64   `json:"seed"`
-	StartAt               float64  `json:"start_at"` // Unix seconds; 0 starts once connected
-	DurationSeconds       float64  `json:"duration_seconds"`
-	MaxBacklogSeconds     float64  `json:"max_backlog_seconds"`
-	AttemptTimeoutSeconds float64  `json:"attempt_timeout_seconds"`
-	ConnectionCount       int      `json:"connection_count"`   // for each URL
-	ConnectsOnDemand      bool     `json:"connects_on_demand"` // only while all others are in use
-	KeepAlive             bool     `json:"keep_alive"`
-	IsChunked             bool     `json:"is_chunked"`
-	Routing               string   `json:"routing"`
-	Client                string   `json:"client"` // "python" retries as that client does; otherwise at once
-	IsSingleAttempt       bool     `json:"is_single_attempt"`
-	DuplicateFraction     float64  `json:"duplicate_fraction"`
-	LeaveRunsOpen         bool     `json:"leave_runs_open"` // do not seal incomplete runs at the end
-	ShardIndex            int      `json:"shard_index"`
-	ShardCount            int      `json:"shard_count"`          // generators that divide each run's workers
-	GateTimeoutSeconds    float64  `json:"gate_timeout_seconds"` // of Stream.GateCommand
-	ReadsPerSecond        float64  `json:"reads_per_second"`     // of dashboards; needs streams with Evaluation
-	Streams               []Stream `json:"streams"`
+	Protocol               string   `json:"protocol"` // "forkline" or "postgres"
+	URLs                   []string `json:"urls"`
+	ExcludedURLs           []string `json:"excluded_urls"`
+	Token                  string   `json:"token"`
+	Secret                 string   `json:"secret"`
+	SubmitTokens           string   `json:"submit_tokens"` // "none", "run" or "worker"
+	CAFile                 string   `json:"ca_file"`
+	RunPrefix              string   `json:"run_prefix"`
+	Seed                   uint64   `json:"seed"`
+	StartAt                float64  `json:"start_at"` // Unix seconds; 0 starts once connected
+	DurationSeconds        float64  `json:"duration_seconds"`
+	MaxBacklogSeconds      float64  `json:"max_backlog_seconds"`
+	AttemptTimeoutSeconds  float64  `json:"attempt_timeout_seconds"`
+	ConnectionCount        int      `json:"connection_count"`   // for each URL
+	ConnectsOnDemand       bool     `json:"connects_on_demand"` // only while all others are in use
+	KeepAlive              bool     `json:"keep_alive"`
+	IsChunked              bool     `json:"is_chunked"`
+	Routing                string   `json:"routing"`
+	Client                 string   `json:"client"` // "python" retries as that client does; otherwise at once
+	IsSingleAttempt        bool     `json:"is_single_attempt"`
+	DuplicateFraction      float64  `json:"duplicate_fraction"`
+	LeaveRunsOpen          bool     `json:"leave_runs_open"` // do not seal incomplete runs at the end
+	ShardIndex             int      `json:"shard_index"`
+	ShardCount             int      `json:"shard_count"`              // generators that divide each run's workers
+	DecisionTimeoutSeconds float64  `json:"decision_timeout_seconds"` // of a seal with its gate, and of all final seals; 0: none
+	ReadsPerSecond         float64  `json:"reads_per_second"`         // of dashboards; needs streams with Evaluation
+	Streams                []Stream `json:"streams"`
 }
 
 // Stream is a sequence of runs, of which one receives records at a time.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"io"
 	"log"
@@ -17,10 +18,10 @@ const (
 // a prepared INSERT for one, binary COPY for several, each in one round trip and one transaction.
 type postgres struct{}
 
-func (postgres) createRun(*RunSpec) []string     { return nil }
-func (postgres) probe(*connection, string) error { return nil }
-func (postgres) pollRun(*run)                    {}
-func (postgres) sealRun(*run, string)            {}
+func (postgres) createRun(*RunSpec) []string           { return nil }
+func (postgres) probe(*connection, string) error       { return nil }
+func (postgres) pollRun(*run)                          {}
+func (postgres) sealRun(context.Context, *run, string) {}
 
 // appendSized appends a 32-bit length and then the content. The length counts extraSize more bytes.
 func appendSized(buffer []byte, extraSize int, appendContent func([]byte) []byte) []byte {
