@@ -66,6 +66,28 @@ def test_a_worker_outside_the_roster_does_not_complete_a_run(client, run_id):
     assert_pools(result, records)
 
 
+def test_a_worker_that_only_repeats_a_trial_does_not_complete_a_run(client, run_id):
+    def submit_trial(worker_id, trial, retry=0):
+        scores = {"test-a": 1, "test-b": retry}
+        client.submit(
+            run_id, {"worker_id": worker_id, "trial": trial, "retry": retry, "scores": scores}
+        )
+
+    client.create_run(run_id, expected_workers=3, auto_seal=True)
+    submit_trial("w0", "seed-0")
+    submit_trial("w1", "seed-1")
+    submit_trial("w1-retry", "seed-1", retry=1)
+    with pytest.raises(forkline.RunIncompleteError, match="2 of 3 expected workers, and 1 that"):
+        client.seal(run_id)
+    assert get_counts(client.get_run(run_id)) == (3, 3, 1)
+    assert client.get_result(run_id).missing_worker_count == 1
+
+    submit_trial("w2", "seed-2")
+    wait_until(lambda: client.get_run(run_id).state == "sealed")
+    result = client.get_result(run_id)
+    assert (result.record_count, result.is_incomplete) == (4, False)
+
+
 def test_a_sealed_run_names_its_missing_workers(client, run_id):
     roster = [f"worker-{index:04d}" for index in range(6000)]  # decoded in a thread
     client.create_run(run_id, roster=[*roster[::-1], "x" * 1024, *[" " * 1000] * 200])

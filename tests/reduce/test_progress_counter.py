@@ -28,6 +28,7 @@ def test_count_without_the_roster_does_not_affect_a_count_with_it():
             mock.Mock(admit=lambda *_: nullcontext()),
             max_run_count=10,
             count_cells=mock.AsyncMock(),
+            count_retry_workers=mock.AsyncMock(),
         )
         replies = [await counter.count_progress(CountProgress([s])) for s in (early, complete)]
         return [progress.missing_worker_count for [progress] in replies]
@@ -41,10 +42,11 @@ def test_count_after_an_accepted_loss_uses_no_earlier_index():
     )
     counter = ProgressCounter(
         mock.Mock(read_roster=mock.AsyncMock(return_value=None)),
-        mock.Mock(count_indexed=mock.AsyncMock(return_value=Progress(10, 10))),
+        mock.Mock(count_indexed=mock.AsyncMock(return_value=(Progress(10, 10), False))),
         mock.Mock(admit=lambda *_: nullcontext()),
         max_run_count=10,
         count_cells=mock.AsyncMock(),
+        count_retry_workers=mock.AsyncMock(),
     )
     request = CountProgress([Selection("r", RunConfig(), stream, {}, ("a",))])
     assert asyncio.run(counter.count_progress(request)) == [Progress(0, 0)]

@@ -97,6 +97,7 @@ class SimulatedReducer:
             reducer_messages.ReadStreamPart: self.read_part,
             reducer_messages.PrepareSeal: self._storage.answer_ping,
             reducer_messages.AssignRoots: self._assigner.assign_roots,
+            reducer_messages.CountReportedWorkers: self.count_reported_workers,
             reducer_messages.CountProgress: self.count_progress,
             reducer_messages.ComputeDocument: self.compute_document,
             reducer_messages.ListRecordIds: self.list_record_ids,
@@ -109,6 +110,9 @@ class SimulatedReducer:
 
     async def count_selection(self, request: reducer_messages.CountSelection) -> RecordCounts:
         return count_records(await self._read_records(request.selection))
+
+    async def count_reported_workers(self, request: reducer_messages.CountReportedWorkers) -> int:
+        return count_records(await self._read_records(request.selection)).worker_count
 
     async def count_parts(self, request: reducer_messages.CountParts) -> list[RecordCounts]:
         return [count_records(await self._read_records(part)) for part in request.selection.parts]

@@ -107,6 +107,10 @@ class RecordTable:
         return self._cells is not None
 
     @property
+    def has_trials(self) -> bool:
+        return len(self._trials) > 0
+
+    @property
     def worker_ids(self) -> TextTable:
         return self._tree.workers
 

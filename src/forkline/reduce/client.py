@@ -18,6 +18,7 @@ from forkline.reduce.reducer_messages import (
     CountExport,
     CountParts,
     CountProgress,
+    CountReportedWorkers,
     CountSelection,
     EvaluateGate,
     ExportPage,
@@ -62,6 +63,9 @@ class ReducerClient:
 
     async def count_records(self, selection: Selection) -> RecordCounts:
         return await self._call_root(selection, CountSelection(selection), RecordCounts)
+
+    async def count_reported_workers(self, selection: Selection) -> int:
+        return await self._call_root(selection, CountReportedWorkers(selection), int)
 
     async def count_parts(self, selection: Selection) -> list[RecordCounts]:
         return await self._call_root(selection, CountParts(selection), list[RecordCounts])

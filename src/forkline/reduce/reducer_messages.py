@@ -20,6 +20,12 @@ class CountSelection(PeerRequest, frozen=True):
     selection: Selection
 
 
+class CountReportedWorkers(PeerRequest, frozen=True):
+    """Reply: as of `Reducers.count_reported_workers`."""
+
+    selection: Selection
+
+
 class CountParts(PeerRequest, frozen=True):
     """Reply: `RecordCounts` for each of the selection's parts."""
 

@@ -72,7 +72,9 @@ async def run_reducer(
     rosters = RunRosters(reader, cache, queues, reductions)
     stored_ids = StoredIdLister(context, slot, reader, dispatcher, queues)
     root = Root(reader, stored_ids, cache, queues, reductions, rosters)
-    progress = ProgressCounter(reader, cache, queues, settings.max_open_runs, rosters.count_cells)
+    progress = ProgressCounter(
+        reader, cache, queues, settings.max_open_runs, rosters.count_cells, root.count_retry_workers
+    )
 
     async def set_open_streams(request: reducer_messages.SetOpenStreams) -> None:
         cache.set_open_streams(request.stream_ids)
@@ -85,6 +87,7 @@ async def run_reducer(
         reducer_messages.ChoosePartitionCount: root.choose_partition_count,
         reducer_messages.PrepareSeal: root.prepare_seal,
         reducer_messages.CountSelection: root.count_selection,
+        reducer_messages.CountReportedWorkers: root.count_reported_workers,
         reducer_messages.CountParts: root.count_parts,
         reducer_messages.ComputeDocument: root.compute_document,
         reducer_messages.EvaluateGate: root.gates.evaluate_gate,

@@ -126,6 +126,9 @@ class Reducers(Protocol):
 
     async def count_records(self, selection: Selection) -> RecordCounts: ...
 
+    async def count_reported_workers(self, selection: Selection) -> int:
+        """Count the workers that count toward `expected_workers`: those that add a test."""
+
     async def count_parts(self, selection: Selection) -> list[RecordCounts]:
         """Count each of `selection.parts` alone."""
 

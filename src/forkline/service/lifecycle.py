@@ -177,7 +177,7 @@ class Lifecycle:
     ) -> Run:
         """Seal a run, given `select_records` of it while it was open.
 
-        The sealed set contains every earlier selection, so the checks of this one stay true.
+        The sealed set contains every earlier selection, so it has all work that this one has.
         """
         if not selection.has_records:
             raise RunIncompleteError(f"run {selection.run_id!r} has no records")
@@ -304,11 +304,14 @@ class Lifecycle:
                 "again with that roster, or seal with allow_incomplete"
             )
         elif (expected_workers := selection.config.expected_workers) is not None:
-            worker_count = (await self.reducers.count_records(selection)).worker_count
+            worker_count = await self.reducers.count_reported_workers(selection)
             if worker_count < expected_workers:
+                other_count = (await self.reducers.count_records(selection)).worker_count
+                other_count -= worker_count
+                others = f", and {other_count} that only repeat a trial" if other_count else ""
                 raise RunIncompleteError(
                     f"run {selection.run_id!r} has {worker_count} of {expected_workers} expected "
-                    "workers; wait, or seal with allow_incomplete",
+                    f"workers{others}; wait, or seal with allow_incomplete",
                     worker_count=worker_count,
                     expected_workers=expected_workers,
                 )

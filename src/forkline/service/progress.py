@@ -183,9 +183,12 @@ def _select_part(
         batches = omit_unfinished_transactions(unite_batches(i.batches for i in items.values()))
     else:
         return None
-    # The labels of 1,000 runs can be large. Only cells are counted by the index, whose key depends
-    # on the rest of the configuration.
-    config = RunConfig(expected_workers=run.config.expected_workers)
+    # The labels of 1,000 runs can be large. These fields determine which index the run has.
+    config = RunConfig(
+        expected_workers=run.config.expected_workers,
+        fixed_kinds=run.config.fixed_kinds,
+        partition_count=run.config.partition_count,
+    )
     if run.config.planned_entry_count:
         config = msgspec.structs.replace(run.config, labels={})
     return Selection(run.run_id, config, stream, batches, (*items,), get_roster(run))

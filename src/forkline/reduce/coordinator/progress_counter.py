@@ -2,11 +2,13 @@
 
 A run list asks for up to 1,000 runs at once, and their indexes may not fit in memory. A run that
 has no index in memory gets a counter. That keeps 16 bytes for each record, and reads only
-the batches that it has not seen. Only the cells of a roster that lists tests need the index.
+the batches that it has not seen. Only the cells of a roster that lists tests, and the trials of a
+run with all of its `expected_workers`, need the index.
 """
 
 import asyncio
 import functools
+import math
 import struct
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
@@ -21,6 +23,8 @@ from forkline.pooling.index.record_chunk import (
     PATH_DEPTH,
     PATH_END,
     PATH_OFFSET,
+    TRIAL_END,
+    TRIAL_OFFSET,
     RecordChunk,
     iterate_chunks,
 )
@@ -46,6 +50,7 @@ class _Counter:
         self.batches: BatchSet = {}  # of all streams: an origin belongs to one
         self.archived_ids: set[str] = set()  # streams whose archives were read
         self.progress = Progress(0, 0, None if roster is None else len(roster))
+        self.has_trials = False
         self._records = self._workers = _hash_values([])
         self._roster = None if roster is None else _hash_values(roster)
 
@@ -56,6 +61,8 @@ class _Counter:
             pause_for_urgent_work()
             for chunk in iterate_chunks(buffer, has_batches=True):
                 records.append(chunk.record_ids[:, 0].astype(np.int64))
+                trial_sizes = chunk.records[:, TRIAL_END] - chunk.records[:, TRIAL_OFFSET]
+                self.has_trials |= bool(trial_sizes.any())
                 workers.append(_hash_values(_list_worker_ids(chunk)))
         self._records, self._workers = _compute_union(records), _compute_union(workers)
         missing_count = None
@@ -73,7 +80,9 @@ class ProgressCounter:
         queues: ReduceQueues,
         max_run_count: int,
         count_cells: Callable[[Selection], Awaitable[Progress]],
+        count_retry_workers: Callable[[Selection], Awaitable[int]],
     ) -> None:
+        self._count_retry_workers = count_retry_workers
         self._count_cells = count_cells
         self._cache = cache
         self._queues = queues
@@ -121,17 +130,29 @@ class ProgressCounter:
     async def _count_selections(self, key: str) -> Progress:
         """Answer all waiting calls at once. The last selection probably includes the others."""
         selections = self._selections.pop(key)[::-1]
+        progress, has_trials = await self._count_ids(key, selections)
+        expected_count = selections[0].config.expected_workers or math.inf
+        # Finding the workers that only repeat others takes a reduce. It is needed once the run
+        # would otherwise appear complete, although a seal is refused.
+        if has_trials and not selections[0].roster and progress.worker_count >= expected_count:
+            reported_count = progress.worker_count - await self._count_retry_workers(selections[0])
+            missing_count = int(max(0, expected_count - reported_count))
+            return msgspec.structs.replace(progress, missing_worker_count=missing_count)
+        return progress
+
+    async def _count_ids(self, key: str, selections: list[Selection]) -> tuple[Progress, bool]:
+        """Also return whether a record declares a trial."""
         if not selections[0].lost_disks:
             async with self._queues.admit("progress", "small", selections[0].stream.stream_id):
-                if progress := await self._cache.count_indexed(selections):
-                    return progress
+                if counts := await self._cache.count_indexed(selections):
+                    return counts
         if selections[0].has_placeholders:
-            return await self._count_cells(selections[0])
+            return await self._count_cells(selections[0]), False
         create = functools.partial(self._create_counter, selections[0])
         counter = await self._counters.get(key, create)
         for part in (part for selection in selections for part in selection.parts):
             await self._count_part(counter, part)
-        return counter.progress
+        return counter.progress, counter.has_trials
 
     async def _count_part(self, counter: _Counter, part: Selection) -> None:
         stream_id, is_archived = part.stream.stream_id, part.stream.state == "archived"

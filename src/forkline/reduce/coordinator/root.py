@@ -40,6 +40,7 @@ from forkline.reduce.reducer_messages import (
     ChoosePartitionCount,
     ComputeDocument,
     CountParts,
+    CountReportedWorkers,
     CountSelection,
     ExtendIndex,
     FindMissing,
@@ -88,6 +89,7 @@ class Root:
         self._rosters = rosters
         self._counts: Memo[RecordCounts] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._part_counts: Memo[list[RecordCounts]] = Memo(expiry_seconds=3600, max_value_count=256)
+        self._retry_worker_counts: Memo[int] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._results: Memo[Result] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
         self._comparisons: Memo[_SurveyedComparison] = Memo(expiry_seconds=3600, max_value_count=32)
@@ -123,6 +125,25 @@ class Root:
     async def count_selection(self, request: CountSelection) -> RecordCounts:
         return await self._verify_counts(request.selection, self._get_counts(request.selection))
 
+    async def count_reported_workers(self, request: CountReportedWorkers) -> int:
+        counts = await self._get_counts(request.selection)
+        return counts.worker_count - await self.count_retry_workers(request.selection)
+
+    async def count_retry_workers(self, selection: Selection) -> int:
+        """Count the workers that have only repeated the trials of others."""
+
+        async def count_workers(reduction: Reduction) -> int:
+            if not await self._cache.read_entry(reduction, lambda entry: entry.has_trials):
+                return 0
+            return await self._reductions.run_method(
+                reduction, lambda columns: count_retry_workers(*columns)
+            )
+
+        count = functools.partial(
+            self._reductions.run_reduction, "seal", selection.config, [selection], count_workers
+        )
+        return await self._retry_worker_counts.get(selection.compute_key(), count)
+
     async def count_parts(self, request: CountParts) -> list[RecordCounts]:
         """Every replica of every stream joins a long seal, and each of them sends this request."""
         selection = request.selection
@@ -146,6 +167,9 @@ class Root:
         is_refused = counts.worker_count < request.min_worker_count
         if selection.has_placeholders and request.min_worker_count:
             is_refused = (await self._rosters.get_status(selection)).is_incomplete
+        elif request.min_worker_count and not (is_refused or selection.roster):
+            retry_count = await self.count_retry_workers(selection)
+            is_refused = counts.worker_count - retry_count < request.min_worker_count
         if is_refused or stream_id in self._prepared_selections:
             return
         # The fence is a small part of a long seal, and a further record would double its work.

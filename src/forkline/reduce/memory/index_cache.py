@@ -340,8 +340,11 @@ class IndexCache:
         max_bytes = self._get_available_bytes(UsageKind.ACTIVE_INDEXES, MAX_SUMMING_BUDGET_FRACTION)
         return bool(entry.reduced_copy_count) or self._measure_active_bytes() < max_bytes
 
-    async def count_indexed(self, selections: list[Selection]) -> Progress | None:
-        """Count at least `selections` of one run, if it has an index in memory."""
+    async def count_indexed(self, selections: list[Selection]) -> tuple[Progress, bool] | None:
+        """Count at least `selections` of one run, if it has an index in memory.
+
+        Also return whether a record declares a trial.
+        """
         stream_ids, has_roster = (selections[0].stream.stream_id,), bool(selections[0].roster)
 
         def count_rows(entry: StreamIndex, _: Sequence[Selection]) -> list[Progress]:
@@ -362,7 +365,7 @@ class IndexCache:
             ):
                 use = self._use_sources([(key, selections)], 0, count_rows, needs_roster=has_roster)
                 async with use as [progress]:
-                    return progress
+                    return progress, entry.has_trials
         return None
 
     def set_open_streams(self, stream_ids: set[str]) -> None:

@@ -124,6 +124,10 @@ class StreamIndex:
         return self._overflow_copy_count > 0
 
     @property
+    def has_trials(self) -> bool:
+        return self.index.table is not None and self.index.table.has_trials
+
+    @property
     def memory_bytes(self) -> int:
         """`size_bytes`, and the sums that reduces have kept."""
         return self.size_bytes + self.index.kept_tables.size_bytes
