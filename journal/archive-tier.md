@@ -50,7 +50,20 @@ Safety needs only that an object which was read once stays. An outdated listing 
 - **A marker object binds the cluster to its bucket.** A missing bucket, a wrong prefix and a lost object all give 404. Comparing URLs would forbid a move, and miss a wrong endpoint.
 - **Only a run with an object has metadata version 3.** A cluster without a bucket writes the same bytes as before.
 - **No `file://`.** An eviction relies on the store's durability, which a local directory does not promise.
-- **A clone of all directories can delete its original's objects.** It has the same cluster ID, and looks like a cluster that has moved. The manual says so.
+- **Nothing of an unsealed run is evicted.** At first its roster and its evacuated streams were, and a test with the bucket down then could not read or seal the run.
+
+### A cluster on copies of another's directories
+
+It has the original's ID and metadata, so its deletions removed the original's objects. Only the bucket sees both clusters.
+
+| Option | Outcome |
+|---|---|
+| A warning in the manual | The first choice. It prevented nothing |
+| Delete after a grace period | Delays the loss |
+| The copy takes a new directory and copies every object | Needs no operator, but a moved cluster would copy 30 TB, and never delete the old directory |
+| Compare inodes only | Misses a snapshot of the block devices, which is the usual copy in a cloud |
+| Compare boot IDs too, and ask an operator on any difference | Needs no clock, but a single node would stop uploading at every reboot |
+| A renewed claim with inodes, boot IDs and a sequence number that etcd has first | Chosen. Only a copy of the block devices whose original has been silent since then passes, and that is a reboot as far as anyone can tell |
 
 ## Wrong guesses
 

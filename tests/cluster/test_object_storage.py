@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -122,6 +123,37 @@ def test_clusters_on_one_prefix_keep_their_objects_apart(bucket, start_cluster):
         wait_until(lambda: len(bucket.list_archive_keys()) == 1)
         assert bucket.list_archive_keys()[0].startswith(client.get_cluster_status().cluster_id)
         assert export_worker_ids(client, "run") == list_worker_ids(records)
+
+
+def test_cluster_on_copied_directories_deletes_no_object(bucket, start_cluster, tmp_path):
+    options, records = {"node_arguments": build_arguments(bucket)}, generate_records(10)
+    original = start_cluster(1, data_directory=tmp_path / "original", **options)
+    with forkline.Client(original.urls) as client:
+        create_sealed_run(client, "run", records)
+    wait_for_eviction(original, bucket, 1)
+    original.stop()
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    copy = start_cluster(1, data_directory=tmp_path / "copy", **options)
+    with forkline.Client(copy.urls) as client:
+        assert export_worker_ids(client, "run") == list_worker_ids(records)
+        client.delete_run("run")
+        time.sleep(2)
+        assert len(bucket.list_archive_keys()) == 1
+        assert "forkline cluster promote" in str(client.get_cluster_status().problems)
+        client.promote_cluster()
+        wait_until(lambda: not bucket.list_archive_keys())
+
+
+def test_archives_of_an_unsealed_run_are_not_evicted(bucket, start_cluster):
+    cluster, records = start_cluster(1, node_arguments=build_arguments(bucket)), generate_records(9)
+    with forkline.Client(cluster.urls) as client:
+        client.create_run("run", roster=list_worker_ids(records))
+        wait_until(bucket.list_archive_keys)
+        time.sleep(1.5)
+        assert count_archives(cluster) == [1]
+        client.submit_many("run", records)
+        client.seal("run")
+    wait_for_eviction(cluster, bucket, 2)
 
 
 def test_damaged_objects_are_reported_and_never_served(bucket, start_cluster):

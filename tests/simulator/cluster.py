@@ -284,6 +284,7 @@ class Machine:
             balance_above_rate=cluster.options.balance_above_rate,
             run_quota_bytes=cluster.options.run_quota_bytes,
             archive_cache_bytes=cluster.options.archive_cache_bytes or 0,
+            object_store_url="s3://simulated" if cluster.has_object_store() else None,
             reserved_disk_bytes=RESERVED_DISK_BYTES,
             request_timeout_seconds=cluster.options.request_timeout_seconds,
             reduce_timeout_seconds=4 * cluster.options.request_timeout_seconds,

@@ -79,7 +79,8 @@ class ObjectServer:
                 require(stored.key in self._verified_keys, f"{stored.key} was never read back")
 
     async def write_object(self, key: str, content: bytes) -> None:
-        self._check(key not in self._written_keys, f"{key} is written twice")
+        is_new = key not in self._written_keys or key == LAYOUT.claim_key
+        self._check(is_new, f"{key} is written twice")
         self._written_keys.add(key)
         await self._send_request("write", self.objects.__setitem__, key, self._transmit(content))
 
@@ -147,7 +148,8 @@ class SimulatedObjectStore:
     async def write_object(self, key: str, content: bytes | AsyncIterator[bytes]) -> None:
         chunks = [content] if isinstance(content, bytes) else [chunk async for chunk in content]
         await self._server.write_object(key, b"".join(chunks))
-        self._notify("write object")
+        if key != LAYOUT.claim_key:
+            self._notify("write object")
 
     async def read_object(self, key: str) -> AsyncIterator[bytes]:
         async for chunk in self._server.read_object(key):

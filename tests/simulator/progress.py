@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
 
+from forkline.archives.tier.object_ownership import FOREIGN_OWNER_MESSAGE
 from forkline.errors import CorruptDataError, ForklineError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Stream, decode_value
@@ -218,6 +219,16 @@ async def give_up_lost_data(
         await asyncio.sleep(0.3)
         cluster.operator_step = cluster.start_task(repair_runs())
         await cluster.operator_step
+
+
+async def promote_if_asked(cluster: Cluster) -> None:
+    """Until cancelled, promote a cluster whose faults have made it look like a copy."""
+    while True:
+        await asyncio.sleep(3)
+        statuses = [machine.get_status() for machine in cluster.nodes.values()]
+        if all(s and s.object_store.error == FOREIGN_OWNER_MESSAGE for s in statuses):
+            cluster.record_event("promoted")
+            await run_operation(cluster, ClusterService.promote)
 
 
 async def scrub_flipped_disks(cluster: Cluster) -> None:

@@ -15,6 +15,7 @@ from forkline.archives.tier import (
     archive_cache,
     archive_objects,
     archive_tier,
+    object_ownership,
     object_queue,
     object_reconciler,
     object_store_monitor,
@@ -48,6 +49,8 @@ REDUCED_CONSTANTS = {
     (archive_cache, "MIN_RESIDENCE_SECONDS"): 0.3,
     (archive_objects, "UPLOAD_CHUNK_BYTES"): 512,
     (archive_tier, "INTERVAL_SECONDS"): 0.1,
+    (object_ownership, "RENEWAL_SECONDS"): 1.0,
+    (object_ownership, "TAKEOVER_SECONDS"): 3.0,
     (object_queue, "MIN_RETRY_SECONDS"): 0.05,
     (object_queue, "MAX_RETRY_SECONDS"): 0.5,
     (object_reconciler, "TAKEOVER_SECONDS"): 0.2,
@@ -221,6 +224,8 @@ async def _run_random_scenario(
     operator.check_only_copies()
     await progress.complete_membership_changes(cluster, faults.removed_names)
     cluster.start_task(progress.give_up_lost_homes(cluster))
+    if cluster.has_object_store():
+        cluster.start_task(progress.promote_if_asked(cluster))
     cluster.start_task(progress.give_up_lost_data(cluster, clients, operator.damaged_names))
     await asyncio.gather(*(progress.check_status(cluster, client) for client in clients))
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in clients))

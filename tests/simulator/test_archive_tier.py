@@ -5,13 +5,14 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from forkline.archives.tier import object_queue
+from forkline.archives.tier import object_ownership, object_queue
 from forkline.archives.tier.object_store import ObjectStoreError
+from forkline.metadata.model import decode_value, encode_value
 from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress
 from tests.simulator.cluster import RESERVED_DISK_BYTES
 from tests.simulator.disk import CAPACITY_BYTES
-from tests.simulator.object_store import ObjectServer
+from tests.simulator.object_store import LAYOUT, ObjectServer
 from tests.simulator.rolling_replacement import wait_until_ready, wipe_disk
 from tests.simulator.script import run_script
 
@@ -266,5 +267,41 @@ def test_fetch_that_outlasts_the_timeout_of_a_replica_succeeds_on_one_node():
         cluster.bucket.min_latency_seconds = cluster.bucket.max_latency_seconds = 1
         assert await script.client.export_records(cluster.machines[0]) == "ok"
         assert sum(m.get_status().object_store.fetch_count for m in cluster.machines) == 1
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("original", ["running", "stopped after a renewal", "gone"])
+def test_cluster_on_copied_block_devices_deletes_only_if_its_original_is_gone(original):
+    """After a reboot of all nodes, the test renews the claim as their original would."""
+
+    async def steps(script):
+        cluster, objects = script.cluster, script.cluster.bucket.objects
+
+        async def renew_claim():
+            while original != "gone":
+                claim = decode_value(objects[LAYOUT.claim_key], object_ownership.Claim)
+                objects[LAYOUT.claim_key] = encode_value(
+                    replace(claim, sequence=claim.sequence + 1)
+                )
+                await asyncio.sleep(object_ownership.RENEWAL_SECONDS)
+
+        await seal_and_upload(script)
+        await progress.stop_machines(cluster.machines)
+        for machine in cluster.machines:
+            machine.is_offline = False
+            machine.start()
+        if original == "running":
+            await wait_until_ready(cluster, cluster.machines)
+        renewals = cluster.start_task(renew_claim())
+        await wait_until_ready(cluster, cluster.machines)
+        assert await script.client.export_records(machine) == "ok"
+        if original != "running":
+            renewals.cancel()
+        assert await script.client.delete_run(machine) == "ok"
+        await asyncio.sleep(4 * object_ownership.TAKEOVER_SECONDS)
+        assert len(cluster.bucket.list_archive_keys()) == (original != "gone")
+        renewals.cancel()
+        assert await progress.run_operation(cluster, ClusterService.promote) == "ok"
 
     run_script(steps, archive_cache_bytes=0)

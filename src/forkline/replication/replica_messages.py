@@ -255,6 +255,10 @@ class GetStatus(PeerRequest, frozen=True):
     membership_key: tuple[int, int] | None = None  # and only under this `Membership.compute_key`
 
 
+class ClaimObjects(PeerRequest, frozen=True):
+    """Make this cluster the owner of its directory in the object store. Reply: None."""
+
+
 class CheckRestoredCopy(PeerRequest, frozen=True):
     """Reply: whether the cluster is a restored copy, as of the replica's last poll."""
 

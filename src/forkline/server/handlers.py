@@ -309,7 +309,7 @@ async def initialize_cluster(backend: Backend, request: HttpRequest, body: bytes
 
 
 async def promote_cluster(backend: Backend, request: HttpRequest, body: bytes) -> Response:
-    """Declare that a cluster restored from a backup has replaced its original."""
+    """Declare that a cluster from a backup or from copied disks has replaced its original."""
     await backend.cluster.promote()
     return NO_CONTENT
 

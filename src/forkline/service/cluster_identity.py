@@ -5,9 +5,9 @@ import asyncio
 from forkline.context import NodeContext
 from forkline.errors import ConflictError
 from forkline.metadata.cluster_flags import AWAITS_INIT_KEY, RESTORED_COPY_KEY
-from forkline.replication.replica_messages import CheckRestoredCopy
+from forkline.replication.replica_messages import CheckRestoredCopy, ClaimObjects
 from forkline.replication.witness.former_cluster import describe_other_claim
-from forkline.rpc.transport import call_replicas
+from forkline.rpc.transport import Endpoint, call_replicas
 
 # Each ingress process asks its node's replica this often whether the cluster is a restored copy.
 COPY_FLAG_POLL_SECONDS = 0.25
@@ -24,6 +24,14 @@ async def initialize_cluster(context: NodeContext) -> None:
     if claim := await describe_other_claim(registry.store, context.cluster_id):
         raise ConflictError(claim)
     await registry.commit({}, {AWAITS_INIT_KEY: None})
+
+
+async def promote_cluster(context: NodeContext) -> None:
+    """Declare that this cluster has replaced the one from whose backup or disks it was made."""
+    await set_restored_copy(context, False)
+    if (settings := context.settings).object_store_url:
+        endpoint, timeout_seconds = Endpoint(settings.name), settings.request_timeout_seconds
+        await context.transport.call(endpoint, ClaimObjects(), object, timeout_seconds)
 
 
 async def set_restored_copy(context: NodeContext, is_copy: bool) -> None:

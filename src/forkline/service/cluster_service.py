@@ -46,7 +46,7 @@ from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
 from forkline.schema import ClusterStatus, NodeReplacement, NodeStatus, ReplicaStatus
 from forkline.service.cluster_identity import (
     initialize_cluster,
-    set_restored_copy,
+    promote_cluster,
 )
 from forkline.service.replacement_plan import (
     ClusterSurvey,
@@ -264,7 +264,7 @@ class ClusterService:
         await initialize_cluster(self._context)
 
     async def promote(self) -> None:
-        await set_restored_copy(self._context, False)
+        await promote_cluster(self._context)
 
     async def issue_request_id(self) -> str:
         return await issue_cluster_request_id(self._context)

@@ -67,7 +67,7 @@ class ArchiveCache:
             stream_id, stored = stream.stream_id, stream.stored_object
             if run.is_deleted or (stored and self._reconciler.is_suspect(run.run_id, stored)):
                 self._entries.pop(stream_id, None)
-            elif stored and self._archives.has_file(stream_id):
+            elif stored and run.result and self._archives.has_file(stream_id):
                 entry = self._entries.get(stream_id)
                 used_at = entry.used_at if entry else -math.inf
                 self._entries[stream_id] = _CacheEntry(stored, used_at)

@@ -59,6 +59,8 @@ class ArchiveObjects:
         """Like `download_object`, for any intact object in the stream's directory."""
         directory = self._layout.format_stream_directory(stream.stream_id)
         for key in await self._store.list_keys(directory):
+            if not key.endswith(".archive"):
+                continue
             try:
                 return await self.download_object(stream, key)
             except CorruptDataError as error:

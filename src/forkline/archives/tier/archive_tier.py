@@ -8,14 +8,16 @@ from forkline.archives.archive_verifier import ArchiveVerifier
 from forkline.archives.tier.archive_cache import ArchiveCache
 from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_ownership import ObjectOwnership
 from forkline.archives.tier.object_reconciler import CheckUploader, ObjectReconciler
 from forkline.archives.tier.object_scrubber import ObjectScrubber
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
+from forkline.replication.recovery.hosts import ProcessIdentity
 from forkline.replication.replica import Replica
-from forkline.replication.replica_messages import Locate, Location
+from forkline.replication.replica_messages import ClaimObjects, Locate, Location
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import Handlers
@@ -31,6 +33,7 @@ class ArchiveTier:
     def __init__(
         self,
         replica: Replica,
+        process: ProcessIdentity,
         store: ObjectStore,
         witness: Witness,
         runs: ConfirmedRuns,
@@ -45,7 +48,8 @@ class ArchiveTier:
         self._witness = witness
         layout = ObjectLayout(replica.context.cluster_id)
         objects = ArchiveObjects(replica, store, layout, verifier, transfer)
-        self._monitor = monitor = ObjectStoreMonitor(replica.context, store, layout)
+        ownership = ObjectOwnership(replica.context, store, layout, process)
+        self._monitor = monitor = ObjectStoreMonitor(replica.context, store, layout, ownership)
         self._reconciler = ObjectReconciler(replica, runs, objects, monitor, self._follow_attempt)
         self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
         self.cache = ArchiveCache(
@@ -54,7 +58,11 @@ class ArchiveTier:
 
     def get_handlers(self) -> Handlers:
         """`Locate` replaces the handler of `Replica`."""
-        return {Locate: self.locate_stream, CheckUploader: self._reconciler.check_uploader}
+        return {
+            ClaimObjects: self._monitor.take_ownership,
+            Locate: self.locate_stream,
+            CheckUploader: self._reconciler.check_uploader,
+        }
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -79,7 +87,9 @@ class ArchiveTier:
     def get_status(self) -> ObjectStoreStatus:
         queue = self._reconciler.queue
         return ObjectStoreStatus(
-            error=self._monitor.error or next(iter(queue.errors.values()), None),
+            error=self._monitor.error
+            or self._monitor.write_refusal
+            or next(iter(queue.errors.values()), None),
             pending_run_count=len(queue),
             damaged_object_count=self._reconciler.damaged_object_count,
             fetch_count=self.cache.fetch_count,

@@ -12,6 +12,7 @@ class ObjectLayout:
 
     def __init__(self, cluster_id: bytes) -> None:
         self._root = f"{format_cluster_id(cluster_id)}/v{LAYOUT_VERSION}"
+        self.claim_key = f"{self._root}/claim"
 
     def format_marker_key(self, store_id: bytes) -> str:
         return f"{self._root}/markers/{store_id.hex()}"

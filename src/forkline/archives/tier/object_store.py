@@ -28,3 +28,7 @@ class ObjectStore(Protocol):
 
     async def delete_object(self, key: str) -> None:
         """Delete the object if it exists."""
+
+
+async def read_whole_object(store: ObjectStore, key: str) -> bytes:
+    return b"".join([chunk async for chunk in store.read_object(key)])

@@ -2,44 +2,63 @@
 
 import asyncio
 import logging
-from contextlib import suppress
-from typing import NoReturn
 
 from forkline.archives.tier.object_layout import ObjectLayout
-from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, ObjectStoreError
+from forkline.archives.tier.object_ownership import ObjectOwnership
+from forkline.archives.tier.object_store import (
+    MissingObjectError,
+    ObjectStore,
+    ObjectStoreError,
+    read_whole_object,
+)
+from forkline.concurrency import repeat_forever
 from forkline.context import NodeContext
-from forkline.errors import ForklineError, UnavailableError
+from forkline.errors import UnavailableError
+from forkline.replication.replica_messages import ClaimObjects
 
 STORE_ID_KEY = "forkline/object_store_id"
 PROBE_INTERVAL_SECONDS = 2.0
 PROBE_TIMEOUT_SECONDS = 10.0
+PEER_CHECK_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
 
 
 class ObjectStoreMonitor:
-    """Reads the cluster's marker object periodically.
+    """Reads the cluster's marker object and its claim periodically.
 
     The first node with an object store writes a marker with a random name, and commits that name
     to the metadata store. A node with another `--object-store-url` finds no marker. It then uploads
     nothing that its peers could not read, and does not take the cluster's objects for lost.
     """
 
-    def __init__(self, context: NodeContext, store: ObjectStore, layout: ObjectLayout) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        store: ObjectStore,
+        layout: ObjectLayout,
+        ownership: ObjectOwnership,
+    ) -> None:
         self.error: str | None = None  # of the last probe
+        self.write_refusal: str | None = None  # why this node may only read
+        self._ownership = ownership
         self._context = context
         self._store = store
         self._layout = layout
         self._store_id: bytes | None = None
         self._is_usable = asyncio.Event()
 
-    async def run(self) -> NoReturn:
-        while True:
-            with suppress(ForklineError):
-                await self.probe_marker()
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(repeat_forever(self.probe_marker, PROBE_INTERVAL_SECONDS))
+            group.create_task(repeat_forever(self._ownership.add_peers, PEER_CHECK_SECONDS))
+
+    async def take_ownership(self, request: ClaimObjects) -> None:
+        await self._ownership.take_ownership()
+        await self.probe_marker()
 
     async def wait_until_usable(self) -> None:
+        """Wait until the object store answers, and this node may write and delete objects."""
         await self._is_usable.wait()
 
     def require_no_error(self) -> None:
@@ -51,15 +70,21 @@ class ObjectStoreMonitor:
         """Raise `UnavailableError` unless the object store returns the marker now."""
         try:
             self._store_id = self._store_id or await self._load_store_id()
-            await self._read_marker(self._layout.format_marker_key(self._store_id))
+            refusal = await self._read_marker(self._layout.format_marker_key(self._store_id))
         except ObjectStoreError as error:
             if self.error is None:
                 logger.warning("%s", error)
             self.error = str(error)
             self._is_usable.clear()
             raise
-        self.error = None
-        self._is_usable.set()
+        except UnavailableError:  # of the metadata store, which reads of objects do not need
+            self.error = None
+            raise
+        self.error, self.write_refusal = None, refusal
+        if refusal:
+            self._is_usable.clear()
+        else:
+            self._is_usable.set()
 
     async def _load_store_id(self) -> bytes:
         registry = self._context.registry
@@ -71,11 +96,12 @@ class ObjectStoreMonitor:
             raise UnavailableError("another node has committed its marker")
         return store_id
 
-    async def _read_marker(self, key: str) -> None:
+    async def _read_marker(self, key: str) -> str | None:
+        """Return the new `write_refusal`."""
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                async for _ in self._store.read_object(key):
-                    pass
+                await read_whole_object(self._store, key)
+                return await self._ownership.find_refusal()
         except TimeoutError:
             raise ObjectStoreError(
                 f"the object store has not answered within {PROBE_TIMEOUT_SECONDS:g} s"

@@ -193,6 +193,7 @@ async def _serve_and_maintain(
         if object_store:
             archiver.tier = ArchiveTier(
                 replica,
+                host.identify_process(),
                 object_store,
                 witness,
                 lifecycle.runs,

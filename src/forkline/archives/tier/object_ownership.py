@@ -1,0 +1,152 @@
+"""Which of the clusters with one ID may write and delete its objects.
+
+A cluster that starts on copies of another's data directories has the original's ID and metadata. So
+the bucket holds a claim that names the owner's directories, and the owner renews it periodically.
+Every claim is committed to the metadata store first. A node is part of the owner in these cases:
+
+    The bucket has no claim, or its claim names the node's mounted directory.
+    The store's claim names that directory, and is not behind the bucket's. Peers add new disks.
+    The same holds for the directory's inode alone, and nobody has renewed the bucket's claim for
+    `TAKEOVER_SECONDS`. All nodes have then rebooted, or they run on copies of block devices.
+
+Otherwise only `forkline cluster promote` makes it one. journal/archive-tier.md has the options.
+"""
+
+import asyncio
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+
+from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
+from forkline.context import NodeContext
+from forkline.errors import CorruptDataError, UnavailableError
+from forkline.metadata.model import decode_value, encode_value
+from forkline.metadata.registry import get_revision
+from forkline.replication.recovery.checkpoints import read_checkpoint
+from forkline.replication.recovery.hosts import ProcessIdentity
+
+CLAIM_KEY = "forkline/object_store_claim"
+RENEWAL_SECONDS = 60.0
+TAKEOVER_SECONDS = 3 * RENEWAL_SECONDS
+TAKEOVER_STEP = 2**32  # of `Claim.sequence`; the former owner's renewals never catch up
+FOREIGN_OWNER_MESSAGE = (
+    "another cluster with this cluster's ID owns its objects, so this one only reads them. If its "
+    "data directories were copied and the original is gone, or if it has its own copy of the "
+    "prefix, run `forkline cluster promote`"
+)
+TAKEOVER_MESSAGE = (
+    f"all nodes have rebooted, so the cluster only reads its objects for {TAKEOVER_SECONDS:g} s, "
+    "in case it is a copy of one that still runs; `forkline cluster promote` ends the wait"
+)
+
+
+class _Directory(NamedTuple):
+    inode: str
+    boot_id: str
+    device: int
+
+
+class Claim(msgspec.Struct, frozen=True):
+    generation_number: int  # a recovery of the metadata can lose the sequence
+    sequence: int
+    directories: list[_Directory]
+
+
+class ObjectOwnership:
+    def __init__(
+        self,
+        context: NodeContext,
+        store: ObjectStore,
+        layout: ObjectLayout,
+        process: ProcessIdentity,
+    ) -> None:
+        self._context = context
+        self._registry = context.registry
+        self._store = store
+        self._key = layout.claim_key
+        self._directory = _identify_directory(process)
+        self._published: Claim | None = None  # the bucket's claim at the last read
+        self._changed_at = asyncio.get_running_loop().time()  # of `_published`
+        self._listed_nodes: object = None  # `NodeDirectory.nodes` at the last `add_peers`
+
+    async def find_refusal(self) -> str | None:
+        """Renew the claim if that is due. Returns why this node may not write, if it may not."""
+        # In this order, a peer's concurrent renewal leaves the store's claim the later one.
+        published, now = await self._read_published(), asyncio.get_running_loop().time()
+        if published != self._published:
+            self._published, self._changed_at = published, now
+        stored, revision = await self._read_stored()
+        claims = [published] if published else []
+        is_current = published is None or (
+            self._registry.generation.number,
+            stored.sequence if stored else 0,
+        ) >= (published.generation_number, published.sequence)
+        claims += [stored] if stored and is_current else []
+        directories = [directory for claim in claims for directory in claim.directories]
+        if published is None or self._directory in directories:
+            is_complete = stored and published and stored.directories == published.directories
+            if not (is_complete and is_current) or now > self._changed_at + RENEWAL_SECONDS:
+                await self._publish_claim([published, stored], 1, revision)
+            return None
+        if not (is_current and any(item.inode == self._directory.inode for item in directories)):
+            return FOREIGN_OWNER_MESSAGE
+        if now < self._changed_at + TAKEOVER_SECONDS:
+            return TAKEOVER_MESSAGE
+        await self.take_ownership()
+        return None
+
+    async def take_ownership(self) -> None:
+        published, (stored, revision) = await self._read_published(), await self._read_stored()
+        step = self._context.rng.randrange(TAKEOVER_STEP, 2 * TAKEOVER_STEP)
+        if not await self._publish_claim([published, stored], step, revision):
+            raise UnavailableError("another node has changed the cluster's claim on its objects")
+
+    async def add_peers(self) -> None:
+        """Add new directories to the store's claim, which also works while the bucket is down."""
+        if (nodes := self._context.directory.nodes) is self._listed_nodes:
+            return
+        stored, revision = await self._read_stored()
+        if stored and self._directory in stored.directories:
+            claim = msgspec.structs.replace(stored, directories=await self._list_directories())
+            if claim == stored or await self._commit_claim(claim, revision):
+                self._listed_nodes = nodes
+
+    async def _publish_claim(self, claims: list[Claim | None], step: int, revision: int) -> bool:
+        sequence = max((claim.sequence for claim in claims if claim), default=0) + step
+        claim = Claim(self._registry.generation.number, sequence, await self._list_directories())
+        if is_committed := await self._commit_claim(claim, revision):
+            await self._store.write_object(self._key, encode_value(claim))
+        return is_committed
+
+    async def _commit_claim(self, claim: Claim, revision: int) -> bool:
+        writes = {CLAIM_KEY: encode_value(claim)}
+        return bool(await self._registry.commit({CLAIM_KEY: revision}, writes))
+
+    async def _list_directories(self) -> list[_Directory]:
+        nodes = (await self._context.directory.refresh()).values()
+        disks = await asyncio.gather(
+            *(read_checkpoint(self._registry, n.name) for n in nodes if n.membership != "removed")
+        )
+        processes = (disk.checkpoint.process for disk in disks if disk.checkpoint)
+        return sorted({self._directory, *map(_identify_directory, filter(None, processes))})
+
+    async def _read_published(self) -> Claim | None:
+        """A damaged claim counts as unchanged, or else as one that names no directory."""
+        try:
+            return decode_value(await read_whole_object(self._store, self._key), Claim)
+        except MissingObjectError:
+            return None
+        except CorruptDataError:
+            return Claim(0, 0, []) if self._published is None else self._published
+
+    async def _read_stored(self) -> tuple[Claim | None, int]:
+        entry = await self._registry.store.get(CLAIM_KEY)
+        with suppress(CorruptDataError):
+            return entry and decode_value(entry.value, Claim), get_revision(entry)
+        return None, get_revision(entry)
+
+
+def _identify_directory(process: ProcessIdentity) -> _Directory:
+    return _Directory(process.directory_inode, process.boot_id, process.device)
