@@ -26,10 +26,9 @@ READ_RUN = {
     "count_late_records",
     "issue_run_request_id",
 }
+LISTS = {"list_runs", "rank_runs", "find_regressions"}
 READ = READ_RUN | {
-    "list_runs",
-    "rank_runs",
-    "find_regressions",
+    *LISTS,
     "get_cluster",
     "get_metrics",
     "get_openapi",
@@ -84,16 +83,25 @@ def test_role_permits_exactly_its_routes(secured_server, role, run_id, expected_
     ("role", "prefix", "expected_routes"),
     [
         ("submit", "r", SUBMIT),
-        ("read", "r", READ_RUN | {"list_runs"}),
-        ("operate", "r1", OPERATE_RUN | {"list_runs"}),
-        ("admin", "r", OPERATE_RUN | {"list_runs", "delete_run", "unpin_run"}),
-        ("admin", "r10", {"list_runs"}),
+        ("read", "r", READ_RUN | LISTS),
+        ("operate", "r1", OPERATE_RUN | LISTS),
+        ("admin", "r", OPERATE_RUN | LISTS | {"delete_run", "unpin_run"}),
+        ("admin", "r10", LISTS),
     ],
 )
 def test_prefix_permits_exactly_its_routes(secured_server, role, prefix, expected_routes):
     token = create_token(SECRET, role, run_prefix=prefix)
     statuses = get_statuses(secured_server, format_authorization(token))
     assert {name for name, status in statuses.items() if status != 403} == expected_routes | PUBLIC
+
+
+@pytest.mark.parametrize("route", [b"/v1/rank", b"/v1/trend"])
+def test_an_analysis_needs_access_to_each_run(secured_server, route):
+    client = secured_server.connect()
+    headers = format_authorization(create_token(SECRET, "read", run_prefix="r"))
+    for query, expected_status in (b"runs=r1,r2", 404), (b"runs=r1,x", 403), (b"prefix=x", 403):
+        client.send(encode_get(route + b"?" + query, headers))
+        assert client.read_response()[0] == expected_status
 
 
 @pytest.mark.parametrize("path", [b"/v1/runs/r1/comparison/r2", b"/v1/runs/r2/comparison/r1"])

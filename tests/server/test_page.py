@@ -751,5 +751,62 @@ def test_unreported_scores_of_a_roster_are_listed(cluster, page, run_id):
     page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
     cells = get_card(page, "Unreported scores (2)").locator("td")
     expect(cells).to_have_text([f"trial {MARKUP}", "2"])
-    expect(page.locator(".facts")).to_contain_text('Missing scores: "random"')
+    expect(page.locator(".facts")).to_contain_text("Missing scores: random")
     expect(page.locator("main")).not_to_contain_text("expected workers")
+
+
+@pytest.mark.parametrize("width", [1280, 390])
+def test_label_leads_to_the_leaderboard_and_to_the_regressions_by_step(
+    cluster, page, run_id, width
+):
+    page.set_viewport_size({"width": width, "height": 800})
+    for step, failed_tests in ("1000", range(1, 300, 2)), ("80", ()), ("900", [1]):
+        create_scored_run(cluster, f"{run_id}-{step}", {"job": run_id, "step": step}, failed_tests)
+    call_api(cluster, "PUT", f"{run_id}-950", {"labels": {"job": run_id, "step": "950"}})
+    page.goto(f"{cluster.urls[0]}/#/?label=job%3D{run_id}")
+    page.get_by_role("link", name="Rank these runs").click()
+    rows = get_card(page, "Ranks by resolved").locator(".plot-row.thin")
+    expect(rows).to_have_text(
+        [re.compile(x) for x in ("-80 .*1 to 2", "-900 .*1 to 2", "-1000 .*3C")]
+    )
+    expect(page.locator(".best")).to_have_count(2)
+    expect(page.locator(".warning")).to_contain_text(f"{run_id}-950 is not compared")
+    page.get_by_label("Option").select_option("lower_is_better")
+    page.get_by_role("button", name="Set").click()
+    expect(page.locator(".best .plot-label")).to_have_text([f"{run_id}-1000"])
+
+    page.goto(f"{cluster.urls[0]}/#/trend?label=job%3D{run_id}")
+    page.get_by_label("Order by label").fill("epoch")
+    page.keyboard.press("Enter")
+    expect(page.locator("#error")).to_contain_text("order_by 'epoch' is a label of none")
+    page.get_by_label("Order by label").fill("step")
+    page.keyboard.press("Enter")
+    regression = get_card(page, "Regression at step=1000")
+    expect(regression).to_contain_text(f"repo={MARKUP}1")
+    expect(regression).to_contain_text(f"{LONG_PREFIX}{MARKUP}101")
+    expect(page.locator(".trend .mark")).to_have_class(
+        ["mark ", "mark ", "mark absent", "mark regressed"]
+    )
+    expect(page.locator("main img")).to_have_count(0)
+    assert page.evaluate("document.documentElement.scrollWidth") <= width
+    call_api(cluster, "PATCH", f"{run_id}-1000", {"labels": {"step": "1"}})
+    expect(page.get_by_text("No regression was found")).to_be_visible()
+
+
+def test_leaderboard_of_a_prefix_token_has_only_its_runs(start_cluster, page):
+    cluster = start_cluster(1, secret=SECRET)
+    for run_id in "vision.a", "vision.b", "speech.a":
+        create_scored_run(cluster, run_id, {"benchmark": "swe"}, ())
+    page.goto(f"{cluster.urls[0]}/#/rank?label=benchmark%3Dswe")
+    page.get_by_label("Token").fill(create_token(SECRET, "read", run_prefix="vision."))
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.locator(".thin .plot-label")).to_have_text(["vision.a", "vision.b"])
+
+
+def test_run_shows_its_declarations(cluster, page, run_id):
+    config = {"stratify_by": "repo", "stratum_weights": {MARKUP: 2}, "max_missing_share": 0.05}
+    roster = [{"trial": "seed-1", "tests": ["a", "b"], "tags": {"a": {"repo": MARKUP}}}]
+    call_api(cluster, "PUT", run_id, config | {"score_range": [0, 5], "roster": roster})
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    for text in f"weights: {MARKUP}=2", "range: 0 to 5", "5.0% at random", "Roster of 2 scores":
+        expect(page.locator(".facts")).to_contain_text(text)

@@ -143,7 +143,7 @@ def render_trend(trend: Trend, test_names: Mapping[str, str]) -> AnalysisView:
         count = sum(not run.problem for run in trend.checkpoints)
         sentences = [f"No regression found in {format_count(count, 'checkpoint')}."]
     if not trend.is_conclusive:
-        sentences.append("Some checkpoints are incomplete or not compared, which may hide one.")
+        sentences.append("Some checkpoints lack data, which may hide a regression.")
     return AnalysisView("trend", tables, sentences, _list_warnings(trend.checkpoints) + trend.notes)
 
 

@@ -30,6 +30,5 @@ async def find_regressions(backend: Backend, request: HttpRequest, body: bytes) 
 async def _find_permitted_runs(backend: Backend, request: HttpRequest) -> list[RunInfo]:
     query = request.query
     runs = await find_analysis_runs(backend.runs, query.parse_run_ids(), query.parse_filter())
-    for run in runs:
-        backend.access.authorize_request(request.head, "read", run.run_id)
+    backend.access.authorize_request(request.head, "read", [run.run_id for run in runs])
     return runs

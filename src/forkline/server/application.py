@@ -34,7 +34,7 @@ from forkline.server.http.parsing import RequestHead, parse_head
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
 from forkline.server.openapi import build_openapi_document
-from forkline.server.query_parameters import RunListQuery
+from forkline.server.query_parameters import RankQuery, RunListQuery
 from forkline.server.routes import ROUTES, STAGE_ROUTE, SUBMIT_ROUTE
 from forkline.server.routing import UNMATCHED_ROUTE_NAME, Route, match_route, parse_query
 from forkline.server.submission import Submitter, build_acknowledgement
@@ -190,7 +190,7 @@ class Application:
                 f"{expected_id[:200]!r}"
             )
         run_ids = {name: value for name, value in parameters.items() if name.endswith("run_id")}
-        claims, is_list = None, route.query_type is RunListQuery
+        claims, is_list = None, issubclass(route.query_type, (RunListQuery, RankQuery))
         if route.permission is not None:
             scopes: Sequence[str | None] = (
                 [*run_ids.values()] if run_ids and not route.needs_all_runs else [None]
@@ -200,7 +200,10 @@ class Application:
             )
         # Probes and links append parameters of their own to public routes.
         query: Any = parse_query(head.query, route.query_type) if route.permission else None
-        if claims and is_list:
+        if claims and is_list and getattr(query, "runs", None):
+            assert route.permission
+            self._access.authorize_request(head, route.permission, query.parse_run_ids())
+        elif claims and is_list:
             assert route.permission
             query = msgspec.structs.replace(query, prefix=claims.narrow_prefix(query.prefix))
             claims.check_permission(route.permission, None if claims.run_id else query.prefix)

@@ -9,6 +9,7 @@ import {
   nodeUrls,
   setToken,
 } from "./api.js";
+import { createRankView, createStepTrendView } from "./analysis_views.js";
 import { createClusterView } from "./cluster_view.js";
 import { createComparisonView } from "./comparison_view.js";
 import { createCard, createElement, createRegion } from "./dom.js";
@@ -36,7 +37,8 @@ function createView() {
     const create = new Map([
       ["", createRunListView],
       ["runs", createRunListView],
-      ["trend", createTrendView],
+      ["rank", createRankView],
+      ["trend", parameters.get("order_by") ? createStepTrendView : createTrendView],
       ["compare", createComparisonView],
       ["cluster", createClusterView],
     ]).get(section);

@@ -32,12 +32,16 @@ export const GATE_OPTIONS = [
   "allow_mixed_scoring",
   "test_id",
 ];
+export const ANALYSIS_OPTIONS = [
+  "lower_is_better",
+  ...GATE_OPTIONS.filter((name) => /^(allow_|expected_tests|test_id)/.test(name)),
+];
 
 /** Returns a message of the node with each flag of the command line as the page's option. */
 export function convertFlags(message) {
   return message.replace(/(pass )?--([a-z-]+)/g, (text, verb, flag) => {
     const name = flag.replaceAll("-", "_");
-    if (![...METHOD_OPTIONS, ...GATE_OPTIONS].includes(name)) return text;
+    if (![...METHOD_OPTIONS, ...GATE_OPTIONS, "order_by"].includes(name)) return text;
     return verb ? `set the option ${name}` : name;
   });
 }
@@ -53,7 +57,7 @@ export function createOptionForm(names, getOptionLink) {
   const attributes = { placeholder: "Value", "aria-label": "Value", required: "" };
   const valueInput = createElement("input", attributes);
   nameInput.addEventListener("change", () => {
-    valueInput.value = /^(allow|assume|distribution)_/.test(nameInput.value) ? "true" : "";
+    valueInput.value = /^(allow|assume|distribution|lower)_/.test(nameInput.value) ? "true" : "";
   });
   function submit(event) {
     event.preventDefault();

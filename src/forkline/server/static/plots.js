@@ -94,10 +94,31 @@ export function renderIntervalPlot(rows, reference, [heading, ...noteHeadings], 
 
 /** Returns the sealed intervals of `runs`, which are newest first, over their creation times. */
 export function renderTrendPlot(runs) {
+  const points = runs.map((run) => ({ ...run, position: run.created_at }));
+  const times = [runs.at(-1), runs[0]].map((run) => formatTime(run.created_at));
+  return renderSeriesPlot(points, times);
+}
+
+/** Returns the intervals of the `checkpoints` of a trend, evenly spaced. */
+export function renderStepPlot(checkpoints, isRegressed) {
+  const points = checkpoints.map((run, position) => ({
+    ...run,
+    position,
+    run_id: run.name,
+    is_incomplete: run.missing.length > 0 || run.problem,
+    is_regressed: isRegressed(run),
+  }));
+  const steps = checkpoints.map((run) => run.step).filter((step) => step !== null);
+  return renderSeriesPlot(points, [steps[0], steps.at(-1)]);
+}
+
+/** Returns the interval of each of `runs` over its `position`, with a label at each end. */
+function renderSeriesPlot(runs, endLabels) {
   const scores = createAxis(runs.map((run) => run.interval).filter(Boolean));
-  const [first, last] = [runs.at(-1).created_at, runs[0].created_at];
+  const positions = runs.map((run) => run.position);
+  const [first, last] = [Math.min(...positions), Math.max(...positions)];
   const getX = (run) =>
-    `${last > first ? 3 + (94 * (run.created_at - first)) / (last - first) : 50}%`;
+    `${last > first ? 3 + (94 * (run.position - first)) / (last - first) : 50}%`;
   const createTick = (tick) => {
     const y = scores.getY(tick);
     return [
@@ -122,10 +143,15 @@ export function renderTrendPlot(runs) {
       scores.getY(run.interval.lower),
       scores.getY(run.interval.upper),
     ];
-    const classNames = [run.is_incomplete && "incomplete", run.has_earlier_method && "earlier"];
+    const classNames = [
+      run.is_incomplete && "incomplete",
+      run.has_earlier_method && "earlier",
+      run.is_regressed && "regressed",
+    ];
     const title = [
       `${formatEstimate(run)} ${formatInterval(run.interval)}`,
       run.is_incomplete && "(incomplete)",
+      run.is_regressed && "(regressed)",
       run.has_earlier_method && `(by ${run.result_method})`,
     ];
     return createLink(
@@ -136,7 +162,7 @@ export function renderTrendPlot(runs) {
       createSvgElement("circle", { cx: x, cy: scores.getY(run.estimate), r: 4 }),
     );
   };
-  const times = [first, last].map((time) => createElement("span", {}, formatTime(time)));
+  const times = endLabels.map((text) => createElement("span", {}, text));
   const tickWidth = Math.max(...scores.ticks.map((tick) => scores.formatTick(tick).length));
   return createElement(
     "div",

@@ -17,7 +17,7 @@ import { renderLabels, renderProgress, renderStates, renderWarningBadges } from 
 import { getMetric, listSeries } from "./trend_series.js";
 
 const PAGE_SIZE = 25;
-const TREND_SIZE = 200;
+export const TREND_SIZE = 200;
 const DAY_MS = 86400000;
 
 function renderEstimate(run) {
@@ -52,11 +52,16 @@ function getDayEnd(date) {
   return new Date(Date.parse(`${date}T00:00Z`) + DAY_MS).toJSON() ?? date;
 }
 
-function fetchRuns(parameters, options, signal) {
+/** Returns the filters among the page's `parameters` as those of the API. */
+export const listFilterEntries = (parameters) => [
+  ...[...parameters].filter(([name]) => ["label", "prefix"].includes(name)),
+  ["created_after", parameters.get("from")],
+  ["created_before", parameters.get("to") && getDayEnd(parameters.get("to"))],
+];
+
+export function fetchRuns(parameters, options, signal) {
   const query = formatQuery([
-    ...[...parameters].filter(([name]) => ["label", "prefix"].includes(name)),
-    ["created_after", parameters.get("from")],
-    ["created_before", parameters.get("to") && getDayEnd(parameters.get("to"))],
+    ...listFilterEntries(parameters),
     ["order", "newest"],
     ["cursor", parameters.getAll("cursor").at(-1)],
     ...Object.entries(options),
@@ -64,14 +69,21 @@ function fetchRuns(parameters, options, signal) {
   return fetchJson(`v1/runs${query}`, signal);
 }
 
-/** Returns the controls that edit `parameters`. They call `applyFilters` after each change. */
-function createFilters(section, parameters, applyFilters) {
+/**
+ * Returns the controls that edit `parameters`. They call `applyFilters` after each keystroke.
+ * Without that function, and for `order_by`, a finished edit opens the page again.
+ */
+export function createFilters(section, parameters, applyFilters) {
   function createControl(tag, name, attributes, ...children) {
     const control = createElement(tag, attributes, children);
     control.value = parameters.get(name) ?? "";
-    control.addEventListener("input", () => {
+    const isLive = applyFilters && name !== "order_by";
+    // A date fires "change" with each digit of its year.
+    const finishEvent = attributes.type === "date" ? "blur" : "change";
+    control.addEventListener(isLive ? "input" : finishEvent, () => {
       parameters.set(name, control.value.trim());
       parameters.delete("cursor");
+      if (!isLive) return void (location.hash = getLink(section, parameters));
       history.replaceState(null, "", getLink(section, parameters));
       applyFilters();
     });
@@ -104,6 +116,7 @@ function createFilters(section, parameters, applyFilters) {
     placeholder: "Run ID starts with…",
     "aria-label": "Run ID prefix",
   };
+  const orderBy = { placeholder: "Order by label, such as step", "aria-label": "Order by label" };
   const states = ["", "open", "sealing", "sealed"].map((value) =>
     createElement("option", { value }, value || "All states"),
   );
@@ -113,13 +126,14 @@ function createFilters(section, parameters, applyFilters) {
     labelInput,
     labels.map(createRemoval),
     createControl("input", "prefix", { ...prefix, maxlength: 200 }),
-    section !== "trend" && createControl("select", "state", { "aria-label": "State" }, states),
+    !section && createControl("select", "state", { "aria-label": "State" }, states),
+    section === "trend" && createControl("input", "order_by", orderBy),
     createDate("from", "From (UTC)"),
     createDate("to", "To (UTC)"),
   );
 }
 
-function renderPageLinks(section, parameters, nextCursor) {
+function renderPageLinks(section, parameters, { runs, next_cursor: nextCursor }) {
   const entries = [...parameters];
   const lastIndex = entries.findLastIndex(([name]) => name === "cursor");
   const createLink = (text, linkEntries, linkSection = section) =>
@@ -130,15 +144,18 @@ function renderPageLinks(section, parameters, nextCursor) {
     { class: "toolbar links", "data-key": "links" },
     lastIndex >= 0 && createLink("Newer", entries.toSpliced(lastIndex, 1)),
     nextCursor && createLink("Older", [...entries, ["cursor", nextCursor]]),
-    section !== "trend" &&
-      parameters.has("label") &&
-      createLink("Plot the trend", filters, "trend"),
+    parameters.has("label") && [
+      section !== "trend" && createLink("Plot the trend", filters, "trend"),
+      runs.some((run) => Object.hasOwn(run.labels, "step")) &&
+        createLink("Find regressions by step", [...filters, ["order_by", "step"]], "trend"),
+      createLink("Rank these runs", filters, "rank"),
+    ],
   );
 }
 
 function createFilteredView(title, section, parameters, restartPolling, fetchPage, render) {
   const region = createRegion(
-    (page) => [render(page.runs), renderPageLinks(section, parameters, page.next_cursor)],
+    (page) => [render(page.runs), renderPageLinks(section, parameters, page)],
     "response",
   );
   const filters = createFilters(section, parameters, () => restartPolling(view));

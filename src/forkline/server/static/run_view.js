@@ -20,7 +20,7 @@ import {
   handleActions,
 } from "./dom.js";
 import { renderExplanation } from "./explanation.js";
-import { MISSING, formatCount, formatSignificant, formatTime } from "./format.js";
+import { MISSING, formatCount, formatPercent, formatSignificant, formatTime } from "./format.js";
 import { formatQuery, getComparisonLink, getRunLink } from "./routes.js";
 import { UNNAMED_METRIC, renderLabels, renderProgress, renderStates } from "./run_summary.js";
 import { createSelection } from "./scores.js";
@@ -54,6 +54,13 @@ function summarizeRecord({ scores, estimate, sample_count, tags }, metric, where
   return { mean: testMeans.length > 0 ? computeMean(testMeans) : null, count: testMeans.length };
 }
 
+/** Formats the value of an option, which may be a range, or an object of values by name. */
+function formatDeclaration(value) {
+  if (Array.isArray(value)) return value.join(" to ");
+  if (typeof value !== "object") return String(value);
+  return Object.entries(value).map(([name, item]) => `${name}=${formatDeclaration(item)}`).join(", ");
+}
+
 function renderHeading(run, selection) {
   const facts = [
     [renderProgress(run), " workers"],
@@ -62,9 +69,15 @@ function renderHeading(run, selection) {
     run.fixed_kinds.length > 0 && `Fixed kinds: ${run.fixed_kinds.join(", ")}`,
     run.cluster_by && `Clustered by ${run.cluster_by}`,
     run.stratify_by && `Stratified by ${run.stratify_by}`,
+    run.stratum_weights && `Stratum weights: ${formatDeclaration(run.stratum_weights)}`,
     run.weight_by && `Weighted by ${run.weight_by}`,
-    run.missing_score !== null && `Missing scores: ${JSON.stringify(run.missing_score)}`,
+    run.score_range && `Score range: ${formatDeclaration(run.score_range)}`,
+    run.branch_depth !== null && `Branch depth: ${run.branch_depth}`,
+    run.missing_score !== null && `Missing scores: ${formatDeclaration(run.missing_score)}`,
+    run.max_missing_share !== null && `At most ${formatPercent(run.max_missing_share)} at random`,
     run.repeats && `Repeats: ${run.repeats}`,
+    run.precisions && `Precisions: ${run.precisions}`,
+    run.planned_cell_count > 0 && `Roster of ${formatCount(run.planned_cell_count)} scores`,
     Object.keys(run.labels).length > 0 && renderLabels(run.labels),
   ];
   const comparisonLink = createElement(
@@ -146,9 +159,14 @@ function renderRoster(roster) {
 
 function renderLateRecords(totalCount, records, metric, meansMetric, where) {
   const rows = records.map((record) => ({ ...record, ...summarizeRecord(record, metric, where) }));
+  const declarationColumns = [
+    ["Trial", (row) => createIdentifier(row.trial ?? MISSING)],
+    ["Retry", (row) => String(row.retry ?? 0), "number"],
+  ];
   const columns = [
     ["Worker", (row) => createIdentifier(row.worker_id)],
     ["Lineage", (row) => createIdentifier((row.lineage ?? []).join(" / "))],
+    ...(rows.some((row) => row.trial || row.retry) ? declarationColumns : []),
     ["Metric", (row) => createIdentifier(row.scores ? metric : meansMetric)],
     ["Estimate", (row) => (row.mean === null ? MISSING : formatSignificant(row.mean, 4)), "number"],
     ["Samples", (row) => formatCount(row.count), "number"],

@@ -1,6 +1,6 @@
 // What a reader must know before relying on a run's result. Every view takes its text from here.
 
-import { formatCount, formatInterval } from "./format.js";
+import { formatCount, formatInterval, formatSignificant } from "./format.js";
 
 const GAP_LABEL = "incomplete_import";
 
@@ -71,6 +71,8 @@ export function listWarnings(run, result) {
         ? `The tag ${result.undeclared_cluster_tag} may mark clusters, and widens the interval. If its values are fixed or describe outcomes, declare cluster_by=none.`
         : describeWarning(name),
     ),
+    result.estimate_range &&
+      `Without the records that may be retries, the estimate is between ${result.estimate_range.map((bound) => formatSignificant(bound, 4)).join(" and ")}.`,
     result.width_advice,
   ].filter(Boolean);
 }
