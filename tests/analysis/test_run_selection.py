@@ -14,9 +14,10 @@ def sort_steps(steps):
 @pytest.mark.parametrize(
     "steps",
     [
-        ["-1", "0.5", "900", "1e3", "2,000", "10_000", "1.5M"],
+        ["-1", "0.5", "900", "1e3", "2,000", "10_000", "20\xa0000", "1.5M"],
         ["step-900", "Step-1000", "step-1.5k", "step-0010000"],
         ["epoch-0.25", "epoch-0.5", "epoch-1", "epoch-10"],
+        ["0.5", "1", "1.125"],
         ["v1.9", "v1.10", "v2.0"],
         ["0.9.3", "0.10.1"],
         ["e1_s900", "e1_s1000", "e2_s5"],
@@ -28,7 +29,14 @@ def test_steps_are_ordered_by_their_numbers(steps):
 
 
 @pytest.mark.parametrize(
-    "steps", [["final", "step-100"], ["3fa9c", "b01d7"], ["01/02/2027", "02/01/2027"], [None]]
+    "steps",
+    [
+        ["final", "step-100"],
+        ["3fa9c", "b01d7"],
+        ["01/02/2027", "02/01/2027"],
+        ["900", "1.000"],
+        [None],
+    ],
 )
 def test_steps_without_a_certain_order_are_refused(steps):
     with pytest.raises(InvalidRequestError, match="--order-by"):

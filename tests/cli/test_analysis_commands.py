@@ -70,6 +70,8 @@ def test_names_stay_text(run_command, tmp_path):
         ("rank --label a=b --by model", "splits tables"),
         ("rank records.jsonl --by model", "records.jsonl is no table"),
         ("rank records.jsonl", "pass two or more runs"),
+        ("rank all.csv --by step --test-column task", "'task' is not a column"),
+        ("trend points.csv --by step", "no certain order, got '1.000'"),
         ("rank all.csv --by step --metric cost", "'cost' is not a column"),
         ("trend all.csv --by language", "the rows of a test differ in step"),
         ("trend all.csv --by step --order-by id", "step=step-1000 has the values 't0' and 't1'"),
@@ -78,6 +80,7 @@ def test_names_stay_text(run_command, tmp_path):
 )
 def test_errors_name_their_cause(run_command, write_records, tmp_path, arguments, message):
     write_table(tmp_path / "all.csv", RATES_BY_STEP)
+    write_table(tmp_path / "points.csv", {"900": 0.5, "1.000": 0.5})
     write_records([build_record([1, 0])])
     assert message in run_command(*arguments.split(), exit_code=2).stderr
 

@@ -14,7 +14,7 @@ from forkline.importers.file_set import build_file_labels
 from forkline.importers.import_options import ImportOptions, format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.tables.cells import Table, format_cell, normalize_cell
-from forkline.importers.tables.columns import TableHeader
+from forkline.importers.tables.columns import TableHeader, find_columns
 from forkline.importers.tables.path_columns import add_path_columns
 
 _MODEL_FIELD = "model"
@@ -32,7 +32,12 @@ class InputGroup:
 def _read_cells(table: Table, option: str, name: str) -> list[str]:
     header = TableHeader(table.header)
     [index] = header.require_columns(option, [name])
-    cells = list(map(format_cell if header.is_export else normalize_cell, table.read_column(index)))
+    texts = list(map(format_cell, table.read_column(index)))
+    # 7.0 is 7, but the point of 1.000 may separate thousands.
+    names = {
+        x: x if header.is_export or str(x).endswith(".000") else normalize_cell(x) for x in {*texts}
+    }
+    cells = list(map(names.get, texts))
     if None in cells:
         position = table.positions[cells.index(None)]
         raise InvalidRecordError(f"{position}: column {name!r} of {option} is empty")
@@ -56,6 +61,8 @@ def _split_file(
     with open_file(path, options) as content, name_file_in_errors(file_name):
         if isinstance(content, Table):
             table = add_path_columns(replace(content, file_name=file_name), options, label)
+            if not table.positions:  # The rows below an unknown header are not read.
+                find_columns(table, options)
             yield from _split_table(table, by, order_by)
             return
         if not isinstance(content, list) or {by, order_by or by} != {_MODEL_FIELD}:

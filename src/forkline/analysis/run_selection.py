@@ -10,10 +10,12 @@ from forkline.analysis.gate_queries import AnalyzedRun
 from forkline.errors import ConflictError, InvalidRequestError, NotFoundError
 from forkline.schema import RunInfo
 
-_THOUSANDS_SEPARATOR = re.compile(r"(?<=\d)[,_](?=\d{3}(?!\d))")
+_THOUSANDS_SEPARATOR = re.compile(r"(?<=\d)[,_'\s](?=\d{3}(?!\d))")
 # The parts of a version, such as v1.10 or 1.2.3, are separate integers.
 _NUMBER = re.compile(r"((?<![v\d.])\d+\.\d+(?![.\d])|\d+)(?:([kmb])(?![a-z]))?")
 _AMBIGUOUS_DATE = re.compile(r"\d\d?([-/.])\d\d?\1\d{4}(?!\d)|\d\d?/\d\d?/\d\d(?!\d)")
+# Beside a value such as 900, the point of 1.000 may separate thousands.
+_AMBIGUOUS_POINT = re.compile(r"(?<![\d.])[1-9]\d{0,2}\.\d{3}(?!\d)")
 _MULTIPLIERS = {"": 1, "k": 10**3, "m": 10**6, "b": 10**9}
 
 
@@ -79,12 +81,16 @@ def sort_by_step(runs: Sequence[AnalyzedRun], order_by: str) -> list[AnalyzedRun
     if runs and not keys:
         raise InvalidRequestError(f"--order-by {order_by!r} is a label of none of the runs")
     examples = list({pattern: step for step, (pattern, _) in keys.items()}.values())
-    dates = [step for step in keys if _AMBIGUOUS_DATE.match(step)]
-    if len(examples) > 1 or dates:
+    ambiguous = [step for step in keys if _AMBIGUOUS_DATE.match(step)]
+    if any(
+        "." not in step and max(numbers, default=0) >= 10 for step, (_, numbers) in keys.items()
+    ):
+        ambiguous += filter(_AMBIGUOUS_POINT.search, keys)
+    if len(examples) > 1 or ambiguous:
         raise InvalidRequestError(
             f"the values of {order_by!r} have no certain order, got "
-            f"{' and '.join(map(repr, dates[:1] or examples[:2]))}; --order-by needs values that "
-            "differ only in their numbers, such as 900, step-1000 or 2027-01-31"
+            f"{' and '.join(map(repr, ambiguous[:1] or examples[:2]))}; --order-by needs values "
+            "that differ only in their numbers, such as 900, step-1000 or 2027-01-31"
         )
     ordered = sorted((x for x in runs if x.step is not None), key=lambda x: keys[x.step or ""])
     return ordered + [
