@@ -54,7 +54,7 @@ The table has the pass rates of 150 pairs of equal runs on 200 shared tests, at 
 ## Clusters whose size predicts their score
 
 For 60 clusters at a correlation of 1, a term for the size trend lowers the misses from 12% to about 3.5%. For 12 and 25 clusters, no factor went below 9% and 13%, even at four times the margin:
-a sample without large clusters shows no trend, and a monotone bound can lower the small clusters until none is left. That stays a known issue.
+a sample without large clusters shows no trend, and a monotone bound can lower the small clusters until none is left. [A later term](cluster-size-trend.md) covers them.
 
 ## Costs
 

@@ -11,9 +11,10 @@ from tests.pooling.scores.score_builders import get_width
 from tests.pooling.test_skewed_effects import build_forks, draw_passes
 
 
-@xfail_with_trigger("a sample of few clusters often lacks the largest, and so shows no size trend")
-def test_few_clusters_whose_size_predicts_their_score_are_covered(has_trigger):
-    miss_count, _ = measure_design(SizedClusterDesign(12, float(has_trigger), 0.7), 300, seed=0)
+@xfail_with_trigger("a sample often lacks all of the rare clusters that hold most tests")
+def test_rare_large_clusters_whose_size_predicts_their_score_are_covered(has_trigger):
+    design = SizedClusterDesign(12, float(has_trigger), 0.7, size_stddev=2)
+    miss_count, _ = measure_design(design, 300, seed=0)
     assert_correct(miss_count <= stats.binom.ppf(0.999, 300, 0.025), miss_count)
 
 

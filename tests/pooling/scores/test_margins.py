@@ -44,6 +44,21 @@ def test_lowering_scores_raises_no_bound(seed):
     assert np.diff(bounds, axis=0).max() <= 1e-9
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_lowering_scores_raises_no_bound_of_clusters_with_similar_sizes(seed):
+    """The largest clusters have twice the size of the smallest, and score lowest."""
+    rng, sizes = np.random.default_rng(seed), np.arange(24, 49)
+    repos = np.repeat(range(len(sizes)), sizes)
+    scores, bounds = rng.random(len(repos)) < 0.95 - repos / 50, []
+    tags = name_scores([{"repo": str(repo)} for repo in repos])
+    for repo in range(12):
+        record = build_record(0, name_scores(scores.tolist()), tags=tags)
+        bounds.append(get_bounds(pool([record], cluster_by="repo").interval))
+        scores &= (repos != repo) | (rng.random(len(repos)) < 0.8)
+
+    assert np.diff(bounds, axis=0).max() <= 1e-9
+
+
 def test_first_failure_does_not_raise_the_lower_bound():
     def compute_lower_bound(first_score):
         return pool(
@@ -84,11 +99,21 @@ def test_upper_bound_is_below_the_mean_cost_in_a_fortieth_of_the_runs():
     assert np.sum(np.less(bounds, np.exp(1.5**2 / 2))) <= stats.binom.ppf(0.999, 2000, 0.025)
 
 
+def test_upper_bound_of_few_heavy_costs_misses_in_a_fortieth_of_the_runs():
+    tags = name_scores([{"weight": "9" if n < 20 else "1"} for n in range(200)])
+    runs = np.random.default_rng(0).lognormal(0, 1.1, (2000, 200)).tolist()
+    results = (pool([build_record(0, name_scores(x), tags=tags)], weight_by="weight") for x in runs)
+    lower, upper = np.transpose([get_bounds(result.interval) for result in results])
+    mean = np.exp(1.1**2 / 2)
+    assert max(np.sum(upper < mean), np.sum(lower > mean)) <= stats.binom.ppf(0.999, 2000, 0.025)
+
+
 @pytest.mark.parametrize(
     ("design", "trial_count"),
     [
         (SizedClusterDesign(60, correlation=1, effect_stddev=1), 300),
-        (CostDesign(20, 1.1, light_count=180), 2000),
+        (SizedClusterDesign(25, correlation=1, rate=0.7), 300),
+        (SizedClusterDesign(12, correlation=1, rate=0.7), 300),
         (CostDesign(10, 1.5), 300),
         (ProbitDesign(0.9, (1, 1), 0.8, private_count=300, failure_rate=0.03), 1000),
     ],

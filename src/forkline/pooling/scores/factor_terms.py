@@ -210,10 +210,10 @@ class TermBuilder:
                 deviations -= sum_ordered(weights * deviations)
             variance = self._compute_variance(start, end)
         own, other = own if is_paired else math.inf, other if is_noise else -1.0
-        relevance, trend = 1.0, (0.0, 0.0, 0.0)
+        relevance, trend = 1.0, 0.0
         if kind == TermKind.clusters:
             relevance = compute_relevance(max_weight, int(group_count))
-            trend = group_spread.measure_size_trend(self.groups, start, end, group_count)
+            trend = group_spread.measure_size_trend(self.groups, start, end)
         divisor = self._scale * self.total_weight * self.total_weight
         cell_squares, noise_squares, max_cell_weight = noise
         excess = noise_squares / divisor - square_sum * self.get_test_sum(queries.SQUARES, 2)
@@ -222,7 +222,7 @@ class TermBuilder:
         spread = kind, start, end, group_count, freedom, square_sum, variance
         cells = max(1, cell_squares) / divisor, max(0.0, excess) / noise_share, slope / noise_share
         run_variances = (other, own) if side else (own, other)
-        return FactorTerm._make((*spread, *cells, run_variances, 1.0, relevance, 1.0, *trend))
+        return FactorTerm._make((*spread, *cells, run_variances, 1.0, relevance, 1.0, trend))
 
     def _compute_variance(self, start: int, end: int) -> float:
         _, deviations, coefficients = self.groups[:3, start:end]

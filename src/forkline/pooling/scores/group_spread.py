@@ -19,7 +19,10 @@ _AMPLE_DEGREES_OF_FREEDOM = 30
 _STRAY_SHARE, _REPLICATE_SHARE = 1 / 30, 1 / 10
 # From this many groups on, a minority can measure their spread, and so is more than strays.
 MIN_REPLICATE_COUNT = 3
-_MAX_TREND_SIZE = 3  # relative to the average; a larger group has no more weight in the size trend
+# Between these standard deviations of the log sizes, the size trend's weight rises from 0 to 1.
+_EVEN_SIZE_STDDEV, _UNEVEN_SIZE_STDDEV = 0.25, 0.5
+# Fitted for log-normal sizes with a shape of up to 1; see journal/cluster-size-trend.md.
+_SIZE_TREND_FACTOR = 20
 _TIE_RATIO = 1 + 1e-9  # weights within this ratio may differ by rounding only
 # Rows of a table with a column for each group. Weights are positive and sum to 1, deviations are
 # from the weighted mean, and coefficients are positive. A column stands for _COUNT equal groups.
@@ -182,38 +185,33 @@ def _center_row(groups: Any, row: int, start: int, end: int) -> float:
 
 
 @compile_kernel
-def measure_size_trend(
-    groups: Any, start: int, end: int, count: float
-) -> tuple[float, float, float]:
-    """Return the last three fields of `FactorTerm` for `count` groups.
+def measure_size_trend(groups: Any, start: int, end: int) -> float:
+    """Return how much higher larger groups score, scaled to the error that unseen ones can cause.
 
-    The trend is the covariance of the groups' means with about their log size. Sizes below the
-    average count as equal, so that lowering small groups cannot erase it at little cost.
+    It is the covariance of the groups' means with their standardized log size. It is 0 for groups
+    of about equal sizes. Roots replace the logarithm and the powers, because they round exactly.
     """
     shares, levels = groups[_OWN_MEAN], groups[_OTHER_MEAN]
-    total, heaviest, offset, share_sum = 0.0, start, 0.0, 0.0
+    total = root_sum = max_weight = mean = variance = covariance = 0.0
     for i in range(start, end):
-        size = groups[_UNIT_WEIGHT, i] * count
-        levels[i] = 4 * math.sqrt(
-            math.sqrt(max(1.0, size))
-        )  # unlike a logarithm, it rounds exactly
-        shares[i] = groups[_COUNT, i] * min(_MAX_TREND_SIZE, size)
-        total += shares[i]
+        root_sum += groups[_COUNT, i] * math.sqrt(groups[_UNIT_WEIGHT, i])
+        max_weight = max(max_weight, groups[_UNIT_WEIGHT, i])
     for i in range(start, end):
-        shares[i] /= total
-        heaviest = i if shares[i] > shares[heaviest] else heaviest
+        root = math.sqrt(groups[_UNIT_WEIGHT, i]) * root_sum  # of the size, relative to the average
+        shares[i] = groups[_COUNT, i] * root * math.sqrt(root)
+        levels[i] = 16 * math.sqrt(math.sqrt(math.sqrt(root)))
+        total, mean = total + shares[i], mean + shares[i] * levels[i]
     for i in range(start, end):
-        offset, share_sum = (
-            offset + shares[i] * (levels[i] - levels[heaviest]),
-            share_sum + shares[i],
-        )
-    trend, slope, noise_ratio = 0.0, -math.inf, 0.0
-    for i in range(start, end):
-        coefficient = shares[i] * (levels[i] - (levels[heaviest] + offset / share_sum))
-        trend += coefficient * groups[DEVIATION, i]
-        slope = max(slope, -coefficient / groups[WEIGHT, i])
-        noise_ratio += coefficient * coefficient / groups[WEIGHT, i]
-    return trend, slope, noise_ratio
+        level = levels[i] - mean / total
+        variance += shares[i] / total * level * level
+        covariance += shares[i] / total * level * groups[DEVIATION, i]
+    stddev = math.sqrt(variance)
+    if stddev <= _EVEN_SIZE_STDDEV:
+        return 0.0
+    share = min(1.0, (stddev - _EVEN_SIZE_STDDEV) / (_UNEVEN_SIZE_STDDEV - _EVEN_SIZE_STDDEV))
+    rest = 1 - max_weight  # A sample with a dominant group is unlikely to lack a larger one.
+    factor = _SIZE_TREND_FACTOR * share * rest * rest * rest / (root_sum * root_sum)
+    return factor * covariance / stddev
 
 
 def compute_relevance(largest_share: float, group_count: int) -> float:

@@ -42,9 +42,6 @@ _MIN_DEGREES_OF_FREEDOM = 3.9
 # The monotone bound is the highest of many, so Student's t grows by this over the squared degrees
 # of freedom.
 _MONOTONE_INFLATION = 3
-# Unseen large clusters add this variance, times the squared size trend, over the cluster count plus
-# a constant that keeps the chance trend of a few clusters cheap.
-_SIZE_TREND_FACTOR, _SIZE_TREND_COUNT = 140, 25
 # Of the margin for an unseen cluster that fails whole, the share that a monotone bound keeps.
 _UNSEEN_CLUSTER_SHARE = 0.6
 
@@ -94,8 +91,6 @@ class FactorTerm(NamedTuple):
     relevance: float = 1.0  # multiplies the factor's margins
     weight_ratio: float = 1.0  # the most that a score weighs here, over that in the estimate
     size_trend: float = 0.0  # see `measure_size_trend`
-    size_trend_slope: float = 0.0  # the most by which it changes if the mean changes by 1
-    size_trend_noise_ratio: float = 0.0  # its variance without effects, over `noise_variance`
 
 
 class Bound(NamedTuple):
@@ -198,6 +193,9 @@ def evaluate_formula(bound: Any, terms: Any, groups: Any, reduction: float) -> f
         if reduction:
             mass = reduction * term.weight_ratio
             variance = minimize_variance(groups, term.start, term.end, bound.sign, mass)
+        # If larger clusters score lower, the sample may lack the largest. That adds to the error.
+        trend = max(0.0, -bound.sign * term.size_trend)
+        variance += trend * (2 * math.sqrt(variance) + trend)
         for side in range(2):
             run_variance = term.run_variances[side]
             if run_variance < 0:
@@ -211,7 +209,7 @@ def evaluate_formula(bound: Any, terms: Any, groups: Any, reduction: float) -> f
                 min_margin = max(min_margin, _compute_unseen_group_margin(bound, term, position))
             other = critical_value * critical_value * (variance - own_variance)
             squared_margin = max(squared_margin, margin * margin + other)
-        term.margin = math.sqrt(squared_margin + _allow_for_size_trend(bound, term, reduction))
+        term.margin = math.sqrt(squared_margin)
     margin = math.sqrt(test_margin * test_margin + _add_terms(bound, terms, test_margin, reduction))
     return max(margin, min_margin, _compute_long_tail_margin(bound, terms))
 
@@ -288,17 +286,6 @@ def _bound_noise(bound: Any, term: Any, reduction: float) -> Any:
     """Return the most that `term.noise_variance` can be after `reduction`."""
     mass = bound.test_weight_ratio * reduction * bound.width
     return term.noise_variance + term.noise_slope * mass
-
-
-@compile_helper
-def _allow_for_size_trend(bound: Any, term: Any, reduction: float) -> Any:
-    """Return the squared margin for unseen large clusters, if larger clusters score lower."""
-    trend = -bound.sign * term.size_trend - term.size_trend_slope * term.weight_ratio * reduction
-    if trend <= 0:
-        return 0.0
-    trend -= math.sqrt(term.size_trend_noise_ratio * _bound_noise(bound, term, reduction))
-    margin = bound.normal_critical_value * max(0.0, trend)
-    return _SIZE_TREND_FACTOR * margin * margin / (term.group_count + _SIZE_TREND_COUNT)
 
 
 @compile_helper

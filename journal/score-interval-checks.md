@@ -1,0 +1,54 @@
+# The checks that the score interval misses, and why
+
+## Problem
+
+`forkline-scores/4` and `forkline/5` miss six bounds on width and one on coverage that 0.4.0's scenarios set. A bound may give way only to a rule of the method, and must then hold with the declaration.
+
+## Widths and coverage
+
+Widths are medians, in multiples of 3.92 standard errors. Each figure has 1,000 runs, or 400 in the last two rows.
+
+| Scenario | Bound | Default | Rule | Declaration | With it |
+|---|--:|--:|---|---|--:|
+| Ten tests that 20 workers share | 1.5 | 1.61 | Undeclared repeats may be retries | `trial` | 1.16 |
+| Shards drawn by Zipf's law | 1.3 | 1.37 | The same | `trial` | 1.20 |
+| 100 log-normal costs on five workers | 1.45 | 1.53 | Workers without a lineage are branches | `trial` | 1.17 |
+| 20 workers at 0.99 | 1.4 | 1.74 | The same, with effects of up to 0.8 | `trial` | 1.22 |
+| **Missed:** eight forks at 0.97 | 1.3 | 2.24 | Effects of up to 0.8, and a monotone bound | None is true | |
+| Means with unequal precisions | 1.15 | 2.92 | The interval also covers weights by sample count | `precisions="independent"` | 1.03 |
+| Coverage if a tenth of 16 forks fail whole | 92% | 82.5% | Effects are about normal on the probit scale | `distribution_free_interval` | 99.8% |
+
+With the declaration, the first four cover in at least 96.6% of runs, and the means in 94.0%. For the eight forks, `branch_depth=0` gives 0.42, but it is false: the forks have effects, and it covers in 63%.
+[The lower margin alone](interval-power.md#checks-that-changed-or-are-missed) of any monotone bound takes 1.24 of the 1.3.
+
+## Coverage and width on the designs that chose the method
+
+Each design has up to 1,000 runs. It stops earlier, from 200 runs on, once it is below 3.5% at p < 0.03. Widths are against 0.4.0 on the first 40 of the same runs.
+
+| Suite | Designs | Highest miss rate | Median width over 0.4.0's |
+|---|--:|--:|--:|
+| Random trees, prompts and clusters | 120 | 3.1% | 1.01 |
+| 2 to 32 forks with the largest effects | 48 | 2.5% | 1.00 |
+| Named scenarios | 54 | 2.6% | 1.00 |
+| Random comparisons | 40 | 2.7% | 1.03; 1.05 without effects |
+| 2 to 64 forks of 1,600 tests, at 0.7 and 0.97 | 15 | 2.8% | 1.13; 1.21 without effects |
+
+## Decisions on 15 problems
+
+On MathArena's results of 16 models on 15 AIME problems, a comparison makes 65 of a paired t test's 78 decisions. The target of 90% needs 71.
+The t test is not valid there. Take a pair's own differences, and add rare regressions from 1 to 0 that cancel their mean: it then finds the difference in up to 11.5% of runs.
+
+| Margin for an unseen regression U, with the standard error E | Decisions | Worst miss on those pairs | Worst exact miss on sparse differences of 15 to 200 tests |
+|---|--:|--:|--:|
+| **0.7 U + 0.5 E** | 65 | 2.5% | 3.6% |
+| 0.7 U + 0.35 E, or 0.75 U + 0.2 E | 69 | 2.8% | 3.7%, in three and two of 12 families |
+| 0.8 U | 69 | 2.8% | 3.9% |
+| 0.7 U + 0.35 E, without the corrections for sparse and skewed differences | 72 | 3.8% | Not measured |
+
+Every formula that decides more misses more than 3.5% in more designs, so none was taken.
+
+## Review of changed tests
+
+- The test of 20 heavy costs among 200 had become a case of another test, with the same run count and bound. It has its name and its data again: 50 misses in 2,000 runs, of 73 allowed.
+- The test of ten log-normal costs again has 500 runs and allows 5%. It misses in 2.8% of them, and in 3.7% of 4,000 others.
+- Branches without a common test are [not searched for copies](shared-method-work.md). On 1,498 random runs with clones, partial copies, repeats and nulls inside such branches, forcing the search changed no estimate, interval or warning.
