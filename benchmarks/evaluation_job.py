@@ -132,7 +132,8 @@ def _build_gate_command(system: System, baseline: Sealed) -> tuple[str, ...]:
     )
 
 
-def _seal_untimed_run(plan: Plan, name: str, stream: Stream) -> Sealed:
+def seal_untimed_run(plan: Plan, name: str, stream: Stream) -> Sealed:
+    """Send one run of `stream`, and return it once it is sealed."""
     plan = replace(
         plan,
         run_prefix=f"{plan.run_prefix}-{name}",
@@ -153,7 +154,7 @@ def _warm_up_cluster(options: argparse.Namespace, system: System, plan: Plan) ->
             options, label, WARMUP_WORKER_COUNT / 2, WARMUP_WORKER_COUNT
         )
         stream = replace(stream, gate_command=gate_command or ())
-        sealed = _seal_untimed_run(plan, f"warmup-{label}", stream)
+        sealed = seal_untimed_run(plan, f"warmup-{label}", stream)
         gate_command = _build_gate_command(system, sealed) if options.gates else None
 
 
@@ -168,7 +169,7 @@ def measure_evaluations(
     if options.gates:
         stream = build_evaluation_stream(options, "baseline", rate, options.workers)
         with log_duration("baseline run"):
-            baseline = _seal_untimed_run(replace(plan, reads_per_second=0), "baseline", stream)
+            baseline = seal_untimed_run(replace(plan, reads_per_second=0), "baseline", stream)
     gate_command = _build_gate_command(system, baseline) if baseline else ()
     streams = build_evaluation_streams(options, rate, gate_command)
     plan = replace(plan, streams=streams, decision_timeout_seconds=options.decision_timeout)
