@@ -81,6 +81,11 @@ def test_fall_that_missing_scores_could_explain_is_only_possible():
     assert (list_events(declared.regressions), declared.is_conclusive) == ([("3", None)], True)
 
 
+def test_one_checkpoint_with_further_tests_leaves_a_fall_among_the_others_certain():
+    runs = {"larger": [build_record(draw_scores(0.5, 9, 800))]} | build_runs([0.8, 0.8, 0.4, 0.4])
+    assert list_events(forkline.find_regressions(runs).regressions) == [("2", None)]
+
+
 def test_a_few_tests_that_change_for_good_raise_no_alarm_however_often_they_are_seen():
     before, after = [1] * 200 + [0] * 200, [0] * 6 + [1] * 194 + [0] * 199 + [1]
     runs = {str(step): [build_record(before if step < 12 else after)] for step in range(24)}

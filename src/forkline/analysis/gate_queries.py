@@ -60,6 +60,17 @@ class PairDifference(NamedTuple):
     gate_interval: Interval
 
 
+def advance_analysis(
+    analysis: Analysis[T], answers: list[GateAnswer] | None
+) -> list[GateQuery] | T:
+    """Return the next queries of `analysis`, or its report. `answers` are None at the start."""
+    try:
+        return next(analysis) if answers is None else analysis.send(answers)
+    except StopIteration as stop:
+        report: T = stop.value
+        return report
+
+
 def run_analysis(analysis: Analysis[T], evaluate: Callable[[GateQuery], GateReport]) -> T:
     """Answer the queries of `analysis` with `evaluate` until it returns."""
 
@@ -69,13 +80,10 @@ def run_analysis(analysis: Analysis[T], evaluate: Callable[[GateQuery], GateRepo
         except REFUSALS as error:
             return error
 
-    try:
-        queries = next(analysis)
-        while True:
-            queries = analysis.send(list(map(answer_query, queries)))
-    except StopIteration as stop:
-        value: T = stop.value
-        return value
+    answers = None
+    while isinstance(step := advance_analysis(analysis, answers), list):
+        answers = list(map(answer_query, step))
+    return step
 
 
 def add_context(error: ForklineError, context: str) -> ForklineError:

@@ -65,8 +65,12 @@ def compute_trend(
             )
     search = _RegressionSearch(list(reports), list(reports.values()), options, confidence)
     yield from search.measure_neighbours()
-    regressions = yield from search.find_regressions(bounds_missing_scores=True)
-    possible = yield from search.find_regressions(bounds_missing_scores=False)
+    # A fall that is only possible must not split the checkpoints of one that is certain.
+    found = yield from search.find_regressions(bounds_missing_scores=True)
+    found |= yield from search.find_regressions(bounds_missing_scores=False)
+    regressions, possible = list[TrendRegression](), list[TrendRegression]()
+    for _, item in sorted(found.items()):
+        (regressions if search.get_best_case(item.interval) < 0 else possible).append(item)
     note = f"missing scores could explain the possible regressions; {MISSING_SCORE_ADVICE}"
     return Trend(
         metric=metric,
@@ -133,15 +137,17 @@ class _RegressionSearch:
         items = [x.comparison for x in (yield from self._compare_pairs(pairs, self._confidence))]
         sign, z = self._options.sign, _compute_z(self._confidence)
         self._levels = list(accumulate((sign * item.difference for item in items), initial=0.0))
-        errors = [(self._get_best_case(x.interval) - sign * x.difference) / z for x in items]
+        errors = [(self.get_best_case(x.interval) - sign * x.difference) / z for x in items]
         # The smaller error of two, because the other pair may span a change.
         self._variances = [
             min(errors[max(0, index - 1) : index + 1], default=0.0) ** 2 / 2
             for index in range(len(self._runs))
         ]
 
-    def find_regressions(self, *, bounds_missing_scores: bool) -> Analysis[list[TrendRegression]]:
-        """Return the regressions in the parts that earlier calls have left, in order."""
+    def find_regressions(
+        self, *, bounds_missing_scores: bool
+    ) -> Analysis[dict[int, TrendRegression]]:
+        """Return the regressions in the parts that earlier calls have left, by their start."""
         priorities = {}
         for item in self._contrasts:
             if (ratio := self._predict_ratio(item, bounds_missing_scores)) > 1:
@@ -151,7 +157,7 @@ class _RegressionSearch:
             if contrast.compared in tested_blocks or contrast not in self._contrasts:
                 continue
             difference, present, bounded = yield from self._compare_blocks(contrast)
-            if self._get_best_case(bounded if bounds_missing_scores else present) >= 0:
+            if self.get_best_case(bounded if bounds_missing_scores else present) >= 0:
                 tested_blocks.add(contrast.compared)
                 continue
             start, end = self._locate_fall(contrast)
@@ -170,9 +176,9 @@ class _RegressionSearch:
                 slices=slices,
                 tests=tests,
             )
-        return [regressions[start] for start in sorted(regressions)]
+        return regressions
 
-    def _get_best_case(self, interval: Interval) -> float:
+    def get_best_case(self, interval: Interval) -> float:
         """Return the bound of a difference that is most favourable to the later checkpoints."""
         return -interval.lower if self._options.lower_is_better else interval.upper
 
@@ -269,7 +275,7 @@ class _RegressionSearch:
                         test_count=rows[0].test_count,
                     )
                 )
-        slices.sort(key=lambda item: self._get_best_case(item.interval))
+        slices.sort(key=lambda item: self.get_best_case(item.interval))
         totals = defaultdict[str, float](float)
         for item in comparisons[:count]:
             for test in *item.a_higher_tests, *item.b_higher_tests:
@@ -280,7 +286,7 @@ class _RegressionSearch:
             for total, test_id in worst[:_MAX_LISTED_TEST_COUNT]
             if total < 0
         ]
-        return [x for x in slices if self._get_best_case(x.interval) < 0] or slices[:1], tests
+        return [x for x in slices if self.get_best_case(x.interval) < 0] or slices[:1], tests
 
 
 def _get_range_width(comparison: Comparison) -> float:

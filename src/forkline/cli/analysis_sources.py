@@ -29,6 +29,7 @@ from forkline.cli.options import (
 from forkline.cli.progress_bar import show_progress
 from forkline.cli.source_gates import gate_sources
 from forkline.cli.sources import (
+    FILE_SUFFIXES,
     FileSource,
     RunSource,
     Source,
@@ -71,7 +72,10 @@ class AnalysisCommand:
         }
         check_selection(self._names, not self._names)
         # Files have no labels, so for them --order-by names a column.
-        has_files = any(is_file_argument(x) or Path(x).exists() for x in self._names)
+        has_files = any(
+            is_file_argument(name) or name.lower().endswith(FILE_SUFFIXES) or Path(name).exists()
+            for name in self._names
+        )
         self._by = self.runs.by or (self.order_by if has_files else None)
         shared = {name: fields[name] for name in fields.keys() & vars(self.selection)}
         has_file_flags = self.roster_path or self.selection != ImportSelection(**shared)
@@ -131,7 +135,8 @@ class AnalysisCommand:
         if self._by:
             options = self.selection.build_options(self._given, allow_incomplete)
             options = dataclasses.replace(options, allow_unscored=True)
-            names, groups = [], read_input_groups(names, self._by, order_by, options)
+            with show_progress("Reading", unit=None):
+                names, groups = [], read_input_groups(names, self._by, order_by, options)
         elif not names:
             with self.connection.open_client() as client:
                 names = [x.run_id for x in remove_amended_runs(client.find_runs(**self._filter))]

@@ -3,19 +3,25 @@
 import contextlib
 import sys
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from typing import TypeVar
 
 from forkline.cli.text import escape_text
 
 T = TypeVar("T")
 
+_IS_SHOWN = ContextVar("is_progress_shown", default=False)
+
 
 @contextlib.contextmanager
 def show_progress(
     description: str, total: int | None = None, unit: str | None = "records"
 ) -> Iterator[Callable[[int], None]]:
-    """Show a bar on standard error if it is a terminal. Yields a setter of the count of `unit`."""
-    if not sys.stderr.isatty():
+    """Show a bar on standard error if it is a terminal. Yields a setter of the count of `unit`.
+
+    A bar inside another one is not shown.
+    """
+    if _IS_SHOWN.get() or not sys.stderr.isatty():
         yield lambda count: None
         return
     from rich.console import Console
@@ -32,7 +38,11 @@ def show_progress(
         redirect_stdout=False,
     ) as progress:
         task = progress.add_task(escape_text(description), total=total)
-        yield lambda count: progress.update(task, completed=count)
+        token = _IS_SHOWN.set(True)
+        try:
+            yield lambda count: progress.update(task, completed=count)
+        finally:
+            _IS_SHOWN.reset(token)
 
 
 def track_rows(rows: Iterator[T], set_progress: Callable[[int], None]) -> Iterator[T]:

@@ -16,7 +16,8 @@ async def rank_runs(backend: Backend, request: HttpRequest, body: bytes) -> Resp
     options, overrides = query.parse_options()
     runs = select_runs(await _find_permitted_runs(backend, request))
     analysis = compute_ranking(runs, options, is_filtered=not query.runs)
-    return build_json_response(await answer_analysis(backend.runs, analysis, overrides))
+    report = await answer_analysis(backend.runs, analysis, overrides, request.has_client_left)
+    return build_json_response(report)
 
 
 async def find_regressions(backend: Backend, request: HttpRequest, body: bytes) -> Response:
@@ -24,7 +25,8 @@ async def find_regressions(backend: Backend, request: HttpRequest, body: bytes) 
     (options, overrides), order_by = request.query.parse_options(), request.query.order_by
     runs = select_runs(await _find_permitted_runs(backend, request), order_by)
     analysis = compute_trend(sort_by_step(runs, order_by) if order_by else runs, options, order_by)
-    return build_json_response(await answer_analysis(backend.runs, analysis, overrides))
+    report = await answer_analysis(backend.runs, analysis, overrides, request.has_client_left)
+    return build_json_response(report)
 
 
 async def _find_permitted_runs(backend: Backend, request: HttpRequest) -> list[RunInfo]:

@@ -116,7 +116,9 @@ class Application:
         elif self.is_permitted_submission(request) and is_small:
             self._submitter.submit_small_body(request, body, respond)
         else:
-            if _ROUTES_BY_NAME[request.route_name].takes_request_id:
+            if _ROUTES_BY_NAME[request.route_name].takes_request_id or isinstance(
+                request.query, RankQuery
+            ):
                 request = msgspec.structs.replace(request, has_client_left=has_client_left)
             self._tasks.start(self._run_handler(request, body, respond))
 

@@ -1,16 +1,22 @@
 """Ranks and trends of a cluster's runs. They ask the reducers for gates, and read no record."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
 
 from forkline.analysis.analysis_schema import MAX_RUN_COUNT
-from forkline.analysis.gate_queries import REFUSALS, Analysis, GateAnswer, GateQuery
+from forkline.analysis.gate_queries import (
+    REFUSALS,
+    Analysis,
+    GateAnswer,
+    GateQuery,
+    advance_analysis,
+)
 from forkline.analysis.run_selection import check_matches, check_selection, remove_amended_runs
 from forkline.concurrency import limit_duration
-from forkline.errors import InvalidRequestError
+from forkline.errors import InvalidRequestError, RequestDroppedError
 from forkline.gates.gate_schema import GateReport
 from forkline.schema import RunFilter, RunInfo
 from forkline.service.run_service import RunService
@@ -38,13 +44,18 @@ async def find_analysis_runs(
 
 
 async def answer_analysis(
-    runs: RunService, analysis: Analysis[T], overrides: Mapping[str, object]
+    runs: RunService,
+    analysis: Analysis[T],
+    overrides: Mapping[str, object],
+    has_client_left: Callable[[], bool],
 ) -> T:
     """Answer the queries of `analysis` until it returns. `overrides` are the method's options."""
     slots = asyncio.Semaphore(MAX_CONCURRENT_GATES)
 
     async def answer_query(query: GateQuery) -> GateAnswer:
         async with slots:
+            if has_client_left():
+                raise RequestDroppedError("the client has closed its connection")
             try:
                 options = {**overrides, **query.overrides}
                 body = await runs.evaluate_gate(query.names, options, query.gate)
@@ -52,16 +63,16 @@ async def answer_analysis(
                 return error
         return _REPORT_DECODER.decode(body)
 
-    tasks: list[asyncio.Future[GateAnswer]] = []
+    answers = None
     async with limit_duration(ANALYSIS_TIMEOUT_SECONDS, "the comparisons"):
-        try:
-            queries = next(analysis)
-            while True:
-                tasks = [asyncio.ensure_future(answer_query(query)) for query in queries]
-                queries = analysis.send(await asyncio.gather(*tasks))
-        except StopIteration as stop:
-            value: T = stop.value
-            return value
-        finally:
-            for task in tasks:
-                task.cancel()
+        # A step of a long trend takes a second, which must not delay an acknowledgement.
+        while isinstance(
+            step := await asyncio.to_thread(advance_analysis, analysis, answers), list
+        ):
+            tasks = [asyncio.ensure_future(answer_query(query)) for query in step]
+            try:
+                answers = await asyncio.gather(*tasks)
+            finally:
+                for task in tasks:
+                    task.cancel()
+    return step

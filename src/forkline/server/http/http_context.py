@@ -35,7 +35,7 @@ class HttpRequest(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     subject: str | None = None  # of the token
     expiring_claims: Claims | None = None
     url_digests: str = ""  # of the URLs of a client that has yet to learn its cluster's ID
-    has_client_left: Callable[[], bool] = lambda: False  # set on a copy, for a guarded change
+    has_client_left: Callable[[], bool] = lambda: False  # set on a copy, if the route reads it
 
 
 class ConvertedRequests(msgspec.Struct, frozen=True):
