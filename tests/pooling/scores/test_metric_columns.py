@@ -7,7 +7,7 @@ import weakref
 import numpy as np
 
 from forkline.pooling.index.run_index import RunIndex
-from forkline.pooling.pool import encode_records, run_rounds
+from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
 from forkline.pooling.scores import metric_columns
 from forkline.pooling.scores.scored_run import design_run
 from forkline.schema import PoolingOptions
@@ -70,3 +70,14 @@ def test_designs_of_a_run_do_not_keep_evicted_columns(monkeypatch):
     run = run_rounds(rounds, [index.take_snapshot(order)])
     assert len(run.designs) == 64
     assert sum(reference() is not None for reference in references) <= 16
+
+
+def test_record_in_which_one_of_several_tests_counts_has_a_precision():
+    records = [
+        {"worker_id": "w", "trial": "0", "retry": retry, "scores": scores}
+        for retry, scores in enumerate([{"a": 0.2}, {"a": 0.4, "b": 0.7}])
+    ]
+    reduction = LocalReduction(encode_records(records))
+    run = reduction.run_rounds(design_run(reduction.columns, PoolingOptions(), "score"))
+    column = reduction.run_rounds(run.designs["score"].scores.load_column())
+    assert column.compute_precisions(0, first_only=False).tolist() == [16 / 3] * 2

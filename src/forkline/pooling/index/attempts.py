@@ -1,6 +1,6 @@
 """Each test's pass@k and pass^k in one partition. An attempt is a slot with a score."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -10,13 +10,13 @@ from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.grouped_scores import get_table
 from forkline.pooling.index.kept_tables import Changes, KeptTable, TableRequest, build_request
-from forkline.pooling.index.key_table import KEY_WORDS, KeyTable
+from forkline.pooling.index.sample_cells import SampleCells
 from forkline.pooling.index.selected_scores import SelectedScores, identify_entries
 from forkline.pooling.index.slots import NO_TIES, number_slots
-from forkline.pooling.index.table_cache import cache_attribute
+from forkline.pooling.scores.moment_queries import PassRatesQuery
 from forkline.pooling.scores.score_queries import Grouping
+from forkline.pooling.structure.key_groups import find_first_rows, number_labels
 
-_MAX_DRAWN_COUNT = 100  # the largest k of `pass_rates.py`
 # The *outcome* of a slot counts its failures, passes and nulls in so many bits each.
 _COUNT_BITS = 21
 # Columns of a tied slot, after those of `TiedSlotTable.sums`. The outcome starts as three counts.
@@ -24,35 +24,17 @@ _OUTCOME, _KEY = 4, 7
 _ONE = 2**36  # a weight of 1 in fixed point
 
 
-class Attempts:
-    """A slot whose tied records disagree is *mixed*: its chance to pass is their mean.
+class Attempts(NamedTuple):
+    """A slot whose tied records disagree is *mixed*: its chance to pass is their mean."""
 
-    `mixed` has the start of each key's rows and the end of the last, and rows of a chance and its
-    number of slots. `pass_counts` omits those slots.
-    """
-
-    def __init__(self, counts: Array, pass_counts: Array, mixed: tuple[Array, Array]) -> None:
-        self.counts, self._pass_counts, self._mixed = counts, pass_counts, mixed
+    counts: Array
+    pass_counts: Array  # without the mixed slots
+    mixed_bounds: Array  # the start of each key's rows in `mixed`, and the end of the last
+    mixed: Array  # rows of a chance and its number of slots
 
     @property
     def nbytes(self) -> int:
-        return 16 * self.counts.nbytes + self._mixed[1].nbytes
-
-    @cache_attribute
-    def profile_rates(self) -> tuple[Array, Array]:
-        """Each key's *profile*, which keys with equal attempts share, and the rates of those.
-
-        The rates are indexed by profile, whether all must pass, and k up to the key's count.
-        """
-        attempts = self.counts, self._pass_counts, *self._mixed
-        words = np.zeros((len(self.counts), KEY_WORDS))
-        _describe_attempts(attempts, words)
-        profiles = (table := KeyTable()).intern(words.view(np.uint64)).astype(np.int64)
-        tests = np.empty(len(table), np.int64)
-        size = min(_MAX_DRAWN_COUNT, self.counts.max(initial=0)) + 1
-        tests[profiles], rates = np.arange(len(profiles)), np.zeros((len(tests), 2, size))
-        _rate_attempts(tests, attempts, np.empty((4, size)), rates)
-        return profiles, rates
+        return sum(array.nbytes for array in self)
 
 
 class TiedSlotTable(KeptTable):
@@ -98,6 +80,27 @@ def get_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> Att
     return scores.cache.get_or_build(key, lambda: _count_attempts(scores, metric, grouping))
 
 
+def sum_pass_rates(subset: SampleCells, query: PassRatesQuery) -> list[Array]:
+    """Return this partition's answer to `query`, whose sample is `subset`."""
+    attempts = get_attempts(subset.scores, query.sample.metric, query.sample.grouping)
+    keys, counts = subset.list_keys(), np.array(query.attempt_counts)
+    # Keys with equal attempts share a *profile*, whose rates are computed once.
+    _describe_attempts(attempts, keys, words := np.zeros((4, len(keys))))
+    firsts, profiles = number_labels(find_first_rows(*words.view(np.int64)))
+    rates = np.zeros((len(firsts), len(counts), 2))
+    _rate_attempts(keys[firsts], attempts, counts, np.empty((4, counts[-1] + 1)), rates)
+    weights = subset.weigh_tests(query.sample, query.centering)[1][subset.is_selected]
+    rate_counts, answer = 2 * counts.searchsorted(attempts.counts[keys[firsts]], "right"), []
+    table = rates.reshape(len(firsts), 2 * len(counts)), rate_counts
+    for index, tag in enumerate(query.tags):
+        labels = subset.label_keys(tag)[subset.is_selected]
+        sums = np.zeros((len(tag.hashes) + 1, 4 if index else 6, 2 * len(counts)), np.int64)
+        _sum_rates((profiles, labels, weights), table, float(query.centering.scale), sums)
+        sums[:, :3] = sums[:, :3, ::-1].cumsum(axis=2)[:, :, ::-1]
+        answer.append(sums)
+    return answer
+
+
 def _count_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> Attempts:
     selection, table = grouping.limited_selection, get_table(scores, metric, grouping)
     codes = table.entries.state.codes
@@ -113,7 +116,7 @@ def _count_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> 
     )
     counts, mixed = np.empty((3, scores.key_count + 1), np.int64), np.empty((len(ties[0]), 2))
     _merge_attempts(table.key_sums, ties, tuple(null_scores), counts, mixed)
-    return Attempts(counts[0, :-1], counts[1, :-1], (counts[2], mixed))
+    return Attempts(counts[0, :-1], counts[1, :-1], counts[2], mixed)
 
 
 @compile_kernel
@@ -189,15 +192,15 @@ def _insert_rate(mixed: Any, start: Any, end: Any, rate: float, slot_count: Any)
 
 
 @compile_kernel
-def _describe_attempts(attempts: Any, words: Any) -> None:
+def _describe_attempts(attempts: Any, keys: Any, words: Any) -> None:
     """Keys with several mixed rates share no profile."""
     counts, pass_counts, bounds, mixed = attempts
-    for key in range(len(words)):
-        words[key, 0], words[key, 1] = counts[key], pass_counts[key]
+    for i, key in enumerate(keys):
+        words[0, i], words[1, i] = counts[key], pass_counts[key]
         if bounds[key + 1] == bounds[key] + 1:
-            words[key, 2], words[key, 3] = mixed[bounds[key], 0], mixed[bounds[key], 1]
+            words[2, i], words[3, i] = mixed[bounds[key], 0], mixed[bounds[key], 1]
         elif bounds[key + 1] > bounds[key]:
-            words[key, 3] = key + 1
+            words[3, i] = key + 1
 
 
 @compile_inline_helper
@@ -211,7 +214,7 @@ def _expand_binomial(count: Any, factor: float, size: Any, coefficients: Any) ->
 
 
 @compile_kernel
-def _rate_attempts(tests: Any, attempts: Any, scratch: Any, rates: Any) -> None:
+def _rate_attempts(tests: Any, attempts: Any, draws: Any, scratch: Any, rates: Any) -> None:
     """A hit is a pass for pass^k, and a failure for pass@k.
 
     The chance that k attempts, drawn without replacement, are all hits is the coefficient of x**k
@@ -235,6 +238,31 @@ def _rate_attempts(tests: Any, attempts: Any, scratch: Any, rates: Any) -> None:
                 for j in range(1, min(size, slot_count + 1)):
                     for k in range(size - j):
                         chances[np.uint64(k + j)] += factors[j] * previous[k]
-            for k in range(size):
-                chance = min(1.0, chances[k] / divisors[k])
-                rates[profile, needs_all, k] = chance if needs_all else 1 - chance
+            for index, k in enumerate(draws):
+                if k < size:
+                    chance = min(1.0, chances[k] / divisors[k])
+                    rates[profile, index, needs_all] = chance if needs_all else 1 - chance
+
+
+@compile_kernel
+def _sum_rates(tests: Any, table: Any, scale: float, sums: Any) -> None:
+    """`table` has each profile's rates, and the number of those that it has the attempts for.
+
+    The first three rows get a test only in the column of its last rate.
+    """
+    (profiles, labels, weights), (rates, rate_counts) = tests, table
+    for test, profile in enumerate(profiles):
+        weight, row, values = (
+            weights[test],
+            sums[labels[test]],
+            rates[profile, : rate_counts[profile]],
+        )
+        if len(values):
+            row[0, len(values) - 1] += 1
+            row[1, len(values) - 1] += int(weight * scale)
+            row[2, len(values) - 1] += int(weight * weight * scale)
+        for i in range(len(values)):
+            row[3, i] += int(weight * scale * values[i])
+        for i in range(len(values) * (len(row) > 4)):
+            row[4, i] += int(weight * weight * scale * values[i])
+            row[5, i] += int(weight * weight * scale * values[i] * values[i])

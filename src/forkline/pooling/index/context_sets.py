@@ -50,13 +50,15 @@ def _select_segments(scores: SelectedScores, query: HolderSetsQuery) -> tuple[Ar
     if query.kind == TEST_CASE_MASK:
         segments = scores.test_segments[scores.rows]
     else:
-        segments = np.flatnonzero(
-            (log.subjects < CONTEXT) & ((CONTEXT - log.subjects) & query.kind > 0)
+        masks = scores.cache.get_or_build(
+            "kinds", lambda: (CONTEXT - log.subjects).clip(0).astype(np.uint8)
         )
-    rows = log.rows[segments]
+        segments = np.flatnonzero(masks & np.uint8(query.kind) > 0)
+    rows = log.rows.take(segments)
     groups = scores.get_row_groups(query.branches).groups.take(rows)
-    is_selected = groups >= 0
-    return segments[is_selected], scores.row_positions.take(rows[is_selected]), groups[is_selected]
+    if groups.min(initial=0) < 0:
+        segments, rows, groups = (x.compress(groups >= 0) for x in (segments, rows, groups))
+    return segments, scores.row_positions.take(rows), groups
 
 
 def _get_labels(scores: SelectedScores, query: HolderSetsQuery) -> Array:

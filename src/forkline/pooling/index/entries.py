@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from forkline.compiled.intrinsics import compile_kernel, prefetch
+from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index import score_index
 from forkline.pooling.index.arrays import Array, GrowingArray, allocate_empty
@@ -34,29 +34,6 @@ class LatestLog:
         self.key_count, self.max_key_count = len(log.test_ids), log.max_key_count
 
 
-class MetricRows(NamedTuple):
-    """What each row has of one metric, over all partitions."""
-
-    segments: Array  # see `EntryReader`
-    has_metric: Array
-    list_lengths: Array  # of its longest list of repeats
-    ranges: Array  # the lowest and the highest score; inf and -inf without a score
-
-    @property
-    def nbytes(self) -> int:
-        return sum(array.nbytes for array in self)
-
-    @classmethod
-    def from_log(cls, log: ScoreLog, metric: str, test_segments: Array) -> "MetricRows":
-        count = len(test_segments)
-        arrays = np.zeros(count, np.bool_), np.ones(count, np.int16), np.empty((2, count))
-        rows = cls(test_segments.copy(), *arrays)
-        rows.ranges[0], rows.ranges[1] = np.inf, -np.inf
-        segments = np.flatnonzero(log.subjects == log.find_subject(metric))
-        _describe_rows(segments, log.rows, log.summaries, rows)
-        return rows
-
-
 class EntryState(NamedTuple):
     """With a `Rule` and the index's append-only arrays, these determine every entry."""
 
@@ -69,7 +46,7 @@ class Entries(NamedTuple):
     """The scores of one snapshot that count under one `ScoreSelection`. See `EntryReader`."""
 
     log: LatestLog
-    rows: MetricRows
+    summaries: Array  # of `MetricRows`
     state: EntryState
     tie_counts: GrowingArray
     rule: Rule
@@ -98,7 +75,7 @@ class Entries(NamedTuple):
 
     def choose_scale(self, rows: Array) -> FixedPoint:
         """Return a fixed point for sums over `rows`. It is the same in every partition."""
-        magnitude, slot_count = _measure_rows(self.rows, rows, self.rule.min_list_length)
+        magnitude, slot_count = _measure_rows(self.summaries, rows, self.rule.min_list_length)
         magnitude = max(_MIN_MAGNITUDE, max(magnitude, abs(self.rule.null_score)) or 1.0)
         count_bits = next(bits for bits in _COUNT_BITS if slot_count < 2**bits)
         exponent = math.frexp(math.nextafter(magnitude, 0))[1]
@@ -123,25 +100,12 @@ def sort_rows(rows: Array, labels: Array) -> tuple[Array, Array]:
 
 
 @compile_kernel
-def _describe_rows(segments: Any, segment_rows: Any, summaries: Any, rows: Any) -> None:
-    for index, segment in enumerate(segments):
-        later_start = segments[min(index + 16, len(segments) - 1)] * summaries.shape[1]
-        prefetch(summaries, later_start + score_index.MAX_REPEAT_COUNT)
-        prefetch(summaries, later_start + score_index.HIGHEST)
-        row, summary = segment_rows[segment], summaries[segment]
-        rows.segments[row], rows.has_metric[row] = segment, True
-        rows.list_lengths[row] = summary[score_index.MAX_REPEAT_COUNT]
-        rows.ranges[0, row] = summary[score_index.LOWEST]
-        rows.ranges[1, row] = summary[score_index.HIGHEST]
-
-
-@compile_kernel
-def _measure_rows(metric_rows: Any, rows: Any, min_length: int) -> tuple[float, int]:
+def _measure_rows(summaries: Any, rows: Any, min_length: int) -> tuple[float, int]:
     """Return the largest magnitude of a score of `rows`, and the most slots of a test."""
     magnitude, slot_count = 0.0, 0
     for row in rows:
-        magnitude = max(magnitude, max(-metric_rows.ranges[0, row], metric_rows.ranges[1, row]))
-        slot_count += max(min_length, metric_rows.list_lengths[row])
+        magnitude = max(magnitude, max(-summaries[row].lowest, summaries[row].highest))
+        slot_count += max(min_length, summaries[row].list_length)
     return magnitude, slot_count
 
 

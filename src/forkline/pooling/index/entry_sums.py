@@ -274,3 +274,11 @@ def _sum_by_record(reader: Any, rows: Any, scaling: Any, sums: Any) -> None:
         sums[row, 1] = scored_count
         sums[row, 2] = total
         sums[row, 3] = squares
+
+
+@compile_kernel
+def gather_rows(table: Any, rows: Any, columns: Any) -> None:
+    """Copy the first columns of the `rows` of `table` to the rows of `columns`."""
+    for index, row in enumerate(rows):
+        for column in range(len(columns)):
+            columns[column, index] = table[np.uint64(row), column]

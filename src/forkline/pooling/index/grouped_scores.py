@@ -71,17 +71,6 @@ class GroupedScores:
         with self.open_cells() as cells:
             return average_cells(cells, len(self.worker_counts))
 
-    @cache_attribute
-    def value_bounds(self) -> Array:
-        """A lower and an upper bound of each group's values, the same in every partition."""
-        rule, imputation = self.entries.rule, self.entries.imputation
-        scores = [rule.null_score] * rule.has_null_score + [imputation.score] * self.is_imputed
-        scores += [0.0] * (not imputation.score_factor)
-        bounds = np.empty((self.request.label_count, 2))
-        bounds[:] = min(scores, default=np.inf), max(scores, default=-np.inf)
-        _widen_bounds(self.groups.rows, self.groups.groups, self.entries.rows.ranges, bounds)
-        return bounds
-
     def sum_by_record(self, values: Array) -> Array:
         """Return `Entries.sum_key_values` by record position."""
         (row_positions, record_count), rows = self._positions, self.groups.rows
@@ -112,21 +101,26 @@ def _average_cells(
     keys, columns = cells.entries.keys, cells.entries.columns
     lowest, highest = access.order_float(np.inf), access.order_float(-np.inf)
     for group in range(len(cells.rows)):
-        size = 0
-        for i in range(access.load_group(cells, group)):
-            if columns[access.WEIGHT, i] > 0:
-                key, value, size = keys[i], columns[access.VALUE, i], size + 1
-                means[key], counts[key], groups[key] = means[key] + value, counts[key] + 1, group
-                number = access.order_float(value)
-                lowest, highest = min(lowest, number), max(highest, number)
-        sizes[group] = size
+        count, size, low, high = access.load_group(cells, group), 0, lowest, highest
+        for i in range(count):
+            is_cell, number = (
+                columns[access.WEIGHT, i] > 0,
+                access.order_float(columns[access.VALUE, i]),
+            )
+            low, high = (
+                min(low, number if is_cell else 2**63 - 2),
+                max(high, number if is_cell else 2 - 2**63),
+            )
+            size += is_cell
+        sizes[group], lowest, highest = size, low, high
+        for i in range(count):
+            if size == count or columns[access.WEIGHT, i] > 0:
+                key = keys[i]
+                means[key], counts[key], groups[key] = (
+                    means[key] + columns[access.VALUE, i],
+                    counts[key] + 1,
+                    group,
+                )
     for test in range(len(means)):
         means[test] /= max(1, counts[test])
     return access.restore_float(lowest), access.restore_float(highest)
-
-
-@compile_kernel
-def _widen_bounds(rows: Any, groups: Any, ranges: Any, bounds: Any) -> None:
-    for row in rows:
-        limits = bounds[np.uint32(groups[row])]
-        limits[0], limits[1] = min(limits[0], ranges[0, row]), max(limits[1], ranges[1, row])

@@ -20,6 +20,7 @@ from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_access import IS_COMPLEX
 from forkline.pooling.index.entries import NO_KEY_FACTORS, Entries, EntryState, LatestLog, sort_rows
+from forkline.pooling.index.row_summaries import RowSummaries
 from forkline.pooling.index.score_index import ScoreLog
 
 _MIN_TABLE_COUNT = 6  # what one metric's fit uses stays, whatever its size
@@ -126,12 +127,16 @@ class KeptTables:
     """The tables of one index. Thread-safe. A pickled copy is empty."""
 
     def __init__(self) -> None:
-        self.size_bytes = 0
+        self.rows, self._table_bytes = RowSummaries(), 0
         self._tables: dict[KeptTable, tuple[Hashable, int]] = {}  # key and size, oldest use first
         self._snapshot_count = 0
         self._get_log: Callable[[], LatestLog | None] = lambda: None
         self._lock = threading.Lock()
         self.metric_locks = [threading.RLock() for _ in range(_LOCK_COUNT)]
+
+    @property
+    def size_bytes(self) -> int:
+        return self._table_bytes + self.rows.size_bytes
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return KeptTables, ()
@@ -139,7 +144,7 @@ class KeptTables:
     def clear(self) -> None:
         """Drop all tables. A reduce in progress builds those that it still needs again."""
         with self._lock:
-            self._tables, self.size_bytes = {}, 0
+            self._tables, self.rows, self._table_bytes = {}, RowSummaries(), 0
 
     def share_log(self, log: ScoreLog) -> LatestLog:
         """Give `log` to all live snapshots. Without them, no outgrown array stays referenced."""
@@ -159,20 +164,20 @@ class KeptTables:
 
     def remove_table(self, table: KeptTable) -> None:
         with self._lock:
-            self.size_bytes -= self._tables.pop(table, (None, 0))[1]
+            self._table_bytes -= self._tables.pop(table, (None, 0))[1]
 
     def add_table(self, key: Hashable, table: KeptTable, max_bytes: int) -> None:
         """Add `table`, and evict the idle tables and the oldest ones above `max_bytes`."""
         size_bytes = sum(item.nbytes for item in (table, table.labels, *table.state))
         with self._lock:
             self._tables[table] = key, size_bytes + _TABLE_OVERHEAD_BYTES
-            self.size_bytes += size_bytes + _TABLE_OVERHEAD_BYTES
+            self._table_bytes += size_bytes + _TABLE_OVERHEAD_BYTES
             while len(self._tables) > _MIN_TABLE_COUNT:
                 oldest = next(iter(self._tables))
                 idle_count = self._snapshot_count - oldest.snapshot_number
-                if self.size_bytes <= max_bytes and idle_count <= _MAX_IDLE_SNAPSHOT_COUNT:
+                if self._table_bytes <= max_bytes and idle_count <= _MAX_IDLE_SNAPSHOT_COUNT:
                     break
-                self.size_bytes -= self._tables.pop(oldest)[1]
+                self._table_bytes -= self._tables.pop(oldest)[1]
 
 
 class SnapshotTables:

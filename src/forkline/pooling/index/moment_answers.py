@@ -6,8 +6,10 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.index import moment_kernels as kernels
-from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.attempts import sum_pass_rates
 from forkline.pooling.index.grouped_scores import get_table
+from forkline.pooling.index.part_sums import sum_influences
 from forkline.pooling.index.sample_cells import SampleCells
 from forkline.pooling.queries import KeyedSums
 from forkline.pooling.scores import moment_queries as queries
@@ -21,9 +23,6 @@ def answer_sample_query(subset: SampleCells, query: queries.SampleQuery) -> Any:
     match query:
         case queries.TotalsQuery():
             return _compute_totals(subset, query.sample.cluster_tags)
-        case queries.CellRangeQuery():
-            _, lowest, highest = subset.measure_cells(subset.table.value_bounds)
-            return np.array([lowest, -highest])
         case queries.WeightSurveyQuery():
             return _survey_weights(subset, query.sample)
         case queries.TestMomentsQuery():
@@ -32,8 +31,12 @@ def answer_sample_query(subset: SampleCells, query: queries.SampleQuery) -> Any:
             return _sum_tag_values(subset, query)
         case queries.BranchMomentsQuery():
             return _sum_branches(subset, query)
-        case queries.FactorMomentsQuery():
-            return _sum_parts(subset, query)
+        case queries.FactorNoiseQuery():
+            return _sum_factor_noise(subset, query)
+        case queries.InfluenceQuery():
+            return sum_influences(subset, query)
+        case queries.PassRatesQuery():
+            return sum_pass_rates(subset, query)
         case queries.JointWeightsQuery():
             return _sum_joint_weights(subset, query)
         case queries.RecordSharesQuery():
@@ -60,6 +63,7 @@ def _compute_totals(subset: SampleCells, cluster_tags: list[str]) -> queries.Tot
         float(limits[1]),
         lowest_cell,
         highest_cell,
+        *subset.entry_extent,
         cell_counts,
         list(map(subset.count_tag_values, cluster_tags)),
     )
@@ -86,31 +90,13 @@ def _survey_weights(subset: SampleCells, sample: Sample) -> queries.WeightSurvey
     return queries.WeightSurvey(strata, untagged_counts, invalid_values, *limits)
 
 
-def weigh_tests(
-    subset: SampleCells, sample: Sample, centering: queries.Centering
-) -> tuple[Array, Array]:
-    """Return each key's value without its stratum's offset, and its weight."""
-    if not sample.weights:
-        return subset.values, subset.weights
-    factors, means = centering.stratum_factors, centering.stratum_means
-    strata = np.zeros(len(subset.values), np.int32)
-    if name := sample.weights.stratify_by:
-        strata = subset.label_keys(queries.TagValues(name, centering.stratum_hashes))
-    weights = factors.take(strata, mode="clip") * subset.is_selected
-    if name := sample.weights.weight_by:
-        column = subset.get_tag(name)
-        numbers = np.nan_to_num(column.numbers).clip(0, queries.MAX_TEST_WEIGHT)
-        weights *= np.append(numbers, 0)[subset.take_rows(column.codes)]
-    return subset.values - (means - centering.mean).take(strata, mode="clip"), weights
-
-
 def _get_kernel_arguments(centering: queries.Centering) -> tuple[float, ...]:
     values = centering.mean, centering.own_mean, 1 / centering.unit, centering.scale
     return tuple(map(float, values))
 
 
 def _sum_tests(subset: SampleCells, query: queries.TestMomentsQuery) -> queries.TestMoments:
-    values, weights = weigh_tests(subset, query.sample, query.centering)
+    values, weights = subset.weigh_tests(query.sample, query.centering)
     sums, is_selected = np.zeros(queries.TEST_SUM_COUNT, np.int64), subset.is_selected
     columns = values, weights, subset.worker_counts
     kernels.sum_residuals(is_selected, columns, _get_kernel_arguments(query.centering), sums)
@@ -124,7 +110,7 @@ def _sum_tests(subset: SampleCells, query: queries.TestMomentsQuery) -> queries.
 
 
 def _sum_tag_values(subset: SampleCells, query: queries.TagSumsQuery) -> Array:
-    values, weights = weigh_tests(subset, query.sample, query.centering)
+    values, weights = subset.weigh_tests(query.sample, query.centering)
     columns = values, weights, subset.means, *subset.label_codes(query.tag)
     sums = np.zeros((queries.TAG_SUM_COUNT, len(query.tag.hashes) + 2), np.int64)
     kernels.sum_by_label(subset.is_selected, columns, _get_kernel_arguments(query.centering), sums)
@@ -132,7 +118,7 @@ def _sum_tag_values(subset: SampleCells, query: queries.TagSumsQuery) -> Array:
 
 
 def _sum_branches(subset: SampleCells, query: queries.BranchMomentsQuery) -> queries.GroupMoments:
-    columns = *weigh_tests(subset, query.sample, query.centering), subset.means, subset.group_counts
+    columns = *subset.weigh_tests(query.sample, query.centering), subset.means, subset.group_counts
     max_copy_counts = np.ones(query.sample.grouping.group_count, np.int64)
     if query.max_copy_counts is not None:
         max_copy_counts[:] = query.max_copy_counts
@@ -143,35 +129,28 @@ def _sum_branches(subset: SampleCells, query: queries.BranchMomentsQuery) -> que
     return queries.GroupMoments(sums, *totals)
 
 
-def _sum_parts(subset: SampleCells, query: queries.FactorMomentsQuery) -> queries.GroupMoments:
-    values, weights = weigh_tests(subset, query.sample, query.centering)
-    table = get_table(
-        subset.scores, query.sample.metric, query.sample.regroup(query.parts).grouping
+def _sum_factor_noise(subset: SampleCells, query: queries.FactorNoiseQuery) -> queries.GroupMoments:
+    values, weights = subset.weigh_tests(query.sample, query.centering)
+    grouping = query.sample.regroup(query.groups).grouping
+    table, imputation = (
+        get_table(subset.scores, query.sample.metric, grouping),
+        subset.table.entries.imputation,
     )
-    centering, groups = _get_kernel_arguments(query.centering), query.part_groups
-    columns = weights / np.maximum(1, subset.group_counts), subset.means - values + centering[0]
-    sums = np.zeros((queries.TAG_SUM_COUNT, query.parts.group_count), np.int64)
-    size = 0 if groups is None else int(subset.take_rows(table.max_cell_counts).sum()) + 1
-    cell_starts = np.zeros(query.parts.group_count + 1, np.int64)
-    cells = cell_starts, allocate_empty((size,), np.uint32), allocate_empty((size, 2), float)
-    output = sums, allocate_zeros((len(values),), float), cells
-    sources = subset.open_cells(subset.table), subset.open_cells(table)
-    with sources[0] as branches, sources[1] as parts:
-        kernels.sum_parts(branches, parts, query.part_branches.copy(), columns, centering, output)
-    if groups is None:
-        return queries.GroupMoments(sums, 0, 0, 0.0)
-    order = np.argsort(groups, kind="stable")
-    scratch = allocate_zeros((len(values), 2), float), allocate_empty((len(values) + 1,), np.uint32)
-    noise = kernels.sum_part_noise(
-        cells, (order, groups[order]), (values, subset.means), centering, scratch
+    total, score_weight, null_weight = map(subset.take_rows, subset.table.key_sums[:3])
+    slot_counts = np.where(weights > 0, score_weight + imputation.null_factor * null_weight, 1.0)
+    columns = values, weights / slot_counts, (total + imputation.score * null_weight) / slot_counts
+    sums, centering = (
+        np.zeros(grouping.group_count, np.int64),
+        _get_kernel_arguments(query.centering),
     )
-    return queries.GroupMoments(sums, *noise)
+    with subset.open_cells(table) as cells:
+        return queries.GroupMoments(sums, *kernels.sum_noise(cells, columns, centering, sums))
 
 
 def _sum_joint_weights(subset: SampleCells, query: queries.JointWeightsQuery) -> KeyedSums | None:
     weights = subset.weights  # It needs no pass over the cells.
     if query.sample.weights:
-        _, weights = weigh_tests(subset, query.sample, query.centering)
+        _, weights = subset.weigh_tests(query.sample, query.centering)
     labels, scale = subset.label_keys(query.columns), float(query.centering.scale)
     if query.rows:
         row_labels = subset.label_keys(query.rows).astype(np.int64)

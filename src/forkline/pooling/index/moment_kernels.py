@@ -11,14 +11,16 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index.cell_access import (
+    NULL_WEIGHT,
+    SCORE_WEIGHT,
     VALUE,
     WEIGHT,
-    find_run_end,
     is_at_mean,
     load_group,
     order_float,
     restore_float,
 )
+from forkline.pooling.index.entry_sums import HIGHEST_SCORE, LOWEST_SCORE
 from forkline.pooling.scores import moment_queries as queries
 
 _MAX_INTEGER = 2**63 - 1
@@ -31,17 +33,10 @@ def _mask(value: float, is_kept: bool) -> float:
 
 
 @compile_kernel
-def measure_cells(cells: Any, weights: Any, bounds: Any, counts: Any) -> tuple[float, float]:
-    """Count each group's cells, and return the lowest and the highest value.
-
-    Unless empty, `bounds` limits each group's values. A group that cannot widen the range is then
-    neither read nor counted.
-    """
+def measure_cells(cells: Any, weights: Any, counts: Any) -> tuple[float, float]:
+    """Count each group's cells, and return the lowest and the highest value."""
     keys, columns, lowest, highest = cells.entries.keys, cells.entries.columns, np.inf, -np.inf
     for group in range(len(counts)):
-        floor, ceiling = (bounds[group, 0], bounds[group, 1]) if len(bounds) else (-np.inf, np.inf)
-        if lowest <= floor and ceiling <= highest:
-            continue
         low, high, count = _MAX_INTEGER, -_MAX_INTEGER, 0
         for i in range(load_group(cells, group)):
             is_cell = (weights[keys[i]] > 0) & (columns[WEIGHT, i] > 0)
@@ -49,10 +44,26 @@ def measure_cells(cells: Any, weights: Any, bounds: Any, counts: Any) -> tuple[f
             low = min(low, bits if is_cell else _MAX_INTEGER - 1)
             high = max(high, bits if is_cell else 1 - _MAX_INTEGER)
         counts[group] = count
-        if count:  # Clipping the rounding errors makes the range independent of what is skipped.
-            lowest = min(lowest, min(ceiling, max(floor, restore_float(low))))
-            highest = max(highest, max(floor, min(ceiling, restore_float(high))))
+        if count:
+            lowest, highest = min(lowest, restore_float(low)), max(highest, restore_float(high))
     return lowest, highest
+
+
+@compile_kernel
+def measure_entries(
+    keys: Any, key_sums: Any, worker_counts: Any, imputed_score: float
+) -> tuple[int, float, float]:
+    """Return the fields of `Totals` about entries. `imputed_score` is NaN without one."""
+    lowest, highest, has_null, count = np.inf, -np.inf, False, 0
+    for key in keys:
+        if key_sums[SCORE_WEIGHT, key]:
+            low, high = key_sums[LOWEST_SCORE, key], key_sums[HIGHEST_SCORE, key]
+            lowest, highest = min(lowest, low), max(highest, high)
+            count += (worker_counts[key] > 1) & is_at_mean(low, low + (high - low) / 2)
+        has_null |= key_sums[NULL_WEIGHT, key] > 0
+    if has_null and not np.isnan(imputed_score):
+        return count, min(lowest, imputed_score), max(highest, imputed_score)
+    return count, lowest, highest
 
 
 @compile_inline_helper
@@ -231,68 +242,27 @@ def sum_branches(
 
 
 @compile_kernel
-def sum_parts(
-    branches: Any, parts: Any, part_branches: Any, columns: Any, centering: Any, output: Any
-) -> None:
-    """Fill `GroupMoments.sums` for a `FactorMomentsQuery`.
+def sum_noise(cells: Any, columns: Any, centering: Any, sums: Any) -> tuple[int, int, float]:
+    """Fill `GroupMoments.sums` for a `FactorNoiseQuery`, and return its other fields.
 
-    `columns` has each key's weight in one branch, and the value at which a cell's residual is 0.
-    `factors` is scratch space by key. Unless they are empty, `cell_keys` and `cell_terms` get each
-    cell's key, weight w s and value, from `cell_starts` of its part.
+    `columns` has each key's value, the weight of one of its slots and the mean of its slots.
     """
-    (weights, offsets), (_, own_mean, inverse_unit, scale) = columns, centering
-    sums, factors, (cell_starts, cell_keys, cell_terms) = output
-    keys, loaded = parts.entries.keys, parts.entries.columns
-    for part in range(len(part_branches)):
-        if part == 0 or part_branches[part] != part_branches[part - 1]:
-            for i in range(load_group(branches, part_branches[part])):
-                key, slot_count = branches.entries.keys[i], branches.entries.columns[WEIGHT, i]
-                factors[key] = _mask(weights[key] / slot_count, slot_count > 0)
-        weight_sum = residual_sum = own_sum = 0
-        count, start = load_group(parts, part), cell_starts[part]
-        for i in range(count):
-            weight, value = factors[keys[i]] * loaded[WEIGHT, i] * scale, loaded[VALUE, i]
-            residual = _mask(value - offsets[keys[i]], weight > 0) * inverse_unit
-            weight_sum = weight_sum + int(weight)
-            residual_sum = residual_sum + int(weight * residual)
-            own_sum += int(weight * (_mask(value - own_mean, weight > 0) * inverse_unit))
-        sums[0, part], sums[1, part], sums[2, part] = weight_sum, residual_sum, own_sum
-        for i in range(count if len(cell_keys) else 0):
-            cell, weight = np.uint64(start), factors[keys[i]] * loaded[WEIGHT, i]
-            cell_terms[cell, 0], cell_terms[cell, 1] = weight, loaded[VALUE, i]
-            cell_keys[cell], start = keys[i], start + (weight > 0)
-        cell_starts[part + 1] = start
-
-
-@compile_kernel
-def sum_part_noise(
-    cells: Any, order: Any, columns: Any, centering: Any, scratch: Any
-) -> tuple[int, int, float]:
-    """Merge the `cells` of `sum_parts` by group. Return the last three fields of `GroupMoments`.
-
-    `order` has the parts sorted by group, and their groups.
-    `scratch` is (two zeros for each key, room for the keys).
-    """
-    (cell_starts, cell_keys, cell_terms), (parts, groups), (values, means) = cells, order, columns
-    (mean, _, inverse_unit, scale), (totals, group_keys) = centering, scratch
-    cell_squares, noise_squares, max_cell_weight, start = 0, 0, 0.0, 0
-    while start < len(parts):
-        end, key_count = find_run_end(groups, start), np.uint64(0)
-        for part in parts[start:end]:
-            for cell in range(np.uint64(cell_starts[part]), np.uint64(cell_starts[part + 1])):
-                group_keys[key_count] = key = cell_keys[cell]
-                key_count += np.uint64(totals[key, 0] == 0)
-                totals[key, 0] += cell_terms[cell, 0]
-                totals[key, 1] += cell_terms[cell, 0] * (cell_terms[cell, 1] - means[key])
-        for key in group_keys[:key_count]:
-            weight = totals[key, 0]
-            residual = weight * ((values[key] - mean) * inverse_unit)
-            distance = totals[key, 1] * inverse_unit
+    (values, slot_weights, means), (mean, _, inverse_unit, scale) = columns, centering
+    keys, loaded = cells.entries.keys, cells.entries.columns
+    cell_squares = noise_squares = max_weight_bits = 0
+    for group in range(len(sums)):
+        weight_sum = largest_bits = 0
+        for i in range(load_group(cells, group)):
+            weight = slot_weights[keys[i]] * loaded[WEIGHT, i]
+            residual = _mask(values[keys[i]] - mean, weight > 0) * inverse_unit
+            distance = _mask(loaded[VALUE, i] - means[keys[i]], weight > 0) * inverse_unit
+            weight_sum += int(weight * scale)
             cell_squares += int(weight * weight * scale)
-            noise_squares += int((residual * residual + distance * distance) * scale)
-            max_cell_weight, totals[key, 0], totals[key, 1] = max(max_cell_weight, weight), 0, 0
-        start = end
-    return cell_squares, noise_squares, max_cell_weight
+            noise = residual * residual + distance * distance
+            noise_squares += int(weight * weight * scale * noise)
+            largest_bits = max(largest_bits, order_float(weight))
+        sums[group], max_weight_bits = weight_sum, max(max_weight_bits, largest_bits)
+    return cell_squares, noise_squares, restore_float(max_weight_bits)
 
 
 @compile_kernel

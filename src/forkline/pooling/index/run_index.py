@@ -17,7 +17,7 @@ from forkline.pooling.index.key_table import KeyTable
 from forkline.pooling.index.record_chunk import RETRY, RecordChunk, iterate_chunks
 from forkline.pooling.index.score_index import ScoreIndex
 from forkline.pooling.index.score_snapshot import ScoreSnapshot
-from forkline.pooling.index.selected_scores import SelectedScores
+from forkline.pooling.index.selected_scores import SelectedScores, choose_kept_tables
 from forkline.pooling.queries import MergedQuery, PlannedEvidenceQuery, Query, RecordColumns
 from forkline.pooling.record_table import RecordTable
 from forkline.pooling.scores.metric_columns import build_metric_columns
@@ -199,7 +199,8 @@ class RunIndex:
     def _build_all_columns(self, order: RecordOrder) -> RecordColumns:
         assert self.table, "only partition 0 has a record table"
         positions = self._find_positions(order)
-        metrics = build_metric_columns(self._scores.get_log(), positions, len(order.rows))
+        summaries = choose_kept_tables(log := self._scores.get_log(), self.kept_tables).rows
+        metrics = build_metric_columns(log, summaries, order.rows, positions)
         copies = self.select_copies(order, positions)
         return self.table.build_columns(order.rows, order.record_ids, metrics, copies)
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Hashable
 from contextlib import AbstractContextManager, nullcontext
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -15,10 +15,10 @@ from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.index.tag_table import TagColumn
 from forkline.pooling.queries import KeyedSums
-from forkline.pooling.scores.moment_queries import TagValues
+from forkline.pooling.scores.moment_queries import MAX_TEST_WEIGHT, Centering, TagValues
+from forkline.pooling.scores.score_queries import Sample
 
 _BYTES_PER_KEY = 48  # of the arrays that a `SampleCells` may compute
-_NO_BOUNDS = np.empty((0, 2))
 
 
 class KeySlice(NamedTuple):
@@ -50,6 +50,13 @@ class SampleCells:
     def take_rows(self, column: Array) -> Array:
         """Return the elements of `key_slice` from an array with one for every key."""
         return column.take(self.key_slice.keys) if self.key_slice else column
+
+    def put_rows(self, column: Array, values: Any) -> None:
+        """Copy the selected `values` to an array with an element for every key."""
+        if self.key_slice:
+            column[self.list_keys()] = values[self.is_selected] if values.ndim else values
+        else:
+            np.copyto(column, values, where=self.is_selected)
 
     def list_keys(self) -> Array:
         """Return the selected keys, as the whole partition numbers them."""
@@ -94,21 +101,18 @@ class SampleCells:
     @cache_attribute
     def cell_extent(self) -> tuple[Array, float, float]:
         if np.count_nonzero(self.is_selected) < np.count_nonzero(self.worker_counts):
-            return self.measure_cells(_NO_BOUNDS)
+            counts, weights = np.zeros(self.table.request.label_count, np.int64), self.weights
+            with self.open_cells(self.table) as cells:
+                return counts, *moment_kernels.measure_cells(cells, weights, counts)
         return self._averages.extent
 
-    def replace_values(self, is_selected: Array, values: Array) -> "SampleCells":
-        """Return a sample of pass rates, which has `values` and no cells."""
-        subset = SampleCells(self.scores, (self.table, None), self.key_slice, is_selected)
-        extent = np.zeros(0, np.int64), np.inf, -np.inf
-        vars(subset).update(values=values, cell_extent=extent, _averages=self._averages)
-        return subset
-
-    def measure_cells(self, bounds: Array) -> tuple[Array, float, float]:
-        """Return the counts and the range of `moment_kernels.measure_cells`."""
-        counts, weights = np.zeros(self.table.request.label_count, np.int64), self.weights
-        with self.open_cells(self.table) as cells:
-            return counts, *moment_kernels.measure_cells(cells, weights, bounds, counts)
+    @cache_attribute
+    def entry_extent(self) -> tuple[int, float, float]:
+        imputation = self.table.entries.imputation
+        score = imputation.score if imputation.null_factor else np.nan
+        return moment_kernels.measure_entries(
+            self.list_keys(), self.table.key_sums, self.table.worker_counts, score
+        )
 
     def open_cells(self, table: GroupedScores) -> AbstractContextManager[CellReader]:
         """Return the cells of `table` at the keys of `key_slice`, whether selected or not."""
@@ -128,6 +132,21 @@ class SampleCells:
             imputation = entries.imputation._replace(unplaced_ratios=self.take_rows(ratios))
             entries = entries._replace(imputation=imputation)
         return nullcontext(slices.get_reader(entries, key_slice.set_index, len(key_slice.keys)))
+
+    def weigh_tests(self, sample: Sample, centering: Centering) -> tuple[Array, Array]:
+        """Return each key's value without its stratum's offset, and its weight."""
+        if not sample.weights:
+            return self.values, self.weights
+        factors, means = centering.stratum_factors, centering.stratum_means
+        strata = np.zeros(len(self.values), np.int32)
+        if name := sample.weights.stratify_by:
+            strata = self.label_keys(TagValues(name, centering.stratum_hashes))
+        weights = factors.take(strata, mode="clip") * self.is_selected
+        if name := sample.weights.weight_by:
+            column = self.get_tag(name)
+            numbers = np.nan_to_num(column.numbers).clip(0, MAX_TEST_WEIGHT)
+            weights *= np.append(numbers, 0)[self.take_rows(column.codes)]
+        return self.values - (means - centering.mean).take(strata, mode="clip"), weights
 
     def get_tag(self, name: str) -> TagColumn:
         """Return every key's value of a tag, in either run of a comparison."""

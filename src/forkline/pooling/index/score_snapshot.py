@@ -12,6 +12,7 @@ from forkline.pooling.index.context_sets import count_holder_sets, rank_context
 from forkline.pooling.index.entry_sums import SHORTEST_LIST, SLOT_COUNT
 from forkline.pooling.index.grouped_scores import GroupedScores, get_table
 from forkline.pooling.index.moment_answers import answer_sample_query
+from forkline.pooling.index.part_sums import sum_parts
 from forkline.pooling.index.sample_cells import KeySlice, SampleCells
 from forkline.pooling.index.score_graph import hash_neighbors, list_edges
 from forkline.pooling.index.selected_scores import SelectedScores
@@ -19,7 +20,7 @@ from forkline.pooling.index.table_cache import TableCache, cache_attribute
 from forkline.pooling.index.tag_table import TagColumn
 from forkline.pooling.queries import KeyedSums, MergedQuery
 from forkline.pooling.scores import score_queries as queries
-from forkline.pooling.scores.moment_queries import SampleQuery
+from forkline.pooling.scores.moment_queries import PartSumsQuery, SampleQuery
 from forkline.pooling.scores.score_queries import Sample
 from forkline.pooling.undeclared import bound_queries as undeclared
 from forkline.pooling.undeclared import copy_answers, retry_answers
@@ -46,6 +47,8 @@ class ScoreSnapshot:
         match query:
             case SampleQuery():
                 return answer_sample_query(self.get_cells(query.sample), query)
+            case PartSumsQuery():
+                return sum_parts(list(map(self.get_cells, query.samples)), query)
             case queries.SlotCountsQuery():
                 return scores.get_slots(query.metric, query.selection).counts
             case queries.RecordSumsQuery():
@@ -90,19 +93,7 @@ class ScoreSnapshot:
     def get_cells(self, sample: Sample) -> SampleCells:
         """Return the tests and cells of `sample`."""
         key = _identify_tests(sample), *sample.slice_tags.items()
-        if not sample.attempt_count:
-            return self._samples.get_or_build(key, lambda: self._select_tests(sample))
-
-        def rate_tests() -> SampleCells:
-            tests = self._samples.get_or_build(key, lambda: self._select_tests(sample))
-            attempts = get_attempts(self.selection, sample.metric, sample.grouping)
-            (profiles, rates), count = attempts.profile_rates, sample.attempt_count
-            rates = rates[:, int(sample.needs_all_attempts), min(count, rates.shape[2] - 1)]
-            is_selected = tests.is_selected & (tests.take_rows(attempts.counts) >= count)
-            return tests.replace_values(is_selected, rates.take(tests.take_rows(profiles)))
-
-        rate_key = key, sample.attempt_count, sample.needs_all_attempts
-        return self._samples.get_or_build(rate_key, rate_tests)
+        return self._samples.get_or_build(key, lambda: self._select_tests(sample))
 
     @cache_attribute
     def _other(self) -> SelectedScores:
@@ -252,7 +243,7 @@ class ScoreSnapshot:
 
 
 def _identify_tests(sample: Sample) -> tuple[object, ...]:
-    """Return a cache key for `sample` without its slice and its attempt count."""
+    """Return a cache key for `sample` without its slice."""
     other, branches = sample.other_grouping, sample.branches
     keys = sample.grouping.cache_key, other and other.cache_key, branches and branches.cache_key
     return sample.metric, keys, sample.sharing, *sample.where.items()

@@ -3,15 +3,16 @@
 import copy
 from collections.abc import Hashable
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
+from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index import entry_sums
 from forkline.pooling.index.arrays import Array, GrowingArray, hash_array
 from forkline.pooling.index.cell_access import UNPLACED_PLACEHOLDER, Imputation, Rule
-from forkline.pooling.index.entries import NO_KEY_FACTORS, Entries, EntryState, MetricRows
+from forkline.pooling.index.entries import NO_KEY_FACTORS, Entries, EntryState
 from forkline.pooling.index.entry_sums import OMITTED_COUNT, SLOT_COUNT, KeySums
 from forkline.pooling.index.kept_tables import (
     KeptTables,
@@ -19,7 +20,7 @@ from forkline.pooling.index.kept_tables import (
     TableRequest,
     build_request,
 )
-from forkline.pooling.index.score_index import MAX_REPEAT_COUNT, ScoreLog
+from forkline.pooling.index.score_index import ScoreLog
 from forkline.pooling.index.slots import (
     NO_TIES,
     ExecutionRows,
@@ -75,8 +76,8 @@ class SelectedScores:
         # The many arrays of slices are used briefly, and must not evict the tables that they need.
         self.cache, self.sample_cache = TableCache(max_bytes), TableCache(max_bytes // 2)
         self.score_count = len(log.passes) + len(log.values)  # in the whole index
-        if self.score_count < MIN_KEPT_SCORE_COUNT:
-            kept = KeptTables()
+        kept = choose_kept_tables(log, kept)
+        self._row_summaries = kept.rows
         score_bytes = _KEPT_BYTES_PER_SCORE * self.score_count
         self.tables = SnapshotTables(kept, max(2 * max_bytes, score_bytes))
         self._latest_log = kept.share_log(log)
@@ -87,17 +88,14 @@ class SelectedScores:
         paired.other, paired._united_tags = other, {}
         return paired
 
+    @cache_attribute
+    def _records(self) -> Array:
+        return self._row_summaries.get_records(self.log, len(self.row_positions))
+
     @property
     def test_segments(self) -> Array:
         """By row: a segment that lists the record's tests."""
-
-        def find_segments() -> Array:
-            selected = np.flatnonzero(self.log.subjects >= 0)
-            segments = np.full(len(self.row_positions), -1)
-            segments[self.log.rows.take(selected)] = selected
-            return segments
-
-        return self.cache.get_or_build("test segments", find_segments)
+        return self._records["test_segment"]
 
     @cache_attribute
     def tags(self) -> TagTable:
@@ -181,7 +179,9 @@ class SelectedScores:
             entry_sums.RecordSumTable, scaling, query.metric, entries, labels, name
         )
         with self.tables.open_table(request) as table:
-            return table.sums.values.take(self.rows, axis=0).T
+            sums = np.empty((4 if query.has_sums else 2, self.record_count), np.int64)
+            entry_sums.gather_rows(table.sums.values, self.rows, sums)
+            return sums
 
     def get_repeat_counts(self, metric: str, selection: ScoreSelection) -> Array:
         """Return `RepeatTable.convert_counts`."""
@@ -225,23 +225,13 @@ class SelectedScores:
         """Return the input of `SlotTable`."""
 
         def build_entries() -> Entries:
-            rows = MetricRows.from_log(self.log, metric, self.test_segments)
-            codes, is_selected = self.get_executions(executions).codes, self.row_positions >= 0
-            kinds, is_scored = codes.astype(np.uint8) & access.KIND_MASK, rows.ranges[0] < np.inf
-            if len(placeholders := np.flatnonzero(is_selected & (kinds > 0))):
-                segments = rows.segments[placeholders]  # They have their lists in every metric.
-                rows.list_lengths[placeholders] = self.cache.get_or_build(
-                    "planned lengths", lambda: self.log.summaries[segments, MAX_REPEAT_COUNT]
-                )
-            # Unless a roster says how many, a record without a score has as many repeats as others.
-            lengths = rows.list_lengths[is_scored & is_selected]
-            min_length = int(lengths.min()) if len(lengths) and not len(placeholders) else 1
-            flags = (~rows.has_metric & (kinds == 0)) * np.uint8(access.LACKS_METRIC)
-            flags[~is_scored & (min_length > 1)] |= access.IS_PADDED | access.IS_COMPLEX
-            flags[(rows.list_lengths > 1) | (kinds == UNPLACED_PLACEHOLDER)] |= access.IS_COMPLEX
-            state = EntryState(rows.segments, codes | flags, NO_KEY_FACTORS)
-            rule = Rule(0, min_length, False, 0.0, False)
-            return Entries(self._latest_log, rows, state, _NO_TIE_COUNTS, rule)
+            segments, summaries = self._row_summaries.get_metric(self.log, self._records, metric)
+            codes = self.get_executions(executions).codes.copy()
+            rule = Rule(
+                0, _add_metric_flags(summaries, self.row_positions, codes), False, 0.0, False
+            )
+            state = EntryState(segments, codes, NO_KEY_FACTORS)
+            return Entries(self._latest_log, summaries, state, _NO_TIE_COUNTS, rule)
 
         return self.cache.get_or_build(("records", metric, executions.digest), build_entries)
 
@@ -306,6 +296,11 @@ class SelectedScores:
         return _divide(missing_counts.round(_COUNT_DECIMALS).clip(0), counts[:, OMITTED_COUNT])
 
 
+def choose_kept_tables(log: ScoreLog, kept: KeptTables) -> KeptTables:
+    """Return `kept`, or temporary tables if `log` is small."""
+    return kept if len(log.passes) + len(log.values) >= MIN_KEPT_SCORE_COUNT else KeptTables()
+
+
 def identify_entries(selection: ScoreSelection) -> Hashable:
     """Return the same value for all selections that have the same entries.
 
@@ -327,3 +322,24 @@ def _divide(numerators: Array, denominators: Array) -> Array:
     """Return the quotients, and 0 where the denominator is 0."""
     quotients: Array = numerators / np.where(denominators, denominators, np.inf)
     return quotients
+
+
+@compile_kernel
+def _add_metric_flags(summaries: Any, row_positions: Any, codes: Any) -> int:
+    """Complete the `codes` of `ExecutionRows`, and return `Rule.min_list_length`.
+
+    Unless a roster says how many, a record without a score has as many repeats as the others.
+    """
+    min_length = 0
+    for row, item in enumerate(summaries):
+        if row_positions[row] >= 0 and (item.scored_count or codes[row] & access.KIND_MASK):
+            length = item.list_length if item.scored_count else 1
+            min_length = min(length, min_length or length)
+            if min_length == 1:
+                break
+    for row, item in enumerate(summaries):
+        kind, is_padded = codes[row] & access.KIND_MASK, (item.scored_count == 0) & (min_length > 1)
+        is_complex = is_padded | (item.list_length > 1) | (kind == UNPLACED_PLACEHOLDER)
+        codes[row] |= access.LACKS_METRIC * ((kind == 0) & (not item.has_metric))
+        codes[row] |= access.IS_PADDED * is_padded | access.IS_COMPLEX * is_complex
+    return max(1, min_length)

@@ -116,7 +116,7 @@ def has_informative_lineages(fit: ScoreFit, side: int, margin: float) -> bool:
     if 4 * abs(terms.own_shifts[side]) <= margin / fit.details.unit:
         return False
     parents, parts = factors[0].records.columns.node_parents, factors[0].split_groups(factors[-1])
-    rows = terms.convert_sums(sums.groups[side, len(factors) - 1].sums)
+    rows = terms.convert_sums(sums.parts[side, len(factors) - 1])
     nodes = factors[-1].labels[parts.groups[active := np.flatnonzero(rows[queries.WEIGHT] > 0)]]
     nodes, groups = number_labels(parents[nodes] if factors[-1].is_flat else nodes)
     residuals = rows[queries.OWN_RESIDUAL_SUM if len(sums.runs) > 1 else queries.RESIDUAL_SUM]

@@ -30,7 +30,9 @@ class CoveredFit(Struct, frozen=True):
     """The hull of one sample's fits under every hypothesis and with every drawn tag."""
 
     fit: ScoreFit
-    widest_fit: ScoreFit  # of one hypothesis, without undeclared clusters and bounds
+    widest_fit: (
+        ScoreFit  # of one hypothesis, with the drawn tags and without the bounds for retries
+    )
     estimate_range: tuple[float, float] | None  # under the bounds for retries, if they move it
     retry_share: float  # of the squared width: what the bounds for retries add
     depends_on_retries: bool  # those bounds add much width, or move the estimate by its margin
@@ -183,7 +185,7 @@ def _take_hull(
     is_moved = 2 * (highest - lowest) > fit.evidence_interval.upper - fit.evidence_interval.lower
     return CoveredFit(
         fit=fit,
-        widest_fit=max((item.by_tag[None] for item in row), key=lambda item: item.width),
+        widest_fit=max((x.by_tag[drawn[0] if drawn else None] for x in row), key=lambda x: x.width),
         estimate_range=(lowest, highest) if lowest < highest else None,
         retry_share=1 - declared_share,
         depends_on_retries=is_moved or declared_share < _WARNING_WIDTH_RATIO**-2,

@@ -64,7 +64,7 @@ def _find_copies(columns: RecordColumns) -> Array:
     """
     nodes, metrics = columns.node_indexes, columns.metrics
     firsts = find_first_rows(
-        columns.trial_indexes, columns.retries, nodes, columns.evidence_set_indexes
+        nodes, columns.trial_indexes, columns.retries, columns.evidence_set_indexes
     )
     is_copy: Array = firsts != np.arange(len(firsts))
     for words in (metrics.fingerprints, metrics.list_fingerprints) if is_copy.any() else ():

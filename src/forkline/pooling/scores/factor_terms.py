@@ -103,7 +103,7 @@ class TermBuilder:
     def list_weightings(self) -> list[Weighting]:
         """Return the estimate's own terms, and those with equal weights for each run's siblings."""
         weightings = [Weighting(list(self.factor_terms.values()))]
-        for side, index in self._sums.groups:
+        for side, index in self._sums.parts:
             if self._get_factor((side, index)).kind == "lineages":
                 weightings += self._equalize_siblings(side, index)
         return weightings
@@ -153,18 +153,25 @@ class TermBuilder:
     ) -> FactorTerm | None:
         """`sums` replace those of the branches."""
         factor, moments = self._get_factor(key), self._sums.groups[key]
-        if factor.kind == "lineages" or not (key[1] or has_branch_term(self._sums.totals[key[0]])):
+        if not (key[1] or has_branch_term(self._sums.totals[key[0]])):
             return None
-        if sums is None:
-            sums = self.convert_sums(moments.sums[: queries.TAG_SUM_COUNT])
+        cell_squares, noise_squares = float(moments.cell_squares), float(moments.noise_squares)
         if key[1]:
-            groups = self._get_parts(key).groups
+            groups, sums = self._get_parts(key).groups, self.convert_sums(self._sums.parts[key])
             sums = np.array([sum_by_group(groups, row) for row in sums])
+            # The noise was measured with the weights of `FactorNoiseQuery`.
+            measured, actual = (
+                sum_ordered(np.square(row)) for row in (self.convert_sums(moments.sums), sums[0])
+            )
+            cell_squares *= actual / measured
+            noise_squares += (actual - measured) * self._test_sums[queries.SQUARES]
+        elif sums is None:
+            sums = self.convert_sums(moments.sums[: queries.TAG_SUM_COUNT])
         # The records in no fork or set have no effect, but show that of the others.
         exposures = sums[queries.WEIGHT] * (factor.labels > 0 if key[1] else 1)
         if factor.kind == "fork" and np.count_nonzero(exposures) > 1:
             sums = sums * (exposures > 0)  # They must not dilute the spread of several forks.
-        noise = moments.cell_squares, moments.noise_squares, moments.max_cell_weight
+        noise = cell_squares, noise_squares, moments.max_cell_weight
         if not (term := self._build_term(TermKind[factor.kind], key, sums, noise)):
             return None
         # A possible copy counts in each branch that has it, so their weights may exceed 1. The
@@ -183,7 +190,7 @@ class TermBuilder:
         kind: TermKind,
         key: FactorKey,
         sums: Floats,
-        noise: tuple[int, int, float],
+        noise: tuple[float, float, float],
         count: int = 1,
     ) -> FactorTerm | None:
         """`sums` and `noise` are as in `GroupMoments`. The last column is `count` groups."""
@@ -234,10 +241,6 @@ class TermBuilder:
         """Return the group, the index of the tag's value and the weight of each pair of the two."""
         if not (joint := self._sums.joint_weights.get((key, tag))):
             return None
-        if not isinstance(key, str) and key[1]:
-            parts, values = np.divmod(joint.keys, value_count)
-            keys = self._get_parts(key).groups[parts].astype(np.int64) * value_count + values
-            joint = joint.from_rows(keys, joint.sums)
         groups, values = np.divmod(joint.keys, value_count)
         return groups, values, self.convert_sums(joint.sums[:, 0])
 
@@ -279,7 +282,7 @@ class TermBuilder:
                 return 0.0
             return sum_ordered(np.square(pairs.sums[:, 0] / self._sums.totals[0].test_count))
         other, key = sorted((key, other))
-        weights = self.convert_sums(self._sums.groups[key].sums[queries.WEIGHT])
+        weights = self.convert_sums(self._sums.parts[key][queries.WEIGHT])
         if other[1]:  # A part's weight is split among its records by their test counts.
             parts, factor = self._get_parts(key).record_parts, self._get_factor(other)
             sizes = np.maximum(1.0, factor.records.test_counts)
@@ -288,7 +291,7 @@ class TermBuilder:
         return sum_ordered(np.square(weights))
 
     def _equalize_siblings(self, side: int, index: int) -> list[Weighting]:
-        sums = self.convert_sums(self._sums.groups[side, index].sums)
+        sums = self.convert_sums(self._sums.parts[side, index])
         parts = self._get_parts((side, index))
         assert parts.siblings
         if not (equal := parts.siblings.equalize_siblings(sums, parts.branches)):

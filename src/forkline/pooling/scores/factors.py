@@ -123,7 +123,7 @@ class RecordSet:
             has_trial = (columns.is_placeholder | (columns.trial_indexes >= 0))[positions]
             has_trial |= is_declared | (self.test_counts == 1)
             trials = (self.executions.trials[positions] + 1) * has_trial
-            firsts = find_first_rows(trials, columns.test_set_indexes[positions])
+            firsts = find_first_rows(trials + columns.test_set_indexes[positions], trials)
             groups = np.full(len(columns.estimates), -1)
             groups[positions] = np.where(np.bincount(firsts)[firsts] > 1, firsts, -1)
             self.derived[key] = groups

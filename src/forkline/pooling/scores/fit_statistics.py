@@ -147,7 +147,8 @@ def sum_record_weights(fit: ScoreFit) -> Rounds[Floats]:
     """
     effects = estimate_branch_effects(fit.details.sums)
     factor, groups = effects.factor, effects.factor.record_groups
-    shares = (yield from sum_record_shares(fit.sample, factor)).astype(np.float64)
+    attempted = fit.sample.reselect(imputed_score=0.0)  # so that no score needs to be read
+    shares = (yield from sum_record_shares(attempted, factor)).astype(np.float64)
     branch_parts = shares / np.maximum(1.0, np.bincount(groups, shares))[groups]
     weights = np.zeros(len(factor.records.columns.estimates))
     weights[factor.records.positions] = np.maximum(

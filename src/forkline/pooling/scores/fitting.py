@@ -4,27 +4,27 @@ import math
 from collections.abc import Sequence
 from enum import IntEnum
 
-import numpy as np
-
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
 from forkline.pooling.queries import Rounds, gather_rounds
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
 from forkline.pooling.scores.margins import (
-    BOUND_DTYPE,
     Bound,
-    FactorTerm,
     Position,
     TermKind,
-    TestTerm,
 )
-from forkline.pooling.scores.sample_sums import FittedRun, SampleSums, sum_sample
-from forkline.pooling.scores.score_fit import FitDetails, ScoreFit
+from forkline.pooling.scores.sample_sums import (
+    FittedRun,
+    SampleSums,
+    batch_part_queries,
+    sum_sample,
+)
+from forkline.pooling.scores.score_fit import FitDetails, ScoreFit, build_bounds
 from forkline.pooling.scores.score_queries import Sample
 from forkline.pooling.scores.score_scale import ScoreScale, are_equal
 from forkline.results import Interval
 
 # The answers of a round.
-_ROUND_BYTES_PER_RECORD, _MIN_ROUND_BYTES, _MAX_ROUND_BYTES = 128, 2**22, 2**28
+_ROUND_BYTES_PER_RECORD, _MIN_ROUND_BYTES, _MAX_ROUND_BYTES = 256, 2**22, 2**28
 
 
 class Detail(IntEnum):
@@ -40,19 +40,15 @@ def fit_samples(
     runs: list[FittedRun],
     confidence: float,
     detail: Detail,
-    effect_source: FitDetails | None = None,
 ) -> Rounds[list[ScoreFit | None]]:
     """Fit samples of one run, or of run A minus run B, whose queries are routed to both sides.
 
-    A sample gives None if it has no test, or one without a valid weight. One with an
-    `attempt_count` combines the attempts of several groups, so no group has a value of its own. The
-    effects of groups of records are then those of `effect_source`, in proportion to the tests'
-    spread.
+    A sample gives None if it has no test, or one without a valid weight.
     """
     size_bytes = _ROUND_BYTES_PER_RECORD * sum(len(run.factors[0].record_groups) for run in runs)
     max_answer_bytes = min(max(size_bytes, _MIN_ROUND_BYTES), _MAX_ROUND_BYTES)
-    tasks = (_fit_sample(sample, runs, confidence, detail, effect_source) for sample in samples)
-    return gather_rounds(tasks, max_answer_bytes)
+    tasks = (_fit_sample(sample, runs, confidence, detail) for sample in samples)
+    return batch_part_queries(gather_rounds(tasks, max_answer_bytes))
 
 
 def _fit_sample(
@@ -60,7 +56,6 @@ def _fit_sample(
     runs: list[FittedRun],
     confidence: float,
     detail: Detail,
-    effect_source: FitDetails | None,
 ) -> Rounds[ScoreFit | None]:
     if not (sums := (yield from sum_sample(sample, runs, detail == Detail.BRANCH_EFFECTS))):
         return None
@@ -68,14 +63,12 @@ def _fit_sample(
     if len(sums.runs) > 1:
         scale = scale.subtract(sums.runs[1].scale, *(item.own_mean for item in sums.centerings))
     tests, weightings = builder.test_term, builder.list_weightings()
-    if effect_source:
-        weightings = _transfer_effects(effect_source, tests, sums, weightings[0].terms)
     totals, min_margin = sums.totals[0], 0.0
     if not scale.bounds and (are_equal(totals.lowest, totals.highest) or not tests.variance):
         tests, min_margin = tests._replace(variance=0.0), _allow_for_unseen_test(sums, confidence)
     estimate = scale.clip(min(max(sums.centerings[0].mean, totals.lowest), totals.highest))
     rows = (_build_bound(sign, sums, scale, confidence) for sign in (1.0, -1.0))
-    bounds = np.array([(*row, *tests, 0, 0, 0, 0, 0, 0) for row in rows], BOUND_DTYPE)
+    bounds = build_bounds(rows, tests)
     details = FitDetails(sums, builder, scale, estimate, tests, bounds, weightings)
     # A width below the spacing of floating-point numbers is rounded outward.
     lower, upper = (scale.clip(math.nextafter(estimate, end)) for end in (-math.inf, math.inf))
@@ -126,26 +119,3 @@ def _allow_for_unseen_test(sums: SampleSums, confidence: float) -> float:
     if totals.test_count == 1:
         return step * compute_critical_value(confidence, 1)
     return step * compute_unseen_share(confidence, totals.test_count)
-
-
-def _transfer_effects(
-    source: FitDetails, tests: TestTerm, sums: SampleSums, cluster_terms: list[FactorTerm]
-) -> list[Weighting]:
-    """Return the weightings of `source` with `cluster_terms`, and its other terms scaled."""
-    source_variance = source.terms.test_term.variance
-    ratio = math.sqrt(tests.variance / source_variance) if source_variance else 0.0
-    if not source_variance:
-        ratio = source.unit / sums.centerings[0].unit
-
-    def scale_term(term: FactorTerm) -> FactorTerm:
-        variance, noise = term.variance * ratio * ratio, term.noise_variance * ratio * ratio
-        return term._replace(start=0, end=0, variance=variance, noise_variance=noise)
-
-    return [
-        Weighting(
-            cluster_terms
-            + [scale_term(term) for term in item.terms if term.kind != TermKind.clusters],
-            item.shift * ratio,
-        )
-        for item in source.weightings
-    ]

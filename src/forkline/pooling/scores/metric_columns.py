@@ -10,13 +10,12 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.pooling.index import score_index
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.row_summaries import RowSummaries
 from forkline.pooling.index.score_index import (
-    CONTEXT,
-    TOTAL_COUNT,
     ScoreLog,
     compare_texts,
 )
-from forkline.pooling.index.table_cache import TableCache, cache_attribute
+from forkline.pooling.index.table_cache import TableCache
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD, MAX_REPEATS
 from forkline.records.score_summary import compute_precision
 
@@ -44,6 +43,7 @@ class MetricColumn:
     test_counts: Array
     table: Array  # of summaries; see score_index.py
     rows: Array  # in `table`
+    traits: ScoreTraits
 
     @property
     def nbytes(self) -> int:
@@ -52,10 +52,6 @@ class MetricColumn:
     @property
     def summaries(self) -> Array:
         return np.take(self.table, self.rows, axis=0)
-
-    @cache_attribute
-    def traits(self) -> ScoreTraits:
-        return self.find_traits(self.test_counts)
 
     @property
     def max_repeat_counts(self) -> Array:
@@ -75,11 +71,7 @@ class MetricColumn:
     def select_records(self, indexes: Array) -> "MetricColumn":
         """Return the elements at `indexes`."""
         positions, test_counts = self.positions[indexes], self.test_counts[indexes]
-        return MetricColumn(positions, test_counts, self.table, self.rows[indexes])
-
-    def find_traits(self, test_counts: Array) -> ScoreTraits:
-        """Describe the records in which `test_counts` tests count."""
-        return ScoreTraits(*_find_traits(self.table, self.rows, test_counts))
+        return MetricColumn(positions, test_counts, self.table, self.rows[indexes], self.traits)
 
     def count_missing_repeats(self, is_planned: bool) -> Array:
         """Return each record's null attempts and, unless `is_planned`, those of its short lists."""
@@ -116,11 +108,10 @@ class _ColumnsByName(Mapping[str, MetricColumn]):
     """
 
     def __init__(
-        self, log: ScoreLog, row_positions: Array, subjects: Array, names: Iterable[str]
+        self, log: ScoreLog, summaries: RowSummaries, row_positions: Array, names: Iterable[str]
     ) -> None:
-        """`subjects` has each segment's subject, or -1 if it is unselected or has no score."""
-        self._log, self._row_positions, self._subjects = log.omit_keys(), row_positions, subjects
-        self._names = sorted(names)
+        self._log, self._summaries, self._row_positions = log.omit_keys(), summaries, row_positions
+        self._records, self._names = summaries.get_records(log, len(row_positions)), sorted(names)
         self._columns = TableCache(_MAX_CACHED_COLUMN_BYTES)
 
     def __getitem__(self, name: str) -> MetricColumn:
@@ -129,12 +120,24 @@ class _ColumnsByName(Mapping[str, MetricColumn]):
             raise KeyError(name)
         return column
 
+    def find_traits(self, name: str, test_counts: Array) -> ScoreTraits:
+        """Describe the scores of `name` in the records whose `test_counts` are positive."""
+        rows, columns = (
+            self._summaries.get_metric(self._log, self._records, name),
+            np.empty((0, 0), np.int64),
+        )
+        return ScoreTraits(
+            *_list_records(rows, self._row_positions, test_counts.copy(), columns)[1]
+        )
+
     def _build_column(self, name: str) -> MetricColumn:
-        log = self._log
-        segments = np.flatnonzero(self._subjects == log.find_subject(name))
-        test_counts = log.summaries[:, score_index.SCORED_TEST_COUNT][segments].astype(np.int64)
-        positions = self._row_positions[log.rows[segments]]
-        return MetricColumn(positions, test_counts, log.summaries, segments)
+        rows = self._summaries.get_metric(self._log, self._records, name)
+        columns = np.empty((3, len(self._records)), np.int64)
+        count, traits = _list_records(rows, self._row_positions, np.empty(0, np.int64), columns)
+        positions, test_counts, segments = columns[:, :count]
+        return MetricColumn(
+            positions, test_counts, self._log.summaries, segments, ScoreTraits(*traits)
+        )
 
     def __iter__(self) -> Iterator[str]:
         return (name for name in self._names if name in self)
@@ -151,7 +154,7 @@ class MetricColumns:
     tests are listed, by name among equals. `by_name` still finds any metric that has a score.
     """
 
-    by_name: Mapping[str, MetricColumn]
+    by_name: _ColumnsByName
     attempted_test_counts: dict[str, int]  # (record, test) pairs, null or not
     test_counts: Array  # of each record; 0 if it has only a mean
     fingerprints: Array  # of each record: equal for equal scores on the same tests
@@ -174,59 +177,35 @@ class MetricColumns:
         return int(attempt_counts.sum() - column.get_field(score_index.SCORE_COUNT).sum())
 
 
-def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int) -> MetricColumns:
-    """Return the metrics of the rows whose position is not negative."""
-    test_counts, totals = np.zeros(record_count, np.int64), np.zeros(len(log.text_spans), np.int64)
-    fingerprints, scored_subjects = (
-        np.zeros((2, record_count)),
-        np.full(len(log.segments), -1, np.int32),
-    )
-    arrays = log.segments, log.rows, log.subjects, log.summaries
-    output = test_counts, totals, fingerprints, scored_subjects
-    max_context_size, has_repeats = _summarize_records(arrays, row_positions, output)
+def build_metric_columns(
+    log: ScoreLog, summaries: RowSummaries, rows: Array, row_positions: Array
+) -> MetricColumns:
+    """Return the metrics of the records at `rows`, whose positions are not negative."""
+    row_positions = row_positions if len(log.rows) else row_positions[:0]  # Means have no rows.
+    totals = summaries.count_attempted_tests(log, row_positions)
     listed = np.empty(MAX_METRICS_PER_RECORD + 1, np.int64)
     listed = listed[: select_most_common(log.text_bytes, log.text_spans, totals, listed)]
     counts = {log.get_text(subject).decode(): int(totals[subject]) for subject in listed.tolist()}
-    by_name = _ColumnsByName(log, row_positions, scored_subjects, counts)
-    return MetricColumns(
-        by_name,
-        counts,
-        test_counts,
-        fingerprints[0],
-        fingerprints[1],
-        max_context_size,
-        has_repeats,
-    )
+    test_counts, fingerprints = np.zeros(len(rows), np.int64), np.zeros((2, len(rows)))
+    records = summaries.get_records(log, len(row_positions))
+    limits = _copy_records(records, row_positions, test_counts, fingerprints)
+    by_name = _ColumnsByName(log, summaries, row_positions, counts)
+    return MetricColumns(by_name, counts, test_counts, fingerprints[0], fingerprints[1], *limits)
 
 
 @compile_kernel
-def _summarize_records(log: Any, row_positions: Any, output: Any) -> tuple[int, bool]:
-    """Fill the arrays of `build_metric_columns`, and return the last two of `MetricColumns`."""
-    segments, rows, subjects, summaries = log
-    test_counts, totals, fingerprints, scored_subjects = output
-    max_context_size, has_repeats, metric_index = 0, False, 0
-    for index in range(len(rows)):
-        later = min(index + _PREFETCH_DISTANCE, len(rows) - 1)
-        if row_positions[rows[later]] >= 0 and subjects[later] != score_index.TAGS:
-            if min(subjects[later], subjects[later - 1]) < 0:
-                prefetch(segments, later * segments.shape[1] + TOTAL_COUNT)
-            for column in range(0, summaries.shape[1] * (subjects[later] >= 0), 8):
-                prefetch(summaries, later * summaries.shape[1] + column)
-        position, subject, summary = row_positions[rows[index]], subjects[index], summaries[index]
-        metric_index *= rows[index] == rows[index - 1]
-        if position >= 0 and subject < CONTEXT:
-            max_context_size = max(max_context_size, segments[index, TOTAL_COUNT])
-        elif position >= 0 and subject >= 0:
-            if metric_index == 0:
-                test_counts[position] = segments[index, TOTAL_COUNT]
-            totals[subject] += int(summary[score_index.ATTEMPTED_TEST_COUNT])
-            if summary[score_index.SCORED_TEST_COUNT]:
-                scored_subjects[index] = subject
-            has_repeats |= summary[score_index.MAX_REPEAT_COUNT] > 1
-            # Each metric has its own weight, so that `passed` and `failed` do not cancel.
-            weight, metric_index = np.sqrt(1 + np.pi * metric_index), metric_index + 1
-            fingerprints[0, position] += summary[score_index.FINGERPRINT] * weight
-            fingerprints[1, position] += summary[score_index.LIST_FINGERPRINT] * weight
+def _copy_records(
+    records: Any, row_positions: Any, test_counts: Any, fingerprints: Any
+) -> tuple[int, bool]:
+    """Fill the arrays of `MetricColumns`, and return its last two fields."""
+    max_context_size, has_repeats = 0, False
+    for row, record in enumerate(records):
+        position = row_positions[row]
+        if position >= 0:
+            test_counts[position], fingerprints[0, position] = record.test_count, record.fingerprint
+            fingerprints[1, position] = record.list_fingerprint
+            max_context_size = max(max_context_size, record.max_context_size)
+            has_repeats |= record.list_length > 1
     return max_context_size, has_repeats
 
 
@@ -251,22 +230,28 @@ def select_most_common(text_bytes: Any, spans: Any, totals: Any, selected: Any) 
 
 
 @compile_kernel
-def _find_traits(table: Any, rows: Any, test_counts: Any) -> Any:
+def _list_records(rows: Any, row_positions: Any, test_counts: Any, columns: Any) -> Any:
+    """Return the number of selected records with a score, and the fields of their `ScoreTraits`.
+
+    Unless empty, `test_counts` selects further by position, and `columns` gets the records'
+    positions, scored tests and segments.
+    """
     lowest, highest, is_pass_fail, has_repeats, total = np.inf, -np.inf, True, False, 0
-    min_count, max_count, common_count = MAX_REPEATS, 0, MAX_REPEATS
-    for index in range(len(rows)):
-        row, later = table[rows[index]], rows[min(index + _PREFETCH_DISTANCE, len(rows) - 1)]
-        prefetch(table, later * table.shape[1])
-        prefetch(table, later * table.shape[1] + score_index.HIGHEST)
-        if test_counts[index]:
-            lowest = min(lowest, row[score_index.LOWEST])
-            highest, total = max(highest, row[score_index.HIGHEST]), total + test_counts[index]
-            is_pass_fail &= row[score_index.IS_PASS_FAIL] != 0
-            has_repeats |= row[score_index.SCORE_COUNT] > test_counts[index]
-            min_count = min(min_count, int(row[score_index.MIN_REPEAT_COUNT]))
-            max_count = max(max_count, int(row[score_index.MAX_REPEAT_COUNT]))
-            common_count = min(common_count, int(row[score_index.MAX_REPEAT_COUNT]))
-    return (lowest, highest), is_pass_fail, total, has_repeats, min_count, max_count, common_count
+    min_count, max_count, common_count, count = MAX_REPEATS, 0, MAX_REPEATS, 0
+    for row, item in enumerate(rows.summaries):
+        position = row_positions[row]
+        if position >= 0 and item.scored_count and (not len(test_counts) or test_counts[position]):
+            lowest, highest = min(lowest, item.lowest), max(highest, item.highest)
+            is_pass_fail &= item.is_pass_fail
+            has_repeats |= item.has_repeats
+            min_count, max_count = min(min_count, item.min_length), max(max_count, item.list_length)
+            common_count = min(common_count, item.list_length)
+            if len(columns):
+                columns[0, count], columns[1, count] = position, item.scored_count
+                columns[2, count] = rows.segments[row]
+            total, count = total + item.scored_count, count + 1
+    traits = (lowest, highest), is_pass_fail, total, has_repeats, min_count, max_count, common_count
+    return count, traits
 
 
 @compile_kernel

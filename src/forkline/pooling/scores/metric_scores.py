@@ -48,7 +48,8 @@ class MetricScores(Struct, frozen=True):
         if not self.needs_sums:
             return self.columns.metrics.by_name[self.metric]
         selection = replace(self.selection, repeat_limit=MAX_REPEATS, max_attempt_count=0)
-        [sums] = yield [query := build_sums_query(self.columns, self.metric, selection)]
+        query = build_sums_query(self.columns, self.metric, selection)
+        [sums] = yield [replace(query, has_sums=True)]
         summaries = np.zeros((len(self.columns.estimates), fields.SCORED_TEST_COUNT + 1))
         summaries[:, [fields.LOWEST, fields.HIGHEST, fields.IS_PASS_FAIL]] = np.inf, -np.inf, 1
         if original := self.columns.metrics.by_name.get(self.metric):
@@ -64,7 +65,7 @@ class MetricScores(Struct, frozen=True):
             rows[fields.LOWEST] = np.minimum(rows[fields.LOWEST], score)
             rows[fields.HIGHEST] = np.maximum(rows[fields.HIGHEST], score)
             rows[fields.IS_PASS_FAIL] *= score in (0, 1)
-        return MetricColumn(positions, test_counts, rows.T, np.arange(len(positions)))
+        return MetricColumn(positions, test_counts, rows.T, np.arange(len(positions)), self.traits)
 
 
 def compute_sum_scale(*runs: MetricScores) -> float:
@@ -93,7 +94,9 @@ def describe_scores(
     """Describe the scores that the answer `sums` counts, or else all. Return None without any."""
     traits = ScoreTraits()
     if column := columns.metrics.by_name.get(metric):
-        traits = column.traits if sums is None else column.find_traits(sums[1][column.positions])
+        traits = (
+            column.traits if sums is None else columns.metrics.by_name.find_traits(metric, sums[1])
+        )
     if sums is not None:
         traits = traits._replace(scored_test_count=int(sums[1].sum()))
         for score in _list_null_scores(columns, metric, selection, sums):

@@ -101,6 +101,9 @@ class Totals(QueryPart, frozen=True):
     highest: float
     lowest_cell: float
     highest_cell: float
+    unanimous_count: int  # shared tests on which all entries are equal
+    lowest_entry: float  # An entry is the mean score of one record on one test.
+    highest_entry: float
     cell_counts: Integers  # of each group
     # For each of `Sample.cluster_tags`: the number of tests by the hash of their value.
     cluster_sizes: list[KeyedSums]
@@ -115,13 +118,6 @@ class Totals(QueryPart, frozen=True):
 
 class TotalsQuery(_FieldsQuery, frozen=True):
     """The first round of a fit."""
-
-
-class CellRangeQuery(SampleQuery, frozen=True):
-    """The lowest cell, and the highest cell negated."""
-
-    def merge_answers(self, answers: Sequence[Floats]) -> Any:
-        return np.minimum.reduce(answers)
 
 
 class WeightSurvey(QueryPart, frozen=True):
@@ -215,7 +211,7 @@ class TagSumsQuery(SampleQuery, frozen=True):
 
 
 class GroupMoments(QueryPart, frozen=True):
-    """The answer to `BranchMomentsQuery` or `FactorMomentsQuery`."""
+    """The answer to `BranchMomentsQuery` or `FactorNoiseQuery`."""
 
     sums: Integers
     # Over the pairs of a test and a group: (w s)**2, and that times the sum of the squares of r and
@@ -239,19 +235,45 @@ class BranchMomentsQuery(_FieldsQuery, frozen=True):
         return 8 * GROUP_SUM_COUNT * self.sample.grouping.group_count
 
 
-class FactorMomentsQuery(_FieldsQuery, frozen=True):
-    """The first three sums for each of `parts`, with the weights of the estimate.
+class FactorNoiseQuery(_FieldsQuery, frozen=True):
+    """The weight of each group of `groups`, and the other fields of `GroupMoments`.
 
-    A part has the records of one branch in one group of another factor. They are sorted by branch.
+    A test's weight is divided among the groups by their slots. That is the division of the estimate
+    unless the test's branches have unequal numbers of slots, and it needs no cells by branch.
     """
 
     centering: Centering
-    parts: Grouping
-    part_branches: Array  # int32
-    part_groups: Array | None  # int32; without them, the other fields of the answer are 0
+    groups: Grouping
 
     def bound_answer_bytes(self) -> int:
-        return 8 * TAG_SUM_COUNT * self.parts.group_count
+        return 8 * self.groups.group_count
+
+
+class PartSumsQuery(MergedQuery, frozen=True):
+    """For each grouping in `parts`: an array by sample, row of `GroupMoments.sums` and part.
+
+    It has the first three rows, with the weights of the estimate. All `samples` have the same
+    metric and branches. Disjoint ones, such as the slices of a tag, take one pass together.
+    """
+
+    samples: list[Sample]
+    centerings: list[Centering]
+    parts: list[Grouping]
+
+    def merge_answers(self, answers: Sequence[list[Integers]]) -> Any:
+        return _merge_field("sums", answers)
+
+    def bound_answer_bytes(self) -> int:
+        return 8 * TAG_SUM_COUNT * len(self.samples) * sum(x.group_count for x in self.parts)
+
+
+class InfluenceQuery(SampleQuery, frozen=True):
+    """For each record: its weight, its shift and the weight of its private tests.
+
+    They are those of `GroupMoments.sums` if all slots of a test count equally.
+    """
+
+    centering: Centering
 
 
 class JointWeightsQuery(SampleQuery, frozen=True):
@@ -278,6 +300,21 @@ class JointWeightsQuery(SampleQuery, frozen=True):
             return None
         merged = KeyedSums.merge(parts)
         return merged if len(merged.keys) <= self.max_count else None
+
+
+class PassRatesQuery(SampleQuery, frozen=True):
+    """For each of `tags`: an array by value, row and rate. Each k has pass@k, and then pass^k.
+
+    The last value stands for the tests without the tag. With a test's rate x, the rows are the sums
+    of 1, w, w**2 and w x over the tests with k attempts. The first tag adds w**2 x and (w x)**2.
+    """
+
+    centering: Centering
+    attempt_counts: list[int]
+    tags: list[TagValues]
+
+    def merge_answers(self, answers: Sequence[list[Integers]]) -> Any:
+        return _merge_field("sums", answers)
 
 
 class RecordSharesQuery(SampleQuery, frozen=True):

@@ -1,4 +1,4 @@
-"""Asks the partitions for the sums of one sample: two rounds, or four if the tests have weights."""
+"""Asks for the sums of one sample: two or three rounds, and two more for weights."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -10,12 +10,14 @@ import numpy as np
 from msgspec import Struct, structs
 
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.numerics.arithmetic import sum_ordered
 from forkline.pooling.queries import (
     Integers,
     KeyedSums,
     Query,
     Rounds,
     SideQuery,
+    T,
     route_queries,
 )
 from forkline.pooling.scores import moment_queries as queries
@@ -26,6 +28,7 @@ from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
 from forkline.pooling.scores.strata import Strata, weigh_strata
 
 _MIN_UNIT_SHARE = 2.0**-200  # of a declared range, whose square in that unit must be finite
+_MAX_IGNORED_NESTING = 1 / 16  # the share of a term that another one may contain, and still add
 
 # A factor of records as (side, index in `FittedRun.factors`), or a tag's name.
 FactorKey = tuple[int, int] | str
@@ -53,8 +56,9 @@ class SampleSums(Struct, frozen=True):
     strata: Strata | None
     tests: queries.TestMoments
     tags: dict[str, Integers]  # the cluster tags that divide the tests
-    groups: dict[tuple[int, int], GroupMoments]
-    # Of a factor's groups or parts and a tag's values. None if they cross.
+    groups: dict[tuple[int, int], GroupMoments]  # of the factors that have a term
+    parts: dict[tuple[int, int], Integers]  # of every factor but the branches
+    # Of a factor's groups and a tag's values. None if they cross.
     joint_weights: dict[tuple[FactorKey, str], KeyedSums | None]
     branch_pairs: KeyedSums | None
     branch_effects: list[Any] = []  # the cache of `estimate_branch_effects`
@@ -94,18 +98,7 @@ def sum_sample(
     ]
     if not totals[0].test_count:
         return None
-    unit, range_queries = max(map(_compute_run_unit, runs, totals)), []
-    for side, (item, run) in enumerate(zip(samples, runs, strict=True)):
-        if not (run.scale.bounds and unit >= compute_unit(*run.scale.bounds)):
-            # The cells of another factor's parts may have a wider range.
-            parts = (item.regroup(run.factors[0].split_groups(x).grouping) for x in run.factors[1:])
-            range_queries += [
-                requests.route_query(queries.CellRangeQuery(x), side)
-                for x in parts
-                if x is not item
-            ]
-    for lowest, negated_highest in (yield range_queries) if range_queries else ():
-        unit = max(unit, compute_unit(lowest, -negated_highest))
+    unit = max(map(_compute_run_unit, runs, totals))
     mean = totals[0].compute_mean()
     centering = Centering(
         mean=mean,
@@ -127,11 +120,11 @@ def sum_sample(
         if 1 < sizes.sums.max(initial=0) < totals[0].test_count
     ]
     tags = [*cluster_tags, *([strata.tag] if strata and strata.tag else [])]
-    for side, run in enumerate(() if sample.attempt_count else runs):  # Such a rate has no cells.
-        arguments = samples[side], run, totals[side], centerings[side], tags
+    for side, run in enumerate(runs):
+        arguments = samples[side], run, totals[side], centerings[side]
         _add_factor_queries(requests, side, *arguments, describes_branches)
     bounds = runs[0].scale.bounds
-    has_histogram = len(runs) == 1 and not (sample.weights or sample.attempt_count)
+    has_histogram = len(runs) == 1 and not sample.weights
     score_range = list(bounds) if bounds and has_histogram else None
     requests.add_query("tests", None, queries.TestMomentsQuery(sample, centering, score_range))
     for tag in cluster_tags:
@@ -141,9 +134,16 @@ def sum_sample(
         requests.add_query("joint", (rows.name, columns.name), query)
     if len(runs) > 1 and all(map(has_branch_term, totals)):
         requests.add_query("pairs", None, queries.BranchPairsQuery(sample))
-    answers: dict[str, dict[Any, Any]] = defaultdict(dict)
-    for (name, key), answer in zip(requests.targets, (yield requests.queries), strict=True):
-        answers[name][key] = answer
+    answers = yield from requests.send_queries()
+    for (side, index), moments in answers["groups"].items():
+        grouped = samples[side].regroup(runs[side].factors[index].grouping)
+        for tag in tags if index or has_branch_term(totals[side]) else ():
+            if not strata and _are_crossed(moments, answers["tags"][tag.name], centering.scale):
+                answers["joint"][(side, index), tag.name] = None
+            else:
+                query = queries.JointWeightsQuery(grouped, centerings[side], None, tag)
+                requests.add_query("joint", ((side, index), tag.name), query, side)
+    yield from requests.send_queries()
     return SampleSums(
         sample,
         runs,
@@ -153,6 +153,11 @@ def sum_sample(
         tests=answers["tests"][None],
         tags=answers["tags"],
         groups=answers["groups"],
+        parts={
+            (side, index): item[0]
+            for (side, indexes), answer in answers["parts"].items()
+            for index, item in zip(indexes, answer, strict=True)
+        },
         joint_weights=answers["joint"],
         branch_pairs=answers["pairs"].get(None),
     )
@@ -163,20 +168,39 @@ def has_branch_term(totals: Totals) -> bool:
     return bool(np.count_nonzero(totals.cell_counts) > 1 and totals.cell_counts.max() > 1)
 
 
+def _are_crossed(groups: GroupMoments, clusters: Integers, scale: float) -> bool:
+    """Return whether a factor and the clusters of equally weighted tests are far from nested.
+
+    By the Cauchy-Schwarz inequality, the squared joint weights sum to at most `cell_squares` times
+    the largest cluster. Factors without joint weights count as crossed, which can only widen.
+    """
+    sizes, weights = clusters[queries.WEIGHT, :-1] / scale, np.atleast_2d(groups.sums)[0] / scale
+    test_count = sum_ordered(sizes)
+    fine, coarse = sorted(sum_ordered(np.square(row / test_count)) for row in (sizes, weights))
+    max_joint_squares = sizes.max() * groups.cell_squares / scale / test_count / test_count
+    return bool(max_joint_squares <= fine * (coarse + _MAX_IGNORED_NESTING * (1 - coarse)))
+
+
 class _Requests:
-    """The queries of the last round, each under a name and a key."""
+    """Queries and their answers, each under a name and a key."""
 
     def __init__(self, is_paired: bool) -> None:
-        self._is_paired = is_paired
-        self.queries: list[Query] = []
-        self.targets: list[tuple[str, Any]] = []
+        self._is_paired, self._queries = is_paired, dict[tuple[str, Any], Query]()
+        self._answers: dict[str, dict[Any, Any]] = defaultdict(dict)
 
     def route_query(self, query: Query, side: int) -> Query:
         return SideQuery(side, query) if self._is_paired else query
 
     def add_query(self, name: str, key: object, query: Query, side: int = 0) -> None:
-        self.queries.append(self.route_query(query, side))
-        self.targets.append((name, key))
+        self._queries[name, key] = self.route_query(query, side)
+
+    def send_queries(self) -> Rounds[dict[str, dict[Any, Any]]]:
+        """Send the added queries, if any, in one round. Return all answers so far."""
+        pending, self._queries = self._queries, {}
+        answers = (yield list(pending.values())) if pending else []
+        for (name, key), answer in zip(pending, answers, strict=True):
+            self._answers[name][key] = answer
+        return self._answers
 
 
 def _compute_run_unit(run: FittedRun, totals: Totals) -> float:
@@ -184,6 +208,7 @@ def _compute_run_unit(run: FittedRun, totals: Totals) -> float:
     return max(
         compute_unit(totals.lowest, totals.highest),
         compute_unit(totals.lowest_cell, totals.highest_cell),
+        compute_unit(totals.lowest_entry, totals.highest_entry) * (len(run.factors) > 1),
         compute_unit(0.0, _MIN_UNIT_SHARE * (highest - lowest)),
     )
 
@@ -201,31 +226,60 @@ def _add_factor_queries(
     run: FittedRun,
     totals: Totals,
     centering: Centering,
-    tags: list[TagValues],
     describes_branches: bool,
 ) -> None:
     branches, branch_count = run.factors[0], np.count_nonzero(totals.cell_counts)
     has_branches = has_branch_term(totals)
     has_equal_branches = not (has_branches or sample.weights) and branch_count == totals.test_count
+    if has_branches or describes_branches:
+        # A score that most of the groups have moves all of them alike, so it shows no effect.
+        limit, counts = min(2**7 - 1, (int(branch_count) + 1) // 2), run.max_copy_counts
+        counts = None if counts is None else np.minimum(counts, limit)
+        requests.add_query(
+            "groups", (side, 0), queries.BranchMomentsQuery(sample, centering, counts), side
+        )
+    parts = {}
     for index, factor in enumerate(run.factors):
-        query: Query
+        has_term = factor.kind != "lineages" if index else has_branches
         if index:
-            parts, has_term = branches.split_groups(factor), factor.kind != "lineages"
-            grouped, groups = sample.regroup(parts.grouping), parts.groups if has_term else None
-            if has_equal_branches and grouped is sample and not has_term:
-                continue  # The siblings are the branches, and have one test each.
-            query = queries.FactorMomentsQuery(
-                sample, centering, grouped.grouping, parts.branches, groups
-            )
-        elif has_branches or describes_branches:
-            grouped, has_term, counts = sample, has_branches, run.max_copy_counts
-            # A score that most of the groups have moves all of them alike, so it shows no effect.
-            limit = min(2**7 - 1, (int(branch_count) + 1) // 2)
-            counts = None if counts is None else np.minimum(counts, limit)
-            query = queries.BranchMomentsQuery(sample, centering, counts)
-        else:
-            continue
-        requests.add_query("groups", (side, index), query, side)
-        for tag in tags if has_term else ():
-            query = queries.JointWeightsQuery(grouped, centering, None, tag)
-            requests.add_query("joint", ((side, index), tag.name), query, side)
+            grouping = branches.split_groups(factor).grouping
+            # Siblings that are the branches and have one test each are equal already.
+            if has_term or not (has_equal_branches and grouping.digest == sample.grouping.digest):
+                parts[index] = grouping
+        if index and has_term:
+            noise = queries.FactorNoiseQuery(sample, centering, factor.grouping)
+            requests.add_query("groups", (side, index), noise, side)
+    if parts:
+        query = queries.PartSumsQuery([sample], [centering], [*parts.values()])
+        requests.add_query("parts", (side, tuple(parts)), query, side)
+
+
+def batch_part_queries(rounds: Rounds[T]) -> Rounds[T]:
+    """Run `rounds` with one `PartSumsQuery` for all of a round's that have the same parts."""
+    answers: Any = None
+    while True:
+        try:
+            pending = rounds.send(answers)
+        except StopIteration as stop:
+            value: T = stop.value
+            return value
+        sent, batches, sources = list[Query](), dict[Any, tuple[int, Any]](), list[Any]()
+        for query in pending:
+            side, part = (query.side, query.query) if isinstance(query, SideQuery) else (-1, query)
+            if not isinstance(part, queries.PartSumsQuery):
+                sources.append((len(sent), None))
+                sent.append(query)
+                continue
+            key = side, part.samples[0].grouping.cache_key, *(item.digest for item in part.parts)
+            if key not in batches:
+                batches[key] = len(sent), (batch := queries.PartSumsQuery([], [], part.parts))
+                sent.append(batch if side < 0 else SideQuery(side, batch))
+            index, batch = batches[key]
+            sources.append((index, len(batch.samples)))
+            batch.samples.extend(part.samples)
+            batch.centerings.extend(part.centerings)
+        merged = yield sent
+        answers = [
+            merged[index] if row is None else [sums[row : row + 1] for sums in merged[index]]
+            for index, row in sources
+        ]

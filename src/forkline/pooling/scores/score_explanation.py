@@ -8,11 +8,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from forkline.pooling.queries import DistinctQuery, RecordColumns, Rounds
-from forkline.pooling.scores.branch_effects import describe_branches, estimate_branch_effects
+from forkline.pooling.scores.branch_effects import describe_branches
 from forkline.pooling.scores.covered_fits import cover_samples, split_samples
 from forkline.pooling.scores.metric_design import MetricDesign
-from forkline.pooling.scores.sample_sums import FittedRun, sum_sample
+from forkline.pooling.scores.moment_queries import InfluenceQuery
+from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
+from forkline.pooling.scores.score_scale import compute_unit
 from forkline.pooling.scores.scored_run import PooledRun
 from forkline.pooling.scores.tag_clusters import ClusterTags
 from forkline.results import (
@@ -27,6 +29,7 @@ from forkline.results import (
 
 _MAX_SLICE_COUNT, _MAX_RECORD_COUNT = 32, 10
 _MIN_VARIANCE_SHARE = 0.05
+_MIN_REMAINING_WEIGHT = 1e-9  # any less is a rounding error
 
 
 def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
@@ -46,7 +49,7 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
     zeros = np.zeros(len(columns.estimates), np.int64)
     [(shared_evidence_count, _)] = yield [DistinctQuery(zeros, min_holder_count=2)]
     records, branches = (
-        (yield from _list_influential_records(design, columns)),
+        (yield from _list_influential_records(design, fit, columns)),
         describe_branches(fit),
     )
     return Explanation(
@@ -98,31 +101,31 @@ def _trim_path(branch: Branch) -> Branch:
 
 
 def _list_influential_records(
-    design: MetricDesign, columns: RecordColumns
+    design: MetricDesign, fit: ScoreFit, columns: RecordColumns
 ) -> Rounds[list[InfluentialRecord]]:
-    """Delete each record from an estimate in which every record is a branch."""
-    columns, records = columns.with_placeholders or columns, design.selected.records
-    run = FittedRun([records.build_factor("branches", records.positions)], design.scale)
-    sums = yield from sum_sample(replace(design.sample, cluster_by=None), [run], True)
-    assert sums
-    effects, column = estimate_branch_effects(sums), (yield from design.scores.load_column())
-    complements = np.maximum(1 - effects.weights, np.finfo(np.float64).eps)
-    influences = effects.weights * effects.deviations / complements * sums.centerings[0].unit
+    """Delete each record from an estimate in which all slots of a test count equally."""
+    columns, centering = columns.with_placeholders or columns, fit.details.sums.centerings[0]
+    unit = max(centering.unit, compute_unit(fit.totals.lowest_entry, fit.totals.highest_entry))
+    [sums] = yield [InfluenceQuery(fit.sample, replace(centering, unit=unit))]
+    weights, shifts, private_weights = fit.details.terms.convert_sums(sums)
+    influences = shifts * unit / np.maximum(1 - private_weights, _MIN_REMAINING_WEIGHT)
+    influences *= weights < 1 - _MIN_REMAINING_WEIGHT
+    column = yield from design.scores.load_column()
     estimates = np.zeros(len(columns.estimates))
     estimates[column.positions] = column.compute_estimates()
     sizes = np.abs(influences)
     rows = np.flatnonzero(sizes >= np.sort(sizes)[-_MAX_RECORD_COUNT:][0])
-    ranks = rows[np.lexsort((-effects.weights[rows], -sizes[rows]))[:_MAX_RECORD_COUNT]]
+    ranks = rows[np.lexsort((-weights[rows], -sizes[rows]))[:_MAX_RECORD_COUNT]]
     return [
         InfluentialRecord(
             record_id=columns.record_ids[position].tobytes().hex(),
             worker_id=columns.node_names[columns.node_indexes[position]],
             estimate=float(estimates[position]),
-            weight=float(effects.weights[row]),
-            influence=float(influences[row]),
+            weight=float(weights[position]),
+            influence=float(influences[position]),
         )
-        for row, position in zip(ranks, records.positions[ranks], strict=True)
-        if effects.weights[row] > 0
+        for position in ranks
+        if weights[position] > 0
     ]
 
 

@@ -1,14 +1,14 @@
 """The estimate and the intervals of one sample. Callers combine fits by hull and shift only."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec import Struct, structs
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
-from forkline.pooling.scores.margins import BOUND_DTYPE, TERM_DTYPE, TestTerm
+from forkline.pooling.scores.margins import BOUND_DTYPE, TERM_DTYPE, Bound, TestTerm
 from forkline.pooling.scores.moment_queries import Totals
 from forkline.pooling.scores.reduction_search import compute_margins
 from forkline.pooling.scores.sample_sums import SampleSums
@@ -39,20 +39,9 @@ class FitDetails(Struct, frozen=True):
         is_distribution_free: bool = False,
     ) -> Interval:
         """Return the hull of `interval` and the intervals of `weightings`."""
-        limits = [interval.lower, interval.upper]
-        for terms, shift, ratio in weightings:
-            bounds = np.frombuffer(
-                bytearray(self.bounds.tobytes()), BOUND_DTYPE
-            )  # the fastest copy
-            if ratio != 1:
-                bounds["test_weight_ratio"] = ratio
-            records = np.array([(*term, 0, 0) for term in terms], TERM_DTYPE)
-            below, above = compute_margins(
-                bounds, records, self.terms.groups, shift, is_distribution_free
-            )
-            assert not math.isnan(below + above)
-            for distance in shift - below, shift + above:
-                limits.append(self.scale.clip(self.estimate + distance * self.unit))
+        distances = list_distances(self.bounds, weightings, self.terms.groups, is_distribution_free)
+        limits = [self.scale.clip(self.estimate + distance * self.unit) for distance in distances]
+        limits += interval.lower, interval.upper
         return Interval(lower=min(limits), upper=max(limits), confidence=interval.confidence)
 
 
@@ -119,6 +108,32 @@ class ScoreFit(Struct, frozen=True):
         return ScoreSummary(
             estimate=self.estimate, interval=self.interval, test_count=self.test_count
         )
+
+
+def build_bounds(bounds: Iterable[Bound], tests: TestTerm) -> Array:
+    """Return the records of `bounds` for `list_distances`."""
+    return np.array([(*row, *tests, 0, 0, 0, 0, 0, 0) for row in bounds], BOUND_DTYPE)
+
+
+def list_distances(
+    bounds: Array,
+    weightings: Sequence[Weighting],
+    groups: Array,
+    is_distribution_free: bool = False,
+) -> list[float]:
+    """Return each of one or two `bounds` of each weighting, less the estimate, in its unit."""
+    distances, signs = [], bounds["sign"].tolist()
+    for terms, shift, ratio in weightings:
+        copies = np.frombuffer(bytearray(bounds.tobytes()), BOUND_DTYPE)  # the fastest copy
+        if ratio != 1:
+            copies["test_weight_ratio"] = ratio
+        records = np.array([(*term, 0, 0) for term in terms], TERM_DTYPE)
+        margins = compute_margins(copies, records, groups, shift, is_distribution_free)
+        distances += [
+            shift - sign * x for sign, x in zip(signs, margins[-len(signs) :], strict=True)
+        ]
+    assert not math.isnan(sum(distances))
+    return distances
 
 
 def compute_hull(first: Interval, *others: Interval) -> Interval:

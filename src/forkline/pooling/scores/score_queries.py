@@ -4,7 +4,6 @@ A test lies in one partition, which visits its scores in an order that the root 
 across tests is an integer. Only `ChangedTestsQuery` returns test IDs, and only a few.
 """
 
-import hashlib
 import math
 from collections.abc import Sequence
 from typing import Any, Literal
@@ -13,7 +12,7 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.arrays import Array, hash_array
 from forkline.pooling.queries import (
     Integers,
     KeyedSums,
@@ -97,7 +96,7 @@ class Grouping(QueryPart, frozen=True):
     def from_groups(cls, positions: Array, groups: Array, selection: ScoreSelection) -> "Grouping":
         """Put the records at `positions` in `groups`, which are numbered without gaps."""
         arrays = np.array([positions, groups], np.int32)
-        digest = hashlib.sha256(arrays.data).digest()
+        digest = hash_array(arrays)
         return cls(arrays[0], arrays[1], int(groups.max()) + 1, selection, digest)
 
     @property
@@ -129,9 +128,6 @@ class Sample(QueryPart, frozen=True):
     slice_tags: dict[str, str] = field(default_factory=dict)  # in either run of a comparison
     sharing: Literal["shared", "private"] | None = None  # among the workers of `branches`
     branches: Grouping | None = None
-    # If positive, the value is the probability that any, or all, of so many attempts pass.
-    attempt_count: int = 0
-    needs_all_attempts: bool = False
     # If set, the value is the difference to the other run, whose branches these are.
     other_grouping: Grouping | None = None
     other_cluster_tags: list[str] = field(default_factory=list)  # may mark clusters too
@@ -223,6 +219,7 @@ class RecordSumsQuery(MergedQuery, frozen=True):
     selection: ScoreSelection
     lowest: float
     unit: float
+    has_sums: bool = False  # otherwise the answer has only the two counts
 
 
 class RepeatsQuery(KeyedSumsQuery, frozen=True):

@@ -236,7 +236,7 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
         or missing_share > options.get_max_missing_share()
     ):
         rated_runs += zip(designs, imputed_fits, strict=False)
-    pass_rates = yield from list_pass_rates(rated_runs, tags)
+    pass_rates = yield from list_pass_rates(rated_runs)
     fit, counts = covered.fit, build_empty_result(run.columns)
     statistics = compute_statistics(fit)
     warnings = _list_warnings(design, covered, statistics, imputed_fits)

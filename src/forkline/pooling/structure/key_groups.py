@@ -9,9 +9,12 @@ from forkline.pooling.index.arrays import Array
 
 
 def find_first_rows(*keys: Array) -> Array:
-    """Return, for each row of the integer columns `keys`, the index of the first equal row."""
+    """Return, for each row of the integer columns `keys`, the index of the first equal row.
+
+    It is fastest if the first column has small numbers, few of which recur with other values.
+    """
     table, firsts = np.array(keys, np.int64).view(np.uint64), np.empty(len(keys[0]), np.int64)
-    _find_first_rows(table, np.zeros(2 << len(firsts).bit_length(), np.int32), firsts)
+    _find_first_rows(table, np.zeros((2, 2 << len(firsts).bit_length()), np.int32), firsts)
     return firsts
 
 
@@ -44,18 +47,18 @@ def sort_rows(rows: Array, labels: Array) -> Array:
 
 @compile_kernel
 def _find_first_rows(table: Any, slots: Any, firsts: Any) -> None:
-    mask = np.uint64(len(slots) - 1)
+    """A row tries the slot of its first column in `slots[0]`, and then hashes into `slots[1]`."""
+    mask = np.uint64(slots.shape[1] - 1)
     for row in range(len(firsts)):
-        slot = np.uint64(0)
-        for column in range(len(table)):
-            slot = mix_word(slot, table[column, row])
-        is_equal = False
+        slot, level, is_equal = table[0, row] & mask, 0, False
         while not is_equal:
-            slot = (slot + np.uint64(1)) & mask
-            slots[slot] = slots[slot] or row + 1
-            firsts[row], is_equal = slots[slot] - 1, True
-            for column in range(len(table)):
+            slots[level, slot] = slots[level, slot] or row + 1
+            firsts[row], is_equal = slots[level, slot] - 1, True
+            for column in range(len(table) * (firsts[row] != row)):
                 is_equal &= table[column, row] == table[column, firsts[row]]
+            for column in range(len(table) * (level == 0 and not is_equal)):
+                slot = mix_word(slot, table[column, row])
+            slot, level = (slot + np.uint64(1)) & mask, 1
 
 
 @compile_kernel

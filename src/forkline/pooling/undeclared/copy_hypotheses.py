@@ -59,6 +59,14 @@ def find_copy_hypotheses(
     do_branches_overlap = totals.cell_counts.sum() > totals.test_count
     if not (do_branches_overlap or np.ptp(run.test_counts) or _has_few_branches(run)):
         return CopyHypotheses([run])
+    # Without a unanimous test, only an average of others ties, which is harmless among many.
+    may_tie = (
+        totals.unanimous_count
+        or len(run.positions) <= _MAX_SMALL_RECORD_COUNT
+        or _has_few_branches(run)
+    )
+    if not (may_tie or run.clone_branch_counts.any()):
+        return CopyHypotheses([run])
     variances, is_explained = _sum_variances(run, scores, column), False
     subsets, max_counts = yield from _apply_orders(run, scores, variances, do_branches_overlap)
     for records in subsets[1:] if max_counts is not None else ():

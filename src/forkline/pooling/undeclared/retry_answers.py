@@ -11,7 +11,6 @@ from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.cell_access import ATTEMPT_COUNT, NULL_WEIGHT, SCORE_WEIGHT, TOTAL
 from forkline.pooling.index.entry_sums import LOWEST_SCORE
 from forkline.pooling.index.grouped_scores import get_table
-from forkline.pooling.index.moment_answers import weigh_tests
 from forkline.pooling.index.sample_cells import SampleCells
 from forkline.pooling.index.score_index import KEY_COUNT
 from forkline.pooling.index.selected_scores import SelectedScores
@@ -54,7 +53,7 @@ def sum_retries(subset: SampleCells, query: RetrySumsQuery) -> KeyedSums:
     tests, carried = subset.list_keys(), query.carried
     columns = (
         subset.means[subset.is_selected],
-        weigh_tests(subset, query.sample, query.centering)[1][subset.is_selected]
+        subset.weigh_tests(query.sample, query.centering)[1][subset.is_selected]
         if query.sample.weights
         else np.empty(0),
         subset.table.key_sums,
