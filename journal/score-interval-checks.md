@@ -33,6 +33,9 @@ Each design has up to 1,000 runs. It stops earlier, from 200 runs on, once it is
 | Random comparisons | 40 | 2.7% | 1.03; 1.05 without effects |
 | 2 to 64 forks of 1,600 tests, at 0.7 and 0.97 | 15 | 2.8% | 1.13; 1.21 without effects |
 
+A grid of 1,260 single runs with the largest effects has 3 to 64 forks of 2 to 5,000 tests, rates of 0.6 to 0.997, and 12,000 runs each. Nine designs miss in more than 3.5%.
+Seven have 20 or more large forks at 0.99 or more, with up to 4.9%. Two have small forks with at most one failure in all, with up to 4.5%. They remain a known issue.
+
 ## Decisions on 15 problems
 
 On MathArena's results of 16 models on 15 AIME problems, a comparison makes 65 of a paired t test's 78 decisions. The target of 90% needs 71.
