@@ -162,17 +162,21 @@ def measure_evaluations(
     options: argparse.Namespace, system: System, rate: float
 ) -> tuple[Report, Sealed | None]:
     """Run the load at `rate` records a second. Return its report and the baseline of its gates."""
-    plan = replace(build_plan(options, system, rate), reads_per_second=options.reads_per_second)
+    plan = replace(
+        build_plan(options, system, rate),
+        reads_per_second=options.reads_per_second,
+        decision_timeout_seconds=options.decision_timeout,
+    )
     with log_duration("warm-up"):
         _warm_up_cluster(options, system, plan)
     baseline = None
     if options.gates:
         stream = build_evaluation_stream(options, "baseline", rate, options.workers)
         with log_duration("baseline run"):
-            baseline = seal_untimed_run(replace(plan, reads_per_second=0), "baseline", stream)
+            baseline_plan = replace(plan, reads_per_second=0, decision_timeout_seconds=0)
+            baseline = seal_untimed_run(baseline_plan, "baseline", stream)
     gate_command = _build_gate_command(system, baseline) if baseline else ()
-    streams = build_evaluation_streams(options, rate, gate_command)
-    plan = replace(plan, streams=streams, decision_timeout_seconds=options.decision_timeout)
+    plan = replace(plan, streams=build_evaluation_streams(options, rate, gate_command))
 
     def handle_event(event: Event) -> None:
         if options.node_down and isinstance(event, Started):
