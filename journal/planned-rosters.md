@@ -52,3 +52,20 @@ most 128 KiB. The export's mark states the missing counts, and only a roster tha
 takes four to five times as long. In a profile of a complete run, choosing the slots took over half of the time: each planned record competes
 with its placeholder, cell by cell. Dropping the placeholders that one record matches exactly should remove most of that. It was not built,
 because a placeholder also carries tags and declares its record's repeats.
+
+## Faster creation
+
+CPU seconds to decode and encode the benchmark's roster of 40,000 entries with 20,180 distinct tests. The digest is unchanged.
+
+| | 200 tests an entry | One test | 400 entries of 200 tests |
+|---|--:|--:|--:|
+| Before | 11.2 | 1.9 | 0.14, and 0.1 to 0.3 to start a process |
+| All ranges parsed, checked and sorted as arrays; names and tags encoded once | 5.2 | 1.3 | 0.06 |
+
+The decoding process now serves further calls, because a few small rosters a second kept a core busy with starting Python. Eight parts are in flight instead of one. Counting the stored roster
+and reading its workers no longer expand its batches.
+
+What remains is proportional to the 670 MB of expanded placeholders: hashing, compressing, decompressing and coding them. Only a stored form without the expansion avoids that. It would change the
+placeholders' IDs, and so the order of the method's rows, and was not built.
+
+Placeholders are indexed when a run gets its first record. At its creation, the root would be chosen by the load of the wrong time, and the index would hold memory until the run starts.

@@ -224,10 +224,12 @@ def convert_value(value: object, depth: int = 0) -> object:
         return str.__str__(value)  # msgspec encodes no subclass, such as NumPy's
     if isinstance(value, int | bytes) or depth > _MAX_FIELD_DEPTH:
         return value
-    if isinstance(value, numbers.Real):
+    if type(value) is list and set(map(type, value)) == {str}:  # such as a roster's
+        return value
+    if type(value) is not dict and isinstance(value, numbers.Real):
         number = float(value)
         return int(number) if number.is_integer() and abs(number) < 2**53 else number
-    if isinstance(value, Mapping):
+    if isinstance(value, dict | Mapping):
         return {key: convert_value(item, depth + 1) for key, item in value.items()}
     if isinstance(value, Iterable):
         return [convert_value(item, depth + 1) for item in value]

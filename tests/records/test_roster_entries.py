@@ -66,7 +66,8 @@ def test_stored_roster_decodes_to_an_equal_roster(seed):
     stored = encode_roster(entries)
     records = list(stored.records) * 2
     rng.shuffle(records)
-    decoded = decode_roster(records, decode_roster_workers(records))
+    paths = [(canonical.read_path(item), canonical.has_declaration(item)) for item in records]
+    decoded = decode_roster(records, decode_roster_workers(paths))
     decoded = msgspec.json.decode(msgspec.json.encode(decoded), type=Roster)
     assert encode_roster(decoded)[1:] == encode_roster(unpack_roster(decoded))[1:] == stored[1:]
 

@@ -1,21 +1,31 @@
 """Calls of a parser that are too long for an event loop, and a process that makes one.
 
 Pure Python can take seconds on a large record, and a thread would hold the GIL for as long. The
-process loads no compiled code, and exits after its one call.
+process loads no compiled code. Its start costs more than most calls, so it waits for further ones.
 """
 
+import contextlib
 import gc
+import mmap
+import os
 import pickle
+import select
 import subprocess
 import sys
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
-from typing import Any
+from typing import IO, Any
 
 from forkline.errors import ForklineError, build_error
-from forkline.memory_files import create_memory_file
 
 MAX_INLINE_SIZE = 128 * 2**10
+# The process exits after this long without a call, and after a call that has made it this large.
+IDLE_TIMEOUT_SECONDS = 30
+MAX_RESIDENT_BYTES = 192 * 2**20
+NICENESS = 5  # below submissions, seals and gates
+_SIZE_BYTES = 8
+
+_idle_processes: list[subprocess.Popen[bytes]] = []  # whose `append` and `pop` are atomic
 
 
 @dataclass
@@ -28,17 +38,25 @@ class SlowCall:
 
     def run_in_subprocess(self) -> None:
         """Set `outcome`. This blocks, but without the GIL."""
-        with (
-            open(create_memory_file("forkline-request"), "w+b") as request,
-            open(create_memory_file("forkline-reply"), "w+b") as reply,
-        ):
-            pickle.dump((self.function, self.argument), request)
-            request.seek(0)
-            subprocess.run(
-                [sys.executable, "-P", "-c", _COMMAND], stdin=request, stdout=reply, check=True
-            )
-            reply.seek(0)
-            self.outcome = pickle.load(reply)
+        request = pickle.dumps((self.function, self.argument))
+        while True:
+            try:
+                process, is_new = _idle_processes.pop(), False
+            except IndexError:
+                command, pipe = [sys.executable, "-P", "-c", _COMMAND], subprocess.PIPE
+                process, is_new = subprocess.Popen(command, stdin=pipe, stdout=pipe), True
+            assert process.stdin
+            assert process.stdout
+            try:
+                _write_message(process.stdin, request)
+                self.outcome = pickle.loads(_read_message(process.stdout))
+            except (BrokenPipeError, EOFError):
+                process.communicate()
+                if is_new:  # an idle one may have exited
+                    raise subprocess.CalledProcessError(process.returncode, process.args) from None
+            else:
+                _idle_processes.append(process)
+                return
 
     def get_result(self) -> Any:
         """Return the subprocess's result or raise its error. Without one, make the call here."""
@@ -50,7 +68,7 @@ class SlowCall:
         return result
 
 
-_COMMAND = f"import {__name__} as module; module.serve_call()"
+_COMMAND = f"import {__name__} as module; module.serve_calls()"
 
 
 def make_call(function: Callable[[bytes], Any], argument: bytes) -> Generator[SlowCall, None, Any]:
@@ -61,13 +79,40 @@ def make_call(function: Callable[[bytes], Any], argument: bytes) -> Generator[Sl
     return call.get_result()
 
 
-def serve_call() -> None:
-    """Make the call of `SlowCall.run_in_subprocess`."""
+def serve_calls() -> None:
+    """Make the calls of `SlowCall.run_in_subprocess`."""
+    os.nice(NICENESS)
     gc.disable()  # A parser creates millions of objects and no cycles.
-    function, argument = pickle.load(sys.stdin.buffer)
+    with contextlib.suppress(BrokenPipeError, EOFError):  # the parent has exited
+        while True:
+            _serve_call()
+            is_large = _measure_resident_bytes() > MAX_RESIDENT_BYTES
+            if is_large or not select.select([sys.stdin], [], [], IDLE_TIMEOUT_SECONDS)[0]:
+                return
+
+
+def _serve_call() -> None:
+    function, argument = pickle.loads(_read_message(sys.stdin.buffer))
     outcome: tuple[Any, Any]
     try:
         outcome = function(argument), None
     except ForklineError as error:
         outcome = None, (error.code, str(error), error.details)
-    pickle.dump(outcome, sys.stdout.buffer)
+    _write_message(sys.stdout.buffer, pickle.dumps(outcome))
+
+
+def _measure_resident_bytes() -> int:
+    with open("/proc/self/statm") as file:
+        return int(file.read().split()[1]) * mmap.PAGESIZE
+
+
+def _write_message(file: IO[bytes], message: bytes) -> None:
+    file.writelines([len(message).to_bytes(_SIZE_BYTES), message])
+    file.flush()
+
+
+def _read_message(file: IO[bytes]) -> bytes:
+    size = int.from_bytes(file.read(_SIZE_BYTES))
+    if not size or len(message := file.read(size)) < size:
+        raise EOFError
+    return message

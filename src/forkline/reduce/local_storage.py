@@ -13,8 +13,13 @@ from forkline.batch_sets import BatchSet, iterate_ranges
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Stream
+from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks
 from forkline.records.encoding import Buffer
-from forkline.records.formats.archive import iterate_archive, read_archive_info
+from forkline.records.formats.archive import (
+    iterate_archive,
+    iterate_archive_batches,
+    read_archive_info,
+)
 from forkline.records.formats.batch import pack_raw_batch, unpack_batches
 from forkline.reduce.extent_kernel import read_ranges
 from forkline.replication.reducers import Selection
@@ -68,6 +73,12 @@ class StreamFiles:
                 extents, size, record_count = [], 0, 0
         if extents:
             yield self.read_extents(extents)
+
+    def iterate_chunks(self) -> Iterator[RecordChunk]:
+        """Yield the records of `iterate_buffers` without expanding coded batches."""
+        path = self.archive_path
+        for buffer in iterate_archive_batches(path) if path else self.iterate_batch_buffers():
+            yield from iterate_chunks(buffer, has_batches=True)
 
     def read_extents(self, extents: list[tuple[int, ...]]) -> memoryview:
         descriptors: dict[int, int] = {}

@@ -13,7 +13,7 @@ from forkline.batch_sets import BatchSet, subtract_batches
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import get_run_id
-from forkline.records.formats.roster_format import RosterWorkers, decode_roster_workers
+from forkline.records.formats.roster_format import RosterWorkers
 from forkline.reduce.copy_files import CopyFile, CopyFiles
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import (
@@ -26,6 +26,7 @@ from forkline.reduce.local_storage import (
 from forkline.reduce.memo import Memo
 from forkline.reduce.reducer_messages import CountStored, ListStoredIds, ReadStreamPart, StreamPart
 from forkline.reduce.stored_ids import read_stored_ids
+from forkline.reduce.stored_paths import read_roster_workers
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import ReportCorruption
 from forkline.rpc.transport import Endpoint
@@ -134,9 +135,7 @@ class StreamReader:
 
     async def _decode_roster_workers(self, selection: Selection) -> RosterWorkers:
         roster = selection.select_roster()
-        workers = await self.read_stream(
-            roster, roster.batches, lambda files: decode_roster_workers(files.iterate_buffers())
-        )
+        workers = await self.read_stream(roster, roster.batches, read_roster_workers)
         worker_ids = workers.worker_ids
         # An accepted loss of disks can leave a roster short, which would hide missing workers.
         # A candidate can expect workers although the roster of its baseline has only trials.

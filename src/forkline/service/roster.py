@@ -1,10 +1,12 @@
 """Storing a run's roster. `forkline.records.formats.roster_format` has its format."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
+from forkline.concurrency import discard_outcome
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run
 from forkline.records.formats.batch import pack_batch, pack_raw_batch
@@ -12,6 +14,8 @@ from forkline.replication.appender import FULL_BYTES, Appender, StreamWriter, Su
 from forkline.replication.lost_streams import abandon_stream, finish_roster
 from forkline.replication.quorum_reader import select_final
 from forkline.service.lifecycle import Lifecycle, require_live
+
+MAX_PENDING_PART_COUNT = 8  # each of FULL_BYTES; they share the fsyncs
 
 
 def require_stored_roster(run: Run) -> Run:
@@ -81,13 +85,18 @@ class RosterWriter:
         loop = asyncio.get_running_loop()
         appender = self._coding_appender if run.config.planned_entry_count else self._appender
         writer = appender.create_writer(stream)
+        futures = deque[asyncio.Future[None]]()
         for part, size in _split_parts(records if stream.state == "open" else ()):
             deadline = loop.time() + self._lifecycle.context.settings.request_timeout_seconds
             submission = Submission(
                 run.run_id, part, len(part), size, deadline, loop.create_future()
             )
             appender.append(writer, submission)
-            await submission.future
+            submission.future.add_done_callback(discard_outcome)
+            futures.append(submission.future)
+            if len(futures) >= MAX_PENDING_PART_COUNT:
+                await futures.popleft()
+        await asyncio.gather(*futures)
         run = await self._lifecycle.close_stream(run.run_id, stream.stream_id)
         if not run.has_stored_roster:
             raise UnavailableError(f"the roster of run {run.run_id!r} was closed without some IDs")

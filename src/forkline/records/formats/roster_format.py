@@ -43,7 +43,7 @@ class CompressedRecords:
         """Add one stored record."""
         self._pending += stored
         if len(self._pending) >= _FRAME_BYTES:
-            self._frames.append(zstandard.compress(self._pending, level=1))
+            self._frames.append(zstandard.compress(self._pending, level=-5))
             self._pending.clear()
 
     def __iter__(self) -> Iterator[bytes]:
@@ -92,16 +92,17 @@ def count_roster_records(config: RunConfig) -> int:
     return len(range(0, config.expected_workers or 0, _IDS_PER_RECORD)) + config.planned_entry_count
 
 
-def decode_roster_workers(buffers: Iterable[Buffer]) -> RosterWorkers:
-    """Return the workers of a roster's records, which may come in any order or twice."""
+def decode_roster_workers(paths: Iterable[tuple[list[str], bool]]) -> RosterWorkers:
+    """Return the workers of a roster's records, which may come in any order or twice.
+
+    `paths` has each record's lineage followed by its worker ID, and whether it is a placeholder.
+    """
     slices, placeholder_names = {}, set()
-    for buffer in buffers:
-        for stored in iterate_record_views(buffer):
-            *lineage, name = canonical.read_path(stored)
-            if canonical.has_declaration(stored):
-                placeholder_names.add(name)
-            else:
-                slices[lineage[0]] = lineage
+    for path, is_placeholder in paths:
+        if is_placeholder:
+            placeholder_names.add(path[-1])
+        else:
+            slices[path[0]] = path[:-1]
     worker_ids = [name for first_name in sorted(slices) for name in slices[first_name]]
     return RosterWorkers(worker_ids, placeholder_names.intersection(worker_ids))
 

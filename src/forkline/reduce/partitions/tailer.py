@@ -116,6 +116,10 @@ class Tailer:
         return item.record_count >= MIN_INDEXED_RECORD_COUNT and self._count_new_records(item) > 0
 
     def _is_due(self, item: OpenStream) -> bool:
+        # Placeholders are indexed at the first record: a root is chosen by the load at that time.
+        is_new = item.record_count and item.stream.stream_id not in self._visited_record_counts
+        if is_new and item.roster and item.config.planned_entry_count >= MIN_NEW_RECORD_COUNT:
+            return True
         if _is_nearly_complete(item):
             return self._count_new_records(item) >= MIN_NEW_RECORD_COUNT_BEFORE_SEAL
         return self._count_new_records(item) >= MIN_NEW_RECORD_COUNT
