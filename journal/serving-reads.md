@@ -69,3 +69,22 @@ killed its root's node after the last acknowledgement, and sealed.
 | Resident size of the reducers with the run | 1.3 GiB | 2.3 GiB |
 
 Only the standby meets 2 s for a run whose root dies in its last seconds. It nearly doubles the cost of every run, and CPU time is what the main job lacks, so the rebuild stays.
+
+## Why six seconds of CPU time took 46
+
+Each job of the reducers was traced with its CPU time, its wait for a turn, and its wait for a core from `/proc/thread-self/schedstat`. One trial of `realistic` for each row, with the same method in all:
+
+| Change | Slowest seal | Slowest decision | Slowest small seal | Lists, p99 |
+|---|--:|--:|--:|--:|
+| Before | 11.4 s | 34 s | 19 s | 6.2 s |
+| The throttle restores the processes that it has throttled. Reads at niceness 5 and 12, advance reduces beside reads, indexes kept for a day | 2.6 s | 12.7 s | 9.6 s | 1.4 s |
+| Lanes that are served in order. Decisions and counts at niceness 0, and never throttled | 3.4 s | 9.4 s | 1.1 s | 0.9 s |
+
+- **The main cause was the exemption from the throttle.** A seal's thread waited 4.6 s for a core and ran 1.2 s. The supervisor listed the processes that it may throttle, and used that list to restore them too.
+  A reducer that was throttled when its decision began had left the list, and stayed at `SCHED_IDLE` until the decision ended. The earlier trial of the exemption had shown no gain for that reason. Eviction, our guess, played no part.
+- **Earliest deadline first becomes equal sharing in a backlog.** A read that had waited 0.2 s had an earlier deadline than a new seal, and after each quantum all operations took turns. A small seal of 54 ms took 1.4 s, and
+  all reads of a backlog ended as late as the last. Deadlines now belong to lanes, and a lane runs its first operation to its end. That seal takes 87 ms.
+- **Refusal came after the fact.** A queue refused reads once its first had waited 2 s, by when it held 15 s of work. It now estimates the wait, and also refuses those whose wait a gate has lengthened.
+- **Niceness by thread** needs no privilege, as threads only ever raise it. A thread inherits its creator's, so the threads of reads start no others, and the kernels' extra threads have a pool for each value.
+  We did not pause the reads of the node's other reducers during a decision: `single-task` has cores to spare, and its reads would miss 0.5 s for nothing.
+- **With no expiry, memory is always full,** and each reducer would evict its own last idle index, which can be the run that has just been sealed. The reducers now publish the rank of their first victim, and only the highest evicts.

@@ -19,10 +19,14 @@ def clock(monkeypatch):
     return clock
 
 
+def start_background_process():
+    return subprocess.Popen(["cat"], stdin=subprocess.PIPE, preexec_fn=lambda: os.nice(1))
+
+
 def list_policies(clock, starved_milliseconds):
     """Return the policy of a throttled process in each millisecond of two seconds."""
     switch, policies = throttle.Throttle(), []
-    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+    with start_background_process() as process:
         for millisecond in range(2000):
             clock.now = millisecond / 1000
             switch.update_policy({process.pid: True}, millisecond < starved_milliseconds)
@@ -42,7 +46,7 @@ def test_process_that_becomes_exempt_while_it_is_throttled_is_restored(clock):
     if subprocess.run(["chrt", "--idle", "0", "chrt", "--other", "0", "true"]).returncode:
         pytest.skip("this process may not leave SCHED_IDLE")
     switch = throttle.Throttle()
-    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+    with start_background_process() as process:
         switch.update_policy({process.pid: True}, is_starved=True)
         assert os.sched_getscheduler(process.pid) == os.SCHED_IDLE
         clock.now = switch.end_time

@@ -240,6 +240,37 @@ def test_rounds_of_a_reduce_build_each_partition_at_most_twice(
     assert cluster.replicas[ROOT_NODE].located_batch_count <= 2 * 4 * len(cluster.batches)
 
 
+def test_node_keeps_sealed_runs_while_memory_is_free_and_evicts_a_baseline_last(
+    cluster, cache, monkeypatch
+):
+    monkeypatch.setattr(index_cache, "SMALL_RECORD_COUNT", 0)
+    monkeypatch.setattr(index_cache.RunIndex, "has_scores", True)
+    memory = create_usage_memory(2)
+    caches = [
+        IndexCache(cache._reader, 64 * MIB, cache._settings, NodeUsage(memory, slot))
+        for slot in range(2)
+    ]
+
+    def list_kept_runs():
+        for item in caches * 2:
+            item.evict_indexes()
+        return [key.stream_ids[0] for item in caches for key in item.indexes]
+
+    async def index_runs():
+        for item, name, age_seconds in zip(caches, ("baseline", "other"), (900, 600), strict=True):
+            await item.read_indexes(build_reduction(cluster, name, 200), 0, count_workers)
+            item.set_open_streams(set())
+            [entry] = item.indexes.values()
+            entry.used_at -= age_seconds
+            entry.is_baseline = name == "baseline"
+
+    asyncio.run(index_runs())
+    assert list_kept_runs() == ["baseline", "other"]
+    for item in caches:
+        item.budget_bytes = item.size_bytes * 3 // 2
+    assert list_kept_runs() == ["baseline"]
+
+
 def test_partition_is_built_after_the_eviction_of_the_previous_ones(cluster, cache):
     async def list_sizes():
         sizes = []

@@ -274,13 +274,81 @@ def test_long_backlog_refuses_reads_and_no_seal(monkeypatch):
         await asyncio.sleep(0)
         clock.seconds += 3
         tasks.append(asyncio.create_task(hold_slot("seal")))
-        with pytest.raises(OverloadedError, match="16 reads have waited"):
+        with pytest.raises(OverloadedError, match=r"for about 3\.0 s"):
             await asyncio.wait_for(hold_slot("poll"), 10)
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         may_end.set()
-        await asyncio.gather(*tasks)
+        errors = await asyncio.gather(*tasks, return_exceptions=True)
+        refused = [index for index, error in enumerate(errors) if error]
+        assert refused == list(range(6, 40, 2))  # all reads but two in progress and the next
+        assert all(isinstance(errors[index], OverloadedError) for index in refused)
         await hold_slot("poll")
 
     asyncio.run(run())
+
+
+def test_read_is_refused_before_a_backlog_of_slow_reads_is_old(monkeypatch):
+    clock = SimpleNamespace(seconds=1.0)
+    monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+
+    async def run():
+        queues, may_end = ReduceQueues(), asyncio.Event()
+
+        async def hold_slot():
+            async with queues.admit("poll", "indexed", "run"):
+                await may_end.wait()
+
+        for _ in range(8):
+            async with queues.admit("poll", "indexed", "run"):
+                clock.seconds += 1
+        tasks = [asyncio.create_task(hold_slot()) for _ in range(7)]
+        await asyncio.sleep(0)
+        may_end.set()
+        return await asyncio.gather(*tasks, return_exceptions=True)
+
+    is_refused = [isinstance(outcome, OverloadedError) for outcome in asyncio.run(run())]
+    assert is_refused == [False] * 5 + [True] * 2
+
+
+@pytest.mark.parametrize("operation", [("seal", "small"), ("progress", "small")])
+def test_backlog_of_reads_ends_in_order_and_delays_no_seal_or_count(monkeypatch, operation):
+    clock = SimpleNamespace(seconds=1.0)
+    monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    monkeypatch.setattr(scheduling, "MAX_STEP_SECONDS", 1000)
+    queues, steps = ReduceQueues(), []
+
+    def run_step(name):
+        time.sleep(0.002)
+        clock.seconds += 0.01
+        steps.append(name)
+
+    def start_steps(operation, name):
+        step = functools.partial(run_step, name)
+        return asyncio.create_task(run_steps(queues, operation, step, 10))
+
+    async def run():
+        reads = [start_steps(("poll", "small"), index) for index in range(8)]
+        await reads[3]
+        await asyncio.gather(start_steps(operation, "urgent"), *reads)
+
+    run_on_executor(run)
+    reads = [name for name in steps if name != "urgent"]
+    assert reads == sorted(reads)
+    assert steps[steps.index("urgent") :][:11].count("urgent") == 10  # beside a step that had begun
+
+
+def test_only_seals_and_counts_run_at_the_niceness_of_the_process():
+    queues, niceness = ReduceQueues(), {}
+
+    def record_niceness(operation):
+        niceness[operation] = os.nice(0)
+
+    async def run():
+        for operation in ("poll", "unindexed"), ("tail", "indexed"), ("seal", "indexed"):
+            await run_steps(queues, operation, functools.partial(record_niceness, operation), 1)
+
+    run_on_executor(run)
+    assert list(niceness.values()) == [min(19, os.nice(0) + added) for added in (12, 2, 0)]
 
 
 def test_rebuild_keeps_a_share_of_a_reducer_that_short_reads_saturate(monkeypatch):

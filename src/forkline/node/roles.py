@@ -35,8 +35,7 @@ from forkline.settings import NodeSettings
 from forkline.storage.identity import IdentityError
 
 INGRESS_ROLE_PREFIX = "ingress-"
-# Acknowledgements take priority, but a starved reducer delays seals: journal/reduce-scheduling.md.
-REDUCER_NICENESS = 2
+# A reducer sets the niceness of each thread: see `forkline.reduce.scheduling`.
 ARCHIVER_NICENESS = 10
 
 # Called with the context, the listener and the keyword argument `stop`, an `asyncio.Event`.
@@ -50,7 +49,7 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
     for slot in range(settings.reducer_count):
         reducer_main = partial(run_reducer, slot=slot, usage_memory=usage_memory)
         background_mains[f"{REDUCER_ROLE_PREFIX}{slot}"] = partial(
-            _run_in_background, reducer_main, REDUCER_NICENESS
+            _run_in_background, reducer_main, 0
         )
     listeners = [
         open_listener(settings.host, settings.peer_port and settings.peer_port + index)

@@ -58,7 +58,10 @@ def _enter_and_leave_idle_policy() -> None:
 
 
 def _set_policy(pids: Collection[int], policy: int) -> None:
+    """Only threads with an added niceness become idle, so no ping or progress count waits."""
+    own_niceness = os.getpriority(os.PRIO_PROCESS, 0)
     for pid in pids:
-        for thread_id in os.listdir(f"/proc/{pid}/task"):
+        for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
             with suppress(ProcessLookupError):
-                os.sched_setscheduler(int(thread_id), policy, os.sched_param(0))
+                if os.getpriority(os.PRIO_PROCESS, thread_id) > own_niceness:
+                    os.sched_setscheduler(thread_id, policy, os.sched_param(0))

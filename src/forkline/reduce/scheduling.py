@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import threading
 import time
@@ -11,130 +12,177 @@ from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Iterato
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Any, Literal, ParamSpec, TypeVar
+from typing import Any, Literal, NamedTuple, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
 from forkline.batch_sets import subtract_batches
 from forkline.errors import OverloadedError
-from forkline.pooling.queries import Rounds
+from forkline.pooling.pool import QuerySource, run_rounds
+from forkline.pooling.queries import Query, Rounds
 from forkline.replication.reducers import Selection
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING, SharedCallers, require_waiting_caller
 
 P = ParamSpec("P")
 T = TypeVar("T")
-Purpose = Literal["poll", "seal", "comparison", "survey", "progress", "tail"]
+Purpose = Literal["poll", "seal", "comparison", "survey", "progress", "tail", "advance"]
 # The cost of a reduce: milliseconds, tenths of a second, seconds to rebuild an index, or more.
 CostClass = Literal["small", "indexed", "unindexed", "partitioned"]
+Lane = tuple[Purpose | None, CostClass]
 
 # Each operation in progress pins its index in memory. Every purpose and cost class has its own
 # queue, so that no seal waits behind a poll, and no small run behind a large one.
 MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
-    "poll": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 1},
+    "poll": {"small": 8, "indexed": 2, "unindexed": 2, "partitioned": 1},
     "seal": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 2},
     "comparison": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
     "survey": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
     "progress": {"small": 16, "indexed": 4, "unindexed": 1, "partitioned": 1},
     "tail": {"indexed": 2},
+    "advance": {"small": 2, "indexed": 2, "unindexed": 1, "partitioned": 1},
 }
-# A job's deadline is this long after its arrival, and again after each quantum that it has run.
-SLACK_SECONDS: dict[tuple[Purpose, CostClass], float] = {
+# The operations of one purpose and cost class form a *lane*. Its deadline is this long after the
+# arrival of its first operation, or after the last quantum that it has run.
+SLACK_SECONDS: dict[Lane, float] = {
     ("seal", "small"): -0.15,  # so that a seal ends before a waiting read gets a quantum
     ("seal", "indexed"): -0.15,
     ("comparison", "small"): -0.15,
     ("comparison", "indexed"): -0.15,
     ("survey", "small"): -0.15,
     ("survey", "indexed"): -0.15,
-    ("progress", "small"): -0.15,  # it takes about a millisecond
+    ("progress", "small"): -0.15,
     ("poll", "small"): 0.02,
     ("poll", "indexed"): 0.05,
+    ("advance", "indexed"): -0.05,  # it shortens a seal, so it precedes the reads
     ("seal", "unindexed"): 0.05,
     ("progress", "indexed"): 0.3,
     ("tail", "indexed"): 0.3,
 }
+# A progress count takes a few milliseconds, so for this long after its admission it precedes even
+# the operations whose deadlines have passed.
+PROGRESS_PRECEDENCE_SECONDS = 0.25
 DEFAULT_SLACK_SECONDS = 0.1
-# The further slack of a large read, or of indexing ahead, during a large seal or gate.
-YIELD_SECONDS = 2.0
-# A queue refuses reads while this many wait in it, and the first of them has waited this long.
-MIN_OVERLOAD_READ_COUNT, MIN_OVERLOAD_SECONDS = 8, 2.0
+# The further slack of a large read, or of indexing ahead, during a large seal or gate, and that of
+# a small read unless the seal or gate must first build an index.
+YIELD_SECONDS, SMALL_READ_YIELD_SECONDS = 2.0, 0.5
+# A queue refuses a read if this many wait in it, and they have taken or would take this long.
+MIN_OVERLOAD_READ_COUNT, MIN_OVERLOAD_SECONDS = 3, 2.0
+DURATION_SMOOTHING_FACTOR = 0.25  # the weight of the last operation in a queue's mean duration
 QUANTUM_SECONDS = 0.02
+# An operation keeps the first position in its lane until it has run this long. Sharing the lane
+# equally would make every read of a backlog end as late as the last one.
+MAX_TURN_SECONDS = 0.5
 # A later quantum is this fraction of the wait for it, so a rebuild also ends in a busy reducer.
-# All long operations share it. Otherwise each one's quantum would lengthen those of the others.
+# All lanes share it. Otherwise each one's quantum would lengthen those of the others.
 QUANTUM_WAIT_FRACTION = 0.5
 MAX_QUANTUM_SECONDS = 0.2
 # A longer step is in a kernel or in I/O, without the interpreter lock, so no other waits for it.
 MAX_STEP_SECONDS = 0.05
-# Added for the threads that compute reads of large runs: with less CPU time, more reads share each
-# reduce. Such a thread can hold the interpreter lock, so it must not starve.
-READ_NICENESS = 4
+# Added to a thread's niceness, unless it computes a seal, a gate or a progress count. With less CPU
+# time, more reads of a large run share each reduce. Those of small runs share none. Such a thread
+# can hold the interpreter lock, so it must not starve.
+BACKGROUND_NICENESS, SMALL_READ_NICENESS, LARGE_READ_NICENESS = 2, 4, 12
 
 
 @dataclass(eq=False)
 class _Operation:
-    purpose: Purpose
+    purpose: Purpose | None  # None for a job without one, such as a round of another's reduce
     cost_class: CostClass
     stream_id: str
     running: list["_Operation"]  # all operations of the reducer
     admitted_at: float
+    turn_seconds: float = 0.0  # that it has run since `queued_at`
 
-    @property
-    def is_long(self) -> bool:
-        return self.cost_class in ("unindexed", "partitioned")
+    def __post_init__(self) -> None:
+        self.queued_at = self.admitted_at  # its position in its lane
+        self.lane = self.purpose, self.cost_class
+        self.is_decision = self.purpose in ("seal", "comparison", "survey")
+        # A partitioned one takes too long for other work to wait.
+        self.is_large_decision = self.is_decision and self.cost_class in ("indexed", "unindexed")
 
-    @property
-    def is_decision(self) -> bool:
-        """Whether a seal or a gate waits for it."""
-        return self.purpose in ("seal", "comparison", "survey")
+    def choose_niceness(self, *, is_method: bool) -> int:
+        if self.is_decision or self.lane == ("progress", "small"):
+            return 0
+        # Others wait for the lock of an index, so a read that only extends one is not delayed.
+        is_long = is_method or self.cost_class in ("unindexed", "partitioned")
+        if self.purpose == "poll" and is_long:
+            return SMALL_READ_NICENESS if self.cost_class == "small" else LARGE_READ_NICENESS
+        return BACKGROUND_NICENESS
 
-    @property
-    def is_large_decision(self) -> bool:
-        """A partitioned one takes too long for other work to wait."""
-        return self.is_decision and self.cost_class in ("indexed", "unindexed")
+    def get_yield_seconds(self) -> float:
+        decisions = [item.cost_class for item in self.running if item.is_large_decision]
+        if self.is_decision or not decisions:
+            return 0
+        if self.cost_class == "small":
+            return SMALL_READ_YIELD_SECONDS * (self.purpose == "poll" and "indexed" in decisions)
+        return YIELD_SECONDS
 
-    def get_slack_seconds(self, *, may_hold_lock: bool) -> float:
-        """With `may_hold_lock`, return the least slack on its stream: others need the index too."""
-        if may_hold_lock:
-            items = (item for item in (self, *self.running) if item.stream_id == self.stream_id)
-            return min(item.get_slack_seconds(may_hold_lock=False) for item in items)
-        must_yield = not (self.is_decision or self.cost_class == "small") and any(
-            item.is_large_decision for item in self.running
-        )
-        slack_seconds = SLACK_SECONDS.get((self.purpose, self.cost_class), DEFAULT_SLACK_SECONDS)
-        return slack_seconds + must_yield * YIELD_SECONDS
+    def get_slack_seconds(self, now: float) -> float:
+        if self.lane == ("progress", "small") and (
+            now < self.admitted_at + PROGRESS_PRECEDENCE_SECONDS
+        ):
+            return -math.inf
+        return SLACK_SECONDS.get(self.lane, DEFAULT_SLACK_SECONDS) + self.get_yield_seconds()
 
 
 _OPERATION: ContextVar[_Operation] = ContextVar("operation")
+_IS_METHOD: ContextVar[bool] = ContextVar("is_method", default=False)
+
+
+class _Waiter(NamedTuple):
+    arrived_at: float
+    is_caller_waiting: Callable[[], bool]
+    timeout: asyncio.Timeout
 
 
 class _Queue:
-    """A semaphore that can refuse a caller instead of lengthening its backlog."""
+    """A semaphore that can refuse callers instead of lengthening its backlog."""
 
     def __init__(self, max_concurrency: int) -> None:
+        self._max_concurrency = max_concurrency
+        self._mean_duration_seconds = 0.0
         self._semaphore = asyncio.Semaphore(max_concurrency)
-        self._waiters: list[tuple[float, Callable[[], bool]]] = []  # with their arrival times
+        self._waiters: list[_Waiter] = []
 
     @contextlib.asynccontextmanager
     async def acquire_slot(self, *, may_refuse: bool) -> AsyncIterator[None]:
         if may_refuse:
             self._require_capacity()
-        self._waiters.append(waiter := (time.monotonic(), IS_CALLER_WAITING.get()))
+        waiter = _Waiter(time.monotonic(), IS_CALLER_WAITING.get(), asyncio.timeout(None))
+        self._waiters.append(waiter)
         try:
-            await self._semaphore.acquire()
+            async with waiter.timeout:
+                await self._semaphore.acquire()
+        except TimeoutError:
+            raise _build_overload_error(time.monotonic() - waiter.arrived_at) from None
         finally:
             self._waiters.remove(waiter)
+        started_at = time.monotonic()
         try:
             yield
         finally:
             self._semaphore.release()
+            difference = time.monotonic() - started_at - self._mean_duration_seconds
+            self._mean_duration_seconds += DURATION_SMOOTHING_FACTOR * difference
 
     def _require_capacity(self) -> None:
+        """Also refuse those in a backlog that have waited too long, as when a gate has begun."""
         now = time.monotonic()
-        delays = [now - arrived_at for arrived_at, is_waiting in self._waiters if is_waiting()]
-        if len(delays) >= MIN_OVERLOAD_READ_COUNT and delays[0] > MIN_OVERLOAD_SECONDS:
-            raise OverloadedError(
-                f"{len(delays)} reads have waited for the run's reducer for up to "
-                f"{delays[0]:.1f} s; retry later"
-            )
+        waiters = [x for x in self._waiters if x.is_caller_waiting() and x.timeout.when() is None]
+        if len(waiters) < MIN_OVERLOAD_READ_COUNT:
+            return
+        for waiter in waiters[1:]:
+            if now - waiter.arrived_at > MIN_OVERLOAD_SECONDS:
+                waiter.timeout.reschedule(0)
+        expected_seconds = (len(waiters) / self._max_concurrency + 1) * self._mean_duration_seconds
+        if (seconds := max(now - waiters[0].arrived_at, expected_seconds)) > MIN_OVERLOAD_SECONDS:
+            raise _build_overload_error(seconds)
+
+
+def _build_overload_error(delay_seconds: float) -> OverloadedError:
+    return OverloadedError(
+        f"reads wait for the run's reducer for about {delay_seconds:.1f} s; retry later"
+    )
 
 
 class ReduceQueues:
@@ -173,59 +221,60 @@ class ReduceQueues:
 
 @dataclass(eq=False)
 class _Job:
-    operation: _Operation | None
+    operation: _Operation
     function: Callable[[], Any]
+    niceness: int  # added for its thread
     future: Future[Any] = field(default_factory=Future)
     turn: threading.Semaphore | None = None  # once it has a thread; released to resume it
     resumed_at: float | None = None  # None while it waits
-    queued_at: float = field(default_factory=lambda: time.monotonic())  # for its current quantum
-    quantum_count: int = 0  # that it has used up
-    used_seconds: float = 0.0  # of the current quantum
+    used_seconds: float = 0.0
     may_hold_lock: bool = True  # of an index
 
-    @property
-    def is_large_read(self) -> bool:
-        item = self.operation
-        return item is not None and item.purpose == "poll" and item.cost_class != "small"
+    def __post_init__(self) -> None:
+        self.sponsor = self.operation  # whose lane and position it has
 
-    def suspend(self, long_operation_count: int) -> None:
-        now = time.monotonic()
-        self.used_seconds += now - (self.resumed_at or now)
-        self.resumed_at = None
-        waited_seconds = now - self.queued_at - self.used_seconds if self.quantum_count else 0
-        extended_seconds = min(QUANTUM_WAIT_FRACTION * waited_seconds, MAX_QUANTUM_SECONDS)
-        if self.used_seconds >= max(QUANTUM_SECONDS, extended_seconds / long_operation_count):
-            self.queued_at, self.used_seconds = now, 0.0
-            self.quantum_count += 1
+    def update_sponsor(self, now: float) -> None:
+        """A job that may hold the lock of an index has the priority of those that need it."""
+        self.sponsor = own = self.operation
+        if self.may_hold_lock:
+            others = [item for item in own.running if item.stream_id == own.stream_id]
+            if len(others) > 1:
+                self.sponsor = min(others, key=lambda item: item.get_slack_seconds(now))
 
-    def compute_deadline(self) -> float:
-        if (operation := self.operation) is None:  # such as a round of another reducer's reduce
-            return self.queued_at + DEFAULT_SLACK_SECONDS
-        # The few jobs of a short operation keep its position in the queue.
-        is_renewed = self.quantum_count or operation.is_long
-        queued_at = self.queued_at if is_renewed else operation.admitted_at
-        return queued_at + operation.get_slack_seconds(may_hold_lock=self.may_hold_lock)
+
+@dataclass
+class _LaneState:
+    queued_at: float = -math.inf  # the end of its last quantum
+    used_seconds: float = 0.0  # of the current one
 
 
 class DeadlineExecutor(ThreadPoolExecutor):
-    """Runs one job at a time: the one with the earliest deadline. Submit from the event loop.
+    """Runs one job at a time: the first of the lane with the earliest deadline.
 
-    NumPy and the kernels release the interpreter lock hundreds of times in a reduce. With other
-    runnable threads each release is a context switch, which multiplies the CPU time of them all.
-    A job gives way at `pause_for_urgent_work`. Every wait ends, because deadlines only move
-    forward, and no job waits for one that is blocked. See journal/reduce-scheduling.md.
+    Submit from the event loop. NumPy and the kernels release the interpreter lock hundreds of times
+    in a reduce. With other runnable threads each release is a context switch, which multiplies the
+    CPU time of them all. A job gives way at `pause_for_urgent_work`. Every wait ends, because
+    deadlines only move forward, and no job waits for one that is blocked. See
+    journal/reduce-scheduling.md.
     """
 
     def __init__(self, thread_count: int) -> None:
         super().__init__(thread_count)
         # Linux sets the niceness for each thread, and only a privileged one can lower it again.
-        self._read_threads = ThreadPoolExecutor(thread_count, "", os.nice, (READ_NICENESS,))
+        self._nice_threads = {
+            niceness: ThreadPoolExecutor(thread_count, "", _lower_priority, (niceness,))
+            for niceness in (BACKGROUND_NICENESS, SMALL_READ_NICENESS, LARGE_READ_NICENESS)
+        }
         self._lock = threading.Lock()
         self._jobs: list[_Job] = []
+        self._lanes = defaultdict[Lane, _LaneState](_LaneState)
         self._is_watching = False
+        self._loop = asyncio.get_running_loop()
 
     def submit(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
-        job = _Job(_OPERATION.get(None), functools.partial(function, *args, **kwargs))
+        operation = _OPERATION.get(None) or _Operation(None, "indexed", "", [], time.monotonic())
+        niceness = operation.choose_niceness(is_method=_IS_METHOD.get())
+        job = _Job(operation, functools.partial(function, *args, **kwargs), niceness)
         with self._lock:
             self._jobs.append(job)
         if self._is_watching:
@@ -250,12 +299,22 @@ class DeadlineExecutor(ThreadPoolExecutor):
             running_count = len({job.operation for job in self._jobs if job.resumed_at})
             min_time = now - MAX_STEP_SECONDS * max(1, running_count) ** 2
             jobs = [job for job in self._jobs if (job.resumed_at or now) > min_time]
+            for job in jobs:
+                job.update_sponsor(now)
             if len(jobs) < len(self._jobs):  # what yields must not take the interpreter lock either
-                jobs = [job for job in jobs if job.compute_deadline() < now + YIELD_SECONDS / 2]
-            jobs.sort(key=_Job.compute_deadline)
-            jobs = [job for job in jobs if job.operation is jobs[0].operation]
+                max_time = now + SMALL_READ_YIELD_SECONDS / 2
+                jobs = [
+                    job
+                    for job in jobs
+                    if not job.sponsor.get_yield_seconds()
+                    or self._compute_deadline(job.sponsor, now) < max_time
+                ]
+            jobs.sort(key=lambda job: (job.sponsor.queued_at, job.sponsor is not job.operation))
+            firsts = list({job.sponsor.lane: job for job in reversed(jobs)}.values())
+            firsts.sort(key=lambda job: self._compute_deadline(job.sponsor, now))
+            jobs = [job for job in jobs if job.operation is firsts[0].operation]
             # Long jobs of one operation, such as the two indexes of a comparison, run in pairs.
-            for job in jobs[: 1 + any(job.quantum_count for job in jobs)]:
+            for job in jobs[: 1 + any(job.used_seconds > QUANTUM_SECONDS for job in jobs)]:
                 if job.resumed_at is None:
                     job.resumed_at = now
                     if job.turn:
@@ -265,10 +324,34 @@ class DeadlineExecutor(ThreadPoolExecutor):
                         new_jobs.append(job)
             return new_jobs
 
+    def _compute_deadline(self, operation: _Operation, now: float) -> float:
+        queued_at = max(self._lanes[operation.lane].queued_at, operation.admitted_at)
+        return queued_at + operation.get_slack_seconds(now)
+
+    def _suspend_job(self, job: _Job) -> None:
+        """Charge its lane and its operation for its last step. The caller holds `_lock`."""
+        now, operation, lane = time.monotonic(), job.sponsor, self._lanes[job.sponsor.lane]
+        step_seconds, job.resumed_at = now - (job.resumed_at or now), None
+        job.used_seconds += step_seconds
+        operation.turn_seconds += step_seconds
+        if operation.turn_seconds > MAX_TURN_SECONDS:
+            operation.queued_at, operation.turn_seconds = now, 0.0
+        lane.used_seconds += step_seconds
+        if lane.used_seconds >= QUANTUM_SECONDS:
+            waited_seconds = now - max(lane.queued_at, operation.admitted_at) - lane.used_seconds
+            extended_seconds = min(QUANTUM_WAIT_FRACTION * waited_seconds, MAX_QUANTUM_SECONDS)
+            other_count = max(1, len({item.sponsor.lane for item in self._jobs}) - 1)
+            if operation.get_yield_seconds() or lane.used_seconds * other_count >= extended_seconds:
+                lane.queued_at, lane.used_seconds = now, 0.0
+
     def _start_threads(self, jobs: list[_Job]) -> None:
+        """A new thread inherits the niceness of its creator, so those with more create none."""
         with contextlib.suppress(RuntimeError):  # the process is stopping
+            if jobs and hasattr(_THREAD_STATE, "has_low_priority"):
+                self._loop.call_soon_threadsafe(self._start_threads, jobs)
+                return
             for job in jobs:
-                submit = self._read_threads.submit if job.is_large_read else super().submit
+                submit = self._nice_threads[job.niceness].submit if job.niceness else super().submit
                 submit(self._run_jobs, job)
 
     def _run_jobs(self, job: _Job) -> None:
@@ -282,28 +365,34 @@ class DeadlineExecutor(ThreadPoolExecutor):
                     job.future.set_exception(error)
             _THREAD_STATE.pause = None  # it holds the job's arguments and result
             with self._lock:
+                self._suspend_job(job)
                 self._jobs.remove(job)
             jobs = self._resume_jobs()
-            if not jobs or jobs[0].is_large_read != job.is_large_read:
+            if not jobs or jobs[0].niceness != job.niceness:
                 return self._start_threads(jobs)
             job = jobs[0]
             self._start_threads(jobs[1:])
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         super().shutdown(wait, cancel_futures=cancel_futures)
-        self._read_threads.shutdown(wait, cancel_futures=cancel_futures)
+        for executor in self._nice_threads.values():
+            executor.shutdown(wait, cancel_futures=cancel_futures)
 
     def _pause_job(self, job: _Job, may_hold_lock: bool) -> None:
         assert job.turn
         job.may_hold_lock = may_hold_lock
         with self._lock:
-            operations = {item.operation for item in self._jobs if item.quantum_count}
-            job.suspend(max(1, len(operations)))
+            self._suspend_job(job)
         self._start_threads(self._resume_jobs())
         job.turn.acquire()
 
 
 _THREAD_STATE = threading.local()
+
+
+def _lower_priority(niceness: int) -> None:
+    os.nice(niceness)
+    _THREAD_STATE.has_low_priority = True
 
 
 def pause_for_urgent_work(*, may_hold_lock: bool = True) -> None:
@@ -317,6 +406,24 @@ def iterate_with_pauses(items: Iterable[T]) -> Iterator[T]:
     for item in items:
         pause_for_urgent_work()
         yield item
+
+
+@dataclass
+class _PausingSource:
+    source: QuerySource
+
+    def answer_query(self, query: Query) -> Any:
+        pause_for_urgent_work(may_hold_lock=False)
+        return self.source.answer_query(query)
+
+
+async def run_method_in_thread(rounds: Rounds[T], source: QuerySource) -> T:
+    """Answer the queries of `rounds` in one thread, with pauses. It must need no index's lock."""
+    token = _IS_METHOD.set(True)
+    try:
+        return await asyncio.to_thread(run_rounds, add_pauses(rounds), [_PausingSource(source)])
+    finally:
+        _IS_METHOD.reset(token)
 
 
 def add_pauses(rounds: Rounds[T]) -> Rounds[T]:
@@ -354,9 +461,6 @@ class PollMerger:
 
     def __init__(self) -> None:
         self._polls: defaultdict[Hashable, _Polls] = defaultdict(_Polls)
-
-    def has_polls(self, stream_id: str) -> bool:
-        return stream_id in self._polls
 
     @contextlib.asynccontextmanager
     async def acquire_slot(self, key: Hashable, selection: Selection) -> AsyncIterator[Selection]:

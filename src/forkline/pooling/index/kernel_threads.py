@@ -1,6 +1,8 @@
 """Extra threads for the kernels of one operation, which release the interpreter lock."""
 
 import itertools
+import os
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
@@ -23,7 +25,14 @@ class KernelThreads:
 
     def __init__(self) -> None:
         self.extra_thread_count = 0  # a process that forks must keep 0
-        self._executor = ThreadPoolExecutor(MAX_EXTRA_THREAD_COUNT)
+        self._executors = defaultdict[int, ThreadPoolExecutor](
+            lambda: ThreadPoolExecutor(MAX_EXTRA_THREAD_COUNT)
+        )
+
+    @property
+    def _executor(self) -> ThreadPoolExecutor:
+        """That of the caller's niceness, which a thread inherits from the one that starts it."""
+        return self._executors[os.getpriority(os.PRIO_PROCESS, 0)]
 
     def run_shared(self, function: Callable[[Array], T]) -> list[T]:
         """Return the value of `function(counter)` on each thread that took part.

@@ -9,38 +9,36 @@ run with all of its `expected_workers`, need the index.
 import asyncio
 import functools
 import math
-import struct
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 
 import msgspec
 import numpy as np
 
-from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
+from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
 from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.record_chunk import (
-    PATH_DEPTH,
-    PATH_END,
-    PATH_OFFSET,
     TRIAL_END,
     TRIAL_OFFSET,
-    RecordChunk,
-    iterate_chunks,
 )
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
-from forkline.reduce.partitions.partition_placement import SMALL_RECORD_COUNT
+from forkline.reduce.partitions.partition_placement import (
+    MIN_PARTITIONED_RECORD_COUNT,
+    SMALL_RECORD_COUNT,
+)
 from forkline.reduce.reducer_messages import CountProgress
-from forkline.reduce.scheduling import CostClass, ReduceQueues, pause_for_urgent_work
+from forkline.reduce.scheduling import CostClass, ReduceQueues, iterate_with_pauses
+from forkline.reduce.stored_paths import decode_paths
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
 
 EXPIRY_SECONDS = 600
 # A counter that is still reading after this long reports no counts, and continues.
 MAX_WAIT_SECONDS = 5
-_ARRAY_HEADER, _ARRAY_TAG = struct.Struct(">BI"), 0xDD  # of MessagePack
+MAX_SMALL_BATCH_COUNT = 512  # about a second of a busy run's submissions
 
 
 class _Counter:
@@ -57,13 +55,12 @@ class _Counter:
     def add_files(self, files: StreamFiles) -> None:
         """Count the records of `files`, without expanding their batches. Blocks."""
         records, workers = [self._records], [self._workers]
-        for buffer in files.iterate_batch_buffers():
-            pause_for_urgent_work()
-            for chunk in iterate_chunks(buffer, has_batches=True):
-                records.append(chunk.record_ids[:, 0].astype(np.int64))
-                trial_sizes = chunk.records[:, TRIAL_END] - chunk.records[:, TRIAL_OFFSET]
-                self.has_trials |= bool(trial_sizes.any())
-                workers.append(_hash_values(_list_worker_ids(chunk)))
+        for chunk in iterate_with_pauses(files.iterate_chunks()):
+            records.append(chunk.record_ids[:, 0].astype(np.int64))
+            trial_sizes = chunk.records[:, TRIAL_END] - chunk.records[:, TRIAL_OFFSET]
+            self.has_trials |= bool(trial_sizes.any())
+            names, ends = decode_paths(chunk)
+            workers.append(_hash_values([names[end - 1] for end in ends]))
         self._records, self._workers = _compute_union(records), _compute_union(workers)
         missing_count = None
         if self._roster is not None:
@@ -158,18 +155,20 @@ class ProgressCounter:
         stream_id, is_archived = part.stream.stream_id, part.stream.state == "archived"
         missing = subtract_batches(part.batches, counter.batches)
         if missing or (is_archived and stream_id not in counter.archived_ids):
-            async with self._admit(part):
+            batch_count = sum(end - start for _, start, end in iterate_ranges(missing))
+            async with self._admit(part, is_small=0 < batch_count <= MAX_SMALL_BATCH_COUNT):
                 await self._reader.read_stream(part, missing, counter.add_files)
             counter.batches = unite_batches([counter.batches, missing])
             if is_archived:
                 counter.archived_ids.add(stream_id)
 
     async def _create_counter(self, selection: Selection) -> _Counter:
-        async with self._admit(selection):
+        is_small = (selection.config.expected_workers or 0) < MIN_PARTITIONED_RECORD_COUNT
+        async with self._admit(selection, is_small):
             return _Counter(await self._reader.read_roster(selection))
 
-    def _admit(self, selection: Selection) -> AbstractAsyncContextManager[None]:
-        is_small = 0 < (selection.config.expected_workers or 0) < SMALL_RECORD_COUNT
+    def _admit(self, selection: Selection, is_small: bool) -> AbstractAsyncContextManager[None]:
+        is_small |= 0 < (selection.config.expected_workers or 0) < SMALL_RECORD_COUNT
         cost_class: CostClass = "small" if is_small else "indexed"
         return self._queues.admit("progress", cost_class, selection.stream.stream_id)
 
@@ -181,15 +180,6 @@ def _compute_key(selection: Selection) -> str:
 
 def _list_parts(selection: Selection) -> list[tuple[str, BatchSet]]:
     return [(part.stream.state, part.batches) for part in selection.parts]
-
-
-def _list_worker_ids(chunk: RecordChunk) -> list[str]:
-    """Decode the paths of all records as one array. A path ends with its worker ID."""
-    ends, data = np.cumsum(chunk.records[:, PATH_DEPTH]), chunk.data.data
-    paths = [data[start:end] for start, end in chunk.records[:, [PATH_OFFSET, PATH_END]].tolist()]
-    header = _ARRAY_HEADER.pack(_ARRAY_TAG, chunk.records[:, PATH_DEPTH].sum())
-    names = msgspec.msgpack.decode(b"".join((header, *paths)), type=list[str])
-    return [names[end - 1] for end in ends.tolist()]
 
 
 def _hash_values(values: list[str]) -> Array:

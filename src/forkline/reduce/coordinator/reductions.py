@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from forkline.errors import LimitExceededError
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.methods import needs_union
-from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
 from forkline.pooling.shared_evidence import (
     SharedKey,
@@ -46,6 +45,7 @@ from forkline.reduce.scheduling import (
     ReduceQueues,
     add_pauses,
     iterate_with_pauses,
+    run_method_in_thread,
 )
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
@@ -111,7 +111,10 @@ class Reductions:
         return await asyncio.to_thread(merge_shared_evidence, candidates, holders.values())
 
     async def count_stored(self, selection: Selection) -> int:
-        count = functools.partial(self._reader.count_records, selection)
+        async def count() -> int:
+            async with self._queues.admit("progress", "small", selection.stream.stream_id):
+                return await self._reader.count_records(selection)
+
         return await self._stored_counts.get(selection.compute_key(), count)
 
     async def read_buffers(
@@ -165,7 +168,7 @@ class Reductions:
                 reduction = replace(reduction, root_offset=offset)
             try:
                 async with self._queues.admit(
-                    purpose, self._classify_cost(reduction), stream_ids[0]
+                    purpose, self._classify_cost(purpose, reduction), stream_ids[0]
                 ):
                     return await operation(reduction)
             except LimitExceededError as error:
@@ -183,12 +186,15 @@ class Reductions:
                 PARTITION_COUNT_EXPIRY_SECONDS,
             )
 
-    def _classify_cost(self, reduction: Reduction) -> CostClass:
+    def _classify_cost(self, purpose: Purpose, reduction: Reduction) -> CostClass:
         has_overflowed = self._cache.needs_several_passes(reduction)
         if has_overflowed or reduction.record_count >= MIN_PARTITIONED_RECORD_COUNT:
             return "partitioned"  # a whole index of that size is as slow to reduce
         if reduction.record_count < SMALL_RECORD_COUNT:
-            return "small"
+            # The first reads of a large run are as frequent as the later ones, on the same reducer.
+            expected_count = reduction.selections[0].config.expected_workers or 0
+            is_large = purpose == "poll" and expected_count >= SMALL_RECORD_COUNT
+            return "indexed" if is_large else "small"
         return "unindexed" if self._cache.needs_build(reduction) else "indexed"
 
     async def run_method(
@@ -197,8 +203,8 @@ class Reductions:
         if reduction.partition_count == 1:  # one thread for all rounds: a handoff waits for a core
             async with self._cache.use_record_sets(reduction) as record_sets:
                 snapshot = combine_snapshots([item.snapshot for item in record_sets])
-                rounds = add_pauses(method([item.columns for item in record_sets]))
-                return await asyncio.to_thread(run_rounds, rounds, [snapshot])
+                rounds = method([item.columns for item in record_sets])
+                return await run_method_in_thread(rounds, snapshot)
         mapped_files: dict[bytes, Endpoint] = {}
         try:
             # Round 0 has no query. It makes all partitions index their missing batches at once.

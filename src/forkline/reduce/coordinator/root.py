@@ -106,21 +106,20 @@ class Root:
         )
 
     async def extend_index(self, request: ExtendIndex) -> None:
-        """A run that nobody reads is also reduced now and then, to keep its sums current."""
+        """The run is also reduced now and then, unless reads keep its sums current."""
         [selection] = request.reduction.selections
         stream_id = selection.stream.stream_id
         async with self._queues.admit("tail", "indexed", stream_id):
             await self._cache.extend_index(request.reduction, request.partition)
-        if not self._polls.has_polls(stream_id) and self._cache.needs_advance_reduce(
-            request.reduction
-        ):
+        if self._cache.needs_advance_reduce(request.reduction):
+            self._cache.mark_sums_current(request.reduction)  # so that no second one starts
             task = self._advance_reduces.start(self._reduce_in_advance(selection))
             task.add_done_callback(discard_outcome)
 
     async def _reduce_in_advance(self, selection: Selection) -> None:
         """The tailer's selection may not be durable, so it must never answer a poll."""
         IS_CALLER_WAITING.set(lambda: True)
-        await self._get_result(selection, selection.config.get_pooling_options(), "poll")
+        await self._get_result(selection, selection.config.get_pooling_options(), "advance")
 
     async def count_selection(self, request: CountSelection) -> RecordCounts:
         return await self._verify_counts(request.selection, self._get_counts(request.selection))
@@ -338,12 +337,12 @@ class Root:
 
     async def _compute_counts(self, selection: Selection) -> RecordCounts:
         """A stream whose index fits neither memory nor disk must close, to be exported or moved."""
+        worker_ids: set[str] = set()
         if selection.stream.kind != "roster":  # An index omits a roster's ID records.
             with contextlib.suppress(StorageFullError):
                 return await self._reductions.read_index(selection, _count_records)
-        record_ids, worker_ids = await asyncio.gather(
-            self._stored_ids.get_ids(selection), self._reductions.read_stored_worker_ids(selection)
-        )
+            worker_ids = await self._reductions.read_stored_worker_ids(selection)
+        record_ids = await self._stored_ids.get_ids(selection)
         record_count = len(record_ids) // RECORD_ID_SIZE
         return RecordCounts(record_count, len(worker_ids), hash_sorted_ids(record_ids))
 
@@ -360,7 +359,13 @@ class Root:
         # A seal takes a poll's result, but does not wait for it in the queue of the polls.
         if purpose != "poll" and not self._results.has_value(key):
             key = key, purpose
-        run_method = functools.partial(self._reductions.run_method, method=pool)
+
+        async def run_method(reduction: Reduction) -> Result:
+            result = await self._reductions.run_method(reduction, pool)
+            if options == selection.config.get_pooling_options():
+                self._cache.mark_sums_current(reduction)
+            return result
+
         return await self._results.get(
             key,
             functools.partial(

@@ -43,12 +43,15 @@ T = TypeVar("T")
 # Until the archive exists, the index answers the lookups of late records that follow a seal.
 CLOSED_STREAM_EXPIRY_SECONDS = 2
 CLOSED_STREAM_EXPIRY_SECONDS_PER_RECORD = 5e-5
-# The seal of a large run with scores, or a read of an archived one, is often followed by slices or
-# comparisons.
+# A read of an archived run is often followed by slices or comparisons.
 ARCHIVED_STREAM_EXPIRY_SECONDS = 60
+# A large run with scores takes seconds to index, and any later gate can have it as its baseline.
+# Its index gives way as soon as another needs the memory.
+LARGE_SCORED_RUN_EXPIRY_SECONDS = 86_400
 # Frees the indexes of abandoned runs, and of partitions that were computed for a failed node.
 OPEN_STREAM_EXPIRY_SECONDS = 1800
 IDLE_SECONDS = 60
+GATE_DELAY_SECONDS = 10  # a gate usually follows the seal of its run within this time
 # The indexes that keep their last `IndexedSet`, whose memory is outside the budget.
 MAX_RECORD_SET_COUNT = 4
 # Above this, only a reduce creates an index. The rest is room for existing indexes to grow.
@@ -226,6 +229,9 @@ class IndexCache:
 
         sources = _list_keys(reduction, 0)
         async with self._use_sources(sources, reduction.record_count, read_index) as record_sets:
+            for key, _ in sources[1:]:
+                if entry := self.indexes.get(key):
+                    entry.is_baseline = True
             keys = [key for key, _ in sources if is_kept]
             self._record_set_keys = [key for key in self._record_set_keys if key not in keys] + keys
             while len(self._record_set_keys) > MAX_RECORD_SET_COUNT:
@@ -340,6 +346,12 @@ class IndexCache:
         max_bytes = self._get_available_bytes(UsageKind.ACTIVE_INDEXES, MAX_SUMMING_BUDGET_FRACTION)
         return bool(entry.reduced_copy_count) or self._measure_active_bytes() < max_bytes
 
+    def mark_sums_current(self, reduction: Reduction) -> None:
+        """Note a reduce with the run's own options, which updates the sums that its seal needs."""
+        if entry := self.indexes.get(_list_keys(reduction, 0)[0][0]):
+            copy_count = min(reduction.record_count or entry.copy_count, entry.copy_count)
+            entry.reduced_copy_count = max(entry.reduced_copy_count, copy_count)
+
     async def count_indexed(self, selections: list[Selection]) -> tuple[Progress, bool] | None:
         """Count at least `selections` of one run, if it has an index in memory.
 
@@ -376,7 +388,8 @@ class IndexCache:
     def mark_sealed(self, stream_id: str) -> None:
         """Let a run's indexes expire soon. Those that expire together overflow the mapping pool."""
         for key, entry in self.indexes.items():
-            entry.is_stream_open &= stream_id not in key.stream_ids
+            if stream_id in key.stream_ids:
+                entry.is_stream_open, entry.sealed_at = False, time.monotonic()
 
     def discard_indexes(self, stream_id: str) -> None:
         """Have the next reduce of a run build its indexes from the stored records."""
@@ -394,6 +407,7 @@ class IndexCache:
         used_bytes = self.size_bytes + needed_bytes - spilling_bytes
         active_limit_bytes = self._get_available_bytes(UsageKind.ACTIVE_INDEXES)
         idle_limit_bytes = self._get_available_bytes(UsageKind.INDEXES)
+        other_rank = self._usage.get_other_maximum(UsageKind.EVICTION_RANK)
         get_spare_disk_bytes = functools.cache(self._get_spare_disk_bytes)
         self.reservations.release_expired()
         reserved_ranks = self.reservations.rank_index_keys()
@@ -407,8 +421,9 @@ class IndexCache:
             # on every read when more runs than fit are polled in turn.
             if key in reserved_ranks:
                 return False, False, reserved_ranks[key], entry.created_at
-            is_idle = _is_idle(entry, now)
-            return True, is_expired(entry), is_idle, -entry.used_at if is_idle else entry.created_at
+            if _is_idle(entry, now):
+                return True, is_expired(entry), 1, _rank_idle_index(entry, now)
+            return True, is_expired(entry), 0, entry.created_at
 
         for key in sorted(self.indexes, key=get_eviction_priority, reverse=True):
             entry, is_reserved = self.indexes[key], key in reserved_ranks
@@ -417,7 +432,11 @@ class IndexCache:
                 entry.used_at = now
             if is_in_use:
                 continue
-            limit_bytes = idle_limit_bytes if _is_idle(entry, now) else active_limit_bytes
+            limit_bytes = active_limit_bytes
+            if _is_idle(entry, now) and _rank_idle_index(entry, now) >= other_rank:
+                limit_bytes = idle_limit_bytes  # otherwise another reducer evicts first
+            if now - entry.used_at > IDLE_SECONDS and not entry.is_baseline:
+                entry.record_set = None  # its memory is outside the budget
             if is_reserved:
                 limit_bytes = max(active_limit_bytes, MIN_INDEX_LIMIT_BYTES)
             if entry.array_files or (entry.spill_file and is_reserved):
@@ -445,6 +464,13 @@ class IndexCache:
                     self._drop_index(key)
         self._usage.set_own_value(UsageKind.INDEXES, used_bytes)
         self._usage.set_own_value(UsageKind.ACTIVE_INDEXES, self._measure_active_bytes())
+        ranks = (
+            _rank_idle_index(entry, now)
+            for key, entry in self.indexes.items()
+            if entry.size_bytes and _is_idle(entry, now)
+            if not (key in self._use_counts or key in reserved_ranks or entry in self._spills)
+        )
+        self._usage.set_own_value(UsageKind.EVICTION_RANK, max(ranks, default=0))
         self.evicted_at = {
             stream_ids: evicted_at
             for stream_ids, evicted_at in self.evicted_at.items()
@@ -686,12 +712,22 @@ def _is_idle(entry: StreamIndex, now: float) -> bool:
     return entry.is_archived or not entry.is_stream_open or now - entry.used_at > IDLE_SECONDS
 
 
+def _rank_idle_index(entry: StreamIndex, now: float) -> int:
+    """Return a positive number. The node evicts the idle index with the highest one first.
+
+    Those that a gate is likely to need go last, and among equals the most recently used.
+    """
+    tier = 1 if now - entry.sealed_at < GATE_DELAY_SECONDS else 2 if entry.is_baseline else 3
+    return (tier << 48) - int(1000 * entry.used_at)
+
+
 def _get_expiry_seconds(entry: StreamIndex) -> float:
     archiving_seconds = entry.index.row_count * CLOSED_STREAM_EXPIRY_SECONDS_PER_RECORD
-    if entry.is_archived:
-        return ARCHIVED_STREAM_EXPIRY_SECONDS
-    if entry.is_stream_open:
+    if entry.is_stream_open and not entry.is_archived:
         return OPEN_STREAM_EXPIRY_SECONDS
-    if entry.index.has_scores and entry.index.row_count >= SMALL_RECORD_COUNT:
+    is_large = entry.index.has_scores and entry.index.row_count >= SMALL_RECORD_COUNT
+    if is_large and not (entry.array_files or entry.spill_file):  # those also take disk space
+        return LARGE_SCORED_RUN_EXPIRY_SECONDS
+    if is_large or entry.is_archived:
         return ARCHIVED_STREAM_EXPIRY_SECONDS
     return CLOSED_STREAM_EXPIRY_SECONDS + archiving_seconds

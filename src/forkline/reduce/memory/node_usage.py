@@ -10,6 +10,7 @@ class UsageKind(IntEnum):
     ADMISSIONS = 2  # the projected growth of the builds and loads in progress
     SMALL_ADMISSIONS = 3  # the same, for small runs
     DECISIONS = 4  # not bytes: the large seals and gates in progress
+    EVICTION_RANK = 5  # not bytes: the highest of an idle index, or 0
 
 
 def create_usage_memory(reducer_count: int) -> mmap.mmap:
@@ -34,6 +35,11 @@ class NodeUsage:
 
     def set_own_value(self, kind: UsageKind, value: float) -> None:
         self._counters[self._first_index + kind] = int(value)
+
+    def get_other_maximum(self, kind: UsageKind) -> int:
+        """Return the highest value of the node's other reducers, or 0."""
+        indexes = range(kind, len(self._counters), len(UsageKind))
+        return max((self._counters[i] for i in indexes if i != self._first_index + kind), default=0)
 
     def get_other_bytes(self, kind: UsageKind) -> int:
         """Return the sum over the node's other reducers."""

@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import functools
 import logging
+import math
 import threading
 import time
 from collections import defaultdict
@@ -96,7 +97,7 @@ class StreamIndex:
         self._last_order: tuple[object, RecordOrder] | None = None
         self.index = self._create_index()
         self.record_set: IndexedSet | None = None  # the last one; any thread may reset it
-        self.reduced_copy_count = 0  # the `copy_count` at the last reduce whose sums are kept
+        self.reduced_copy_count = 0  # the `copy_count` at the last reduce with the run's options
         self.roster: RosterTracker | None = None  # after `load_roster`
         self.copy_count = 0  # of the records that were added, as a replica counts them
         self._overflow_copy_count = 0  # if positive, this many filled the index, which is now empty
@@ -116,6 +117,8 @@ class StreamIndex:
         self.created_at = self.used_at = time.monotonic()
         self.is_stream_open = True
         self.is_archived = False
+        self.sealed_at = -math.inf
+        self.is_baseline = False  # the second run of a comparison
         self.size_bytes = 0
         self._streams: defaultdict[str, _StreamCopies] = defaultdict(_StreamCopies)
 
@@ -275,7 +278,7 @@ class StreamIndex:
 
     def get_record_set(self, order: RecordOrder) -> IndexedSet:
         """Return the previous call's value if that has the same records. Blocks."""
-        item, self.reduced_copy_count = self.record_set, self.copy_count
+        item = self.record_set
         if item is None or not np.array_equal(item.rows, order.rows):
             item = self.record_set = None  # frees its memory first
             columns, snapshot = self.index.build_columns(order), self.index.take_snapshot(order)
