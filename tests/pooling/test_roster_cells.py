@@ -14,13 +14,14 @@ from forkline.records.formats.roster_format import RosterWorkers
 from forkline.records.placeholders import ValidRoster
 
 WORKERS, TRIALS, TESTS = ["w0", "w1", "w2"], ["t0", "t1"], [f"test-{i}" for i in range(12)]
+TEST_COUNTS = [1, 5, len(TESTS)]
 REPEATS = dict(zip([*WORKERS, *TRIALS], [1, 3, 2, 1, 2], strict=True))
 
 
 def generate_entry(rng):
     trial = rng.choice([None, None, *TRIALS])
     worker_id = rng.choice([None, *WORKERS] if trial else WORKERS)
-    tests = rng.sample(TESTS, rng.choice([1, 5, len(TESTS)]))
+    tests = rng.sample(TESTS, rng.choice(TEST_COUNTS))
     repeats = REPEATS[trial or worker_id]
     return {"worker_id": worker_id, "trial": trial, "tests": tests, "repeats": repeats}
 
@@ -35,7 +36,7 @@ def omit_repeated_workers(entries):
 def generate_record(rng):
     """Return a record, and how many repeats of each test it reports."""
     fields = {"worker_id": rng.choice(WORKERS), "trial": rng.choice([None, *TRIALS])}
-    tests = rng.sample(TESTS, rng.choice([1, 5, len(TESTS)]))
+    tests = rng.sample(TESTS, rng.choice(TEST_COUNTS))
     if rng.random() < 0.1:
         evidence = rng.choice([tests, {"test_case": tests, "prompt": TESTS}])
         fields |= {"estimate": 0, "precision": 1, "sample_count": 1, "evidence": evidence}
@@ -83,7 +84,10 @@ def test_missing_cells_of_any_subset_follow_the_definition(pack):
             assert missing.by_worker_id | missing.by_trial == expected
 
 
-def test_tracker_follows_any_sequence_of_subsets_of_a_growing_index():
+@pytest.mark.parametrize("test_counts", [TEST_COUNTS, [1, 1, 1, 1, 2]])
+def test_tracker_follows_any_sequence_of_subsets_of_a_growing_index(monkeypatch, test_counts):
+    monkeypatch.setitem(globals(), "TEST_COUNTS", test_counts)
+    monkeypatch.setitem(globals(), "TESTS", TESTS[: max(3, *test_counts)])
     rng = random.Random(2)
     for _ in range(100):
         entries = omit_repeated_workers(generate_entry(rng) for _ in range(rng.randrange(1, 6)))

@@ -129,14 +129,21 @@ class RecordTable:
 
     def list_unplanned_workers(self, rows: Array) -> Array:
         """Return the indexes of the workers that have a record without any cell of the roster."""
+        assert self._cells
+        if self._cells.are_all_planned(*self._describe_owners(rows)):
+            return np.zeros(0, np.int32)
         *_, is_unplanned = self._count_cells_by_owner(rows)
         return np.unique(self._rows.values[rows[is_unplanned], _NODE + _WORKER])
 
-    def mark_rows_of_owners(self, rows: Array) -> Array:
-        """Return whether each row of the table has the worker or the trial of one of `rows`."""
+    def mark_related_rows(self, rows: Array) -> Array:
+        """Return a mask of at least the table's rows that can share a cell with one of `rows`."""
+        assert self._cells
         workers, trials = self._rows.values[:, _NODE + _WORKER], self._trial_indexes.values
-        has_trial = np.isin(trials, trials[rows], kind="table") & (trials >= 0)
-        return np.isin(workers, workers[rows], kind="table") | has_trial
+        is_worker = np.zeros(len(self.worker_ids), np.bool_)
+        is_trial = np.zeros(len(self._trials) + 1, np.bool_)  # the last element is that of -1
+        is_worker[workers[rows]], is_trial[trials[rows]], is_trial[-1] = True, True, False
+        is_related: Array = is_worker.take(workers) | is_trial.take(trials)
+        return is_related & self._cells.mark_rows_with_tests_of(rows)
 
     def find_missing_cells(self, rows: Array) -> MissingCells | None:
         """Compare the placeholders in `rows` with the records. None without `has_placeholders`."""
@@ -152,12 +159,12 @@ class RecordTable:
 
     def _count_cells_by_owner(self, rows: Array) -> tuple[Array, Array, Array]:
         assert self._cells
-        return self._cells.count_missing_cells(
-            rows,
-            self._retries.values[rows] == PLACEHOLDER_RETRY,
-            self._rows.values[rows, _NODE + _WORKER],
-            self._trial_indexes.values[rows],
-        )
+        return self._cells.count_missing_cells(*self._describe_owners(rows))
+
+    def _describe_owners(self, rows: Array) -> tuple[Array, Array, Array, Array]:
+        is_placeholder = self._retries.values.take(rows) == PLACEHOLDER_RETRY
+        workers = self._rows.values[rows, _NODE + _WORKER]
+        return rows, is_placeholder, workers, self._trial_indexes.values.take(rows)
 
     def _count_cells_by_placeholder(self, rows: Array) -> tuple[Array, Array]:
         """See `RecordColumns.count_missing_cells`. It reads nothing that an addition changes."""

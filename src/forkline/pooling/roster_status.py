@@ -129,7 +129,7 @@ class ReportedWork(NamedTuple):
 class RosterTracker:
     """Compares a roster with record sets of one `RecordTable`. Not thread-safe.
 
-    Only the owners of the rows that differ from the previous set have their cells counted again.
+    Only the cells of the rows that differ from the previous set are counted again.
     """
 
     def __init__(self, workers: RosterWorkers) -> None:
@@ -162,8 +162,10 @@ class RosterTracker:
     def _count_missing_cells(self, table: RecordTable, rows: Array) -> int:
         was_counted, is_counted = np.zeros((2, table.row_count), np.bool_)
         was_counted[: len(self._is_counted)], is_counted[rows] = self._is_counted, True
-        is_affected = table.mark_rows_of_owners(np.flatnonzero(was_counted != is_counted))
-        # Any other owner has the same rows in both subsets, so its cells cancel.
+        if not len(changed_rows := np.flatnonzero(was_counted != is_counted)):
+            return self._missing_cell_count
+        is_affected = table.mark_related_rows(changed_rows)
+        # Any other cell has the same rows in both subsets, so it cancels.
         before, after = (
             table.count_missing_cells(np.flatnonzero(is_affected & mask))
             for mask in (was_counted, is_counted)

@@ -76,6 +76,8 @@ MAX_TURN_SECONDS = 0.5
 # All lanes share it. Otherwise each one's quantum would lengthen those of the others.
 QUANTUM_WAIT_FRACTION = 0.5
 MAX_QUANTUM_SECONDS = 0.2
+# A shorter step continues without a choice among the jobs, unless another has been submitted.
+MIN_STEP_SECONDS = 0.004
 # A longer step is in a kernel or in I/O, without the interpreter lock, so no other waits for it.
 MAX_STEP_SECONDS = 0.05
 # Added to a thread's niceness, unless it computes a seal, a gate or a progress count. With less CPU
@@ -269,6 +271,7 @@ class DeadlineExecutor(ThreadPoolExecutor):
         self._jobs: list[_Job] = []
         self._lanes = defaultdict[Lane, _LaneState](_LaneState)
         self._is_watching = False
+        self._submitted_at = -math.inf
         self._loop = asyncio.get_running_loop()
 
     def submit(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
@@ -277,6 +280,7 @@ class DeadlineExecutor(ThreadPoolExecutor):
         job = _Job(operation, functools.partial(function, *args, **kwargs), niceness)
         with self._lock:
             self._jobs.append(job)
+            self._submitted_at = time.monotonic()
         if self._is_watching:
             self._start_threads(self._resume_jobs())
         else:
@@ -381,6 +385,8 @@ class DeadlineExecutor(ThreadPoolExecutor):
     def _pause_job(self, job: _Job, may_hold_lock: bool) -> None:
         assert job.turn
         job.may_hold_lock = may_hold_lock
+        if (job.resumed_at or 0) > max(self._submitted_at, time.monotonic() - MIN_STEP_SECONDS):
+            return
         with self._lock:
             self._suspend_job(job)
         self._start_threads(self._resume_jobs())

@@ -74,6 +74,30 @@ class RosterCells:
         starts = self._bounds.values[self._list_indexes.values[placeholder_rows]]
         return np.take(self._repeat_counts.values, starts)
 
+    def mark_rows_with_tests_of(self, rows: Array) -> Array | bool:
+        """Return a mask of the rows that share a test with `rows`, or True if lists are long."""
+        hashes, list_indexes = self._test_hashes.values, self._list_indexes.values
+        if len(hashes) > len(list_indexes):
+            return True
+        lists = np.repeat(np.arange(len(self._lists)), np.diff(self._bounds.values))
+        is_marked = np.zeros(len(self._lists), np.bool_)
+        is_marked[list_indexes[rows]] = True
+        is_marked[lists[_is_member(hashes, hashes[is_marked[lists]])]] = True
+        return is_marked.take(list_indexes)
+
+    def are_all_planned(
+        self, rows: Array, is_placeholder: Array, workers: Array, trials: Array
+    ) -> bool:
+        """Return whether each record has the test list of a placeholder of one of its owners."""
+        lists = self._list_indexes.values.take(rows).astype(np.int64)
+        by_worker, by_trial = (
+            owners.astype(np.int64) << 32 | lists for owners in (2 * workers, 2 * trials + 1)
+        )
+        planned = np.where(trials < 0, by_worker, by_trial)[is_placeholder]
+        is_open = ~is_placeholder
+        is_open[is_open] = ~_is_member(by_trial[is_open], planned)
+        return bool(_is_member(by_worker[is_open], planned).all())
+
     def count_missing_cells(
         self, rows: Array, is_placeholder: Array, workers: Array, trials: Array
     ) -> tuple[Array, Array, Array]:
@@ -99,6 +123,14 @@ class RosterCells:
         is_unplanned = ~is_placeholder
         is_unplanned[np.flatnonzero(has_owner)[order[is_matched]] % len(rows)] = False
         return missing_counts[::2], missing_counts[1::2], is_unplanned
+
+
+def _is_member(values: Array, members: Array) -> Array:
+    """Like `np.isin`, which sorts both arrays together and takes several times as long."""
+    if not (len(members) and len(values)):
+        return np.zeros(len(values), np.bool_)
+    members = np.sort(members)
+    return np.asarray(members.take(members.searchsorted(values), mode="clip") == values)
 
 
 @compile_kernel
