@@ -67,7 +67,7 @@ def split_analysis_arguments(
     return convert_document(fields, AnalysisOptions), others
 
 
-class RunSummary(msgspec.Struct, frozen=True, kw_only=True):
+class RunScore(msgspec.Struct, frozen=True, kw_only=True):
     """One run by itself."""
 
     name: str
@@ -85,7 +85,7 @@ class RankInterval(msgspec.Struct, frozen=True):
     upper: int
 
 
-class RankEntry(RunSummary, frozen=True, kw_only=True):
+class RankEntry(RunScore, frozen=True, kw_only=True):
     """A run with its rank."""
 
     rank: RankInterval
@@ -100,11 +100,11 @@ class RankReport(msgspec.Struct, frozen=True, kw_only=True):
     lower_is_better: bool
     entries: list[RankEntry]  # best first
     tied_for_best: list[str]  # the entries that may have rank 1
-    excluded: list[RunSummary]  # runs that a filter selected, and that have a `problem`
+    excluded: list[RunScore]  # runs that a filter selected, and that have a `problem`
     notes: list[str]
 
 
-class TrendCheckpoint(RunSummary, frozen=True, kw_only=True):
+class TrendCheckpoint(RunScore, frozen=True, kw_only=True):
     """A run in a trend."""
 
     step: str | None  # its value of `order_by`

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 
-from forkline.analysis.analysis_schema import MAX_RUN_COUNT, AnalysisOptions, RunSummary
+from forkline.analysis.analysis_schema import MAX_RUN_COUNT, AnalysisOptions, RunScore
 from forkline.errors import ConflictError, ForklineError, InvalidRecordError, InvalidRequestError
 from forkline.gates.bounds import measure_null_share
 from forkline.gates.gate_schema import GateOptions, GateReport, MissingShare
@@ -48,7 +48,7 @@ class AnalyzedRun(NamedTuple):
 class PooledSummary(NamedTuple):
     """A run after it is pooled. It has either a `report` or an `error`."""
 
-    summary: RunSummary
+    summary: RunScore
     report: GateReport | None
     error: ForklineError | None
 
@@ -117,7 +117,7 @@ def summarize_runs(
     for run in runs:
         answer, result = run.error or answers[run.name], results.get(run.name)
         report, error = (answer, None) if isinstance(answer, GateReport) else (None, answer)
-        summary = RunSummary(
+        summary = RunScore(
             name=run.name,
             estimate=result.estimate if result else None,
             interval=result.interval if result else None,

@@ -26,7 +26,7 @@ from forkline.gates.completeness import check_complete
 from forkline.gates.gate_schema import GateReport
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.imported_log import DiagnosticHandler
-from forkline.pooling.comparison import evaluate_gate
+from forkline.pooling.comparison import IndexedRecords, evaluate_gate
 from forkline.pooling.pool import ScoreArguments, encode_records
 from forkline.records.ingest import RecordLike
 from forkline.records.validation import prefix_error
@@ -129,10 +129,10 @@ def read_runs(
 def _encode_runs(runs: RecordsByName) -> dict[str, list[bytes]]:
     if not isinstance(runs, Mapping):
         raise InvalidRequestError(f"runs must map names to records, got a {type(runs).__name__}")
-    stored = {}
+    stored: dict[str, list[bytes]] = {}
     for name, records in runs.items():
         try:
-            stored[str(name)] = list(encode_records(records))
+            stored[str(name)] = IndexedRecords(encode_records(records))
         except InvalidRecordError as error:
             raise prefix_error(error, f"run {name!r}") from None
     return stored

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import itertools
 from collections.abc import Iterator
 from pathlib import Path
@@ -160,12 +161,17 @@ class AnalysisCommand:
             yield {x: by_name[x.name] for x in (sort_by_step(runs, order_by) if order_by else runs)}
 
     def _answer_queries(self, analysis: Analysis[T], sources: dict[AnalyzedRun, Source]) -> T:
+        from forkline.pooling.comparison import IndexedRecords
+
+        read_records = functools.cache(lambda source: IndexedRecords(source.iterate_records()))
         by_name, counter = {run.name: item for run, item in sources.items()}, itertools.count(1)
         with show_progress("Comparing", unit="gates") as set_progress:
 
             def evaluate_query(query: GateQuery) -> GateReport:
                 set_progress(next(counter))
                 pair = [by_name[name] for name in query.names]
-                return gate_sources(pair, {**self._given, **query.overrides}, query.gate)
+                return gate_sources(
+                    pair, {**self._given, **query.overrides}, query.gate, read_records
+                )
 
             return run_analysis(analysis, evaluate_query)

@@ -7,7 +7,7 @@ from rich.table import Table
 
 from forkline.analysis.analysis_schema import (
     RankReport,
-    RunSummary,
+    RunScore,
     TestReport,
     Trend,
     TrendRegression,
@@ -28,7 +28,7 @@ class AnalysisView(NamedTuple):
     warnings: list[str]
 
 
-def _format_scores(runs: Sequence[RunSummary]) -> list[list[str]]:
+def _format_scores(runs: Sequence[RunScore]) -> list[list[str]]:
     """Return the estimate and the interval of each run, all with the same decimals."""
     intervals = sorted(filter(None, (x.interval for x in runs)), key=lambda x: x.upper - x.lower)
     numbers = NumberFormat(intervals[len(intervals) // 2])
@@ -40,7 +40,7 @@ def _format_scores(runs: Sequence[RunSummary]) -> list[list[str]]:
     ]
 
 
-def _list_warnings(runs: Sequence[RunSummary]) -> list[str]:
+def _list_warnings(runs: Sequence[RunScore]) -> list[str]:
     warnings = [f"{run.name} is not compared: {run.problem}" for run in runs if run.problem]
     warnings += [
         f"{run.name} is incomplete: {'; '.join(part.description for part in run.missing)}"
@@ -54,7 +54,7 @@ def _list_warnings(runs: Sequence[RunSummary]) -> list[str]:
     return warnings
 
 
-def _describe_missing_scores(run: RunSummary) -> str:
+def _describe_missing_scores(run: RunScore) -> str:
     share = min(1.0, sum(part.share for part in run.missing))
     return f"lacks {share:.1%}" if share else "incomplete" * bool(run.missing)
 

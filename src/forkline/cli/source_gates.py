@@ -1,6 +1,6 @@
 """Evaluates a gate on the sources of a command: in their cluster, or here if some are files."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import chain
 from typing import Any
 
@@ -21,8 +21,15 @@ from forkline.gates.gate_schema import GateOptions, GateReport
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison
 from forkline.schema import PoolingOptions
 
+RecordReader = Callable[[Source], Iterable[bytes]]
 
-def gate_sources(sources: Sequence[Source], given: dict[str, Any], gate: GateOptions) -> GateReport:
+
+def gate_sources(
+    sources: Sequence[Source],
+    given: dict[str, Any],
+    gate: GateOptions,
+    read_records: RecordReader = lambda source: source.iterate_records(),
+) -> GateReport:
     """Return the report on one source, or on the difference of two.
 
     `given` has the options of the method that the caller has passed.
@@ -30,7 +37,8 @@ def gate_sources(sources: Sequence[Source], given: dict[str, Any], gate: GateOpt
     arguments = resolve_local_arguments(given, sources)
     runs = [source for source in sources if isinstance(source, RunSource)]
     if len(runs) < len(sources):
-        evidence = _collect_evidence(sources, build_local_options(sources, arguments), gate)
+        options = build_local_options(sources, arguments)
+        evidence = _collect_evidence(sources, options, gate, read_records)
         for source, result in zip(sources, evidence.results, strict=True):
             check_export_options(source, result, given, arguments)
         return evaluate_gate(evidence, gate)
@@ -49,14 +57,17 @@ def gate_sources(sources: Sequence[Source], given: dict[str, Any], gate: GateOpt
 
 
 def _collect_evidence(
-    sources: Sequence[Source], options: PoolingOptions, gate: GateOptions
+    sources: Sequence[Source],
+    options: PoolingOptions,
+    gate: GateOptions,
+    read_records: RecordReader,
 ) -> GateEvidence:
     """Pool `sources` in this process. A run is downloaded, because its cluster lacks the files."""
     from forkline.pooling.comparison import add_per_test_estimates
 
     if len(sources) == 1:
-        return _pool_records(sources, [sources[0].iterate_records()], options)
-    records = [list(source.iterate_records()) for source in sources]
+        return _pool_records(sources, [read_records(sources[0])], options)
+    records = [x if isinstance(x, list) else list(x) for x in map(read_records, sources)]
     evidence = add_per_test_estimates(_pool_records(sources, records, options), records)
     late = [[] if gate.allow_incomplete else source.read_late_records() for source in sources]
     if not any(late):

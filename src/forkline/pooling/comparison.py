@@ -1,6 +1,6 @@
 """Offline comparisons and gates: those of the cluster in one process."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import replace
 from itertools import chain
 from typing import Unpack
@@ -32,6 +32,34 @@ from forkline.records.placeholders import ValidRoster
 from forkline.records.roster_entries import RosterLike
 from forkline.results import Comparison, Result
 from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
+
+
+class IndexedRecords(list[bytes]):
+    """Stored records that keep their index, and its cached sums, from one gate to the next."""
+
+    def __init__(self, records: Iterable[bytes]) -> None:
+        super().__init__(records)
+        self.reductions: dict[Hashable, LocalReduction] = {}
+
+
+def _get_reduction(
+    records: Iterable[Buffer],
+    options: PoolingOptions,
+    partition_count: int,
+    roster: ValidRoster | None,
+) -> LocalReduction:
+    kept = records.reductions if isinstance(records, IndexedRecords) else {}
+    key = options.fixed_kinds, repr(options.score_range), options.metric, partition_count, roster
+    if key not in kept:
+        kept.clear()  # An index is larger than its records.
+        kept[key] = LocalReduction(records, options, partition_count, roster)
+    return kept[key]
+
+
+def _store_records(records: Iterable[RecordLike]) -> IndexedRecords:
+    return (
+        records if isinstance(records, IndexedRecords) else IndexedRecords(encode_records(records))
+    )
 
 
 def compare(
@@ -113,7 +141,7 @@ def evaluate_policy(
     Raises:
         ForklineError: The policy is invalid, or as for `evaluate_gate`. It names the check.
     """
-    runs = [list(encode_records(item)) for item in (records, baseline_records) if item is not None]
+    runs = [_store_records(item) for item in (records, baseline_records) if item is not None]
     return evaluate_checks(policy, lambda x: evaluate_gate(*runs, roster=roster, **x.arguments))
 
 
@@ -123,7 +151,7 @@ def _collect_evidence(
     gate: GateOptions,
     roster: RosterLike | None,
 ) -> GateEvidence:
-    stored = [list(encode_records(records)) for records in runs]
+    stored = list(map(_store_records, runs))
     document, surveys = pool_and_survey(stored, options, [validate_roster(roster)] * len(runs))
     evidence = GateEvidence(document, options, ())
     inputs = []
@@ -152,10 +180,14 @@ def pool_and_survey(
 ) -> tuple[Result | Comparison, list[RecordSurvey]]:
     """Return `pool_stored` of one run or `compare_stored` of two, and the survey of each."""
     if len(runs) == 1:
-        side = LocalReduction(runs[0], options, roster=rosters[0])
+        side = _get_reduction(runs[0], options, 1, rosters[0])
         return side.compute_result(options), [survey_reduction(side)]
     comparison, sides = _compare_runs(
-        list(map(list, runs)), options, 1, needs_worker_layout, rosters
+        [run if isinstance(run, list) else list(run) for run in runs],
+        options,
+        1,
+        needs_worker_layout,
+        rosters,
     )
     return comparison, list(map(survey_reduction, sides))
 
@@ -186,7 +218,7 @@ def _compare_runs(
     rosters: Sequence[ValidRoster | None],
 ) -> tuple[Comparison, list[LocalReduction]]:
     sides = [
-        LocalReduction(buffers, options.select_side(side), partition_count, rosters[side])
+        _get_reduction(buffers, options.select_side(side), partition_count, rosters[side])
         for side, buffers in enumerate(runs)
     ]
     if (roster := rosters[1]) and roster.cell_count and not (rosters[0] and rosters[0].cell_count):
