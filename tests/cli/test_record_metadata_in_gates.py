@@ -84,7 +84,7 @@ def test_run_and_export_tell_a_rerun_from_another_job(run_on_cluster, run_id, co
     for row_count, item in zip(row_counts, columns, strict=True):
         path = write_table("a.csv", TEST_IDS[:row_count], score=1, **item)
         run_on_cluster("runs", "submit", run_id, path)
-    run_on_cluster("runs", "seal", run_id)
+    run_on_cluster("runs", "seal", run_id, "--allow-incomplete")
     run_on_cluster("check", run_id, "--at-least=0", exit_code=exit_code)
     for name in "export.jsonl", "export.csv":
         run_on_cluster("runs", "export", run_id, "-o", name)
