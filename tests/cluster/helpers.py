@@ -1,5 +1,6 @@
 """Records, raw HTTP requests and polling for the end-to-end tests."""
 
+import asyncio
 import hashlib
 import json
 import random
@@ -12,6 +13,9 @@ import httpx
 import msgspec
 
 import forkline
+from forkline.metadata import open_store
+from forkline.metadata.model import Run
+from forkline.metadata.registry import Registry
 from forkline.node.local_cluster import LocalCluster
 from forkline.node.local_process import LocalProcess
 from forkline.results import Result
@@ -108,3 +112,14 @@ def wait_until(condition: Callable[[], T], description: str = "the condition hol
         time.sleep(delay_seconds)
         delay_seconds = min(1.5 * delay_seconds, 0.05)
     return value
+
+
+def are_results_abridged(cluster: LocalCluster, run_ids: list[str]) -> bool:
+    async def read_runs() -> list[Run]:
+        metadata = cluster.metadata
+        store = open_store(metadata.urls, login=metadata.login)
+        runs = await Registry(store).find_runs(run_ids)
+        await store.close()
+        return runs
+
+    return all(run.result_digest for run in asyncio.run(read_runs()))

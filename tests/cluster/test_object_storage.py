@@ -11,6 +11,7 @@ import pytest
 import forkline
 from tests.archives.s3_server import CREDENTIALS, run_s3_server
 from tests.cluster.helpers import (
+    are_results_abridged,
     assert_pools,
     count_archives,
     create_sealed_run,
@@ -34,9 +35,9 @@ def build_arguments(bucket):
     return [f"--object-store-url={bucket.url}", "--archive-cache-gib=0"]
 
 
-def wait_for_eviction(cluster, bucket, object_count):
+def wait_for_eviction(cluster, bucket, object_count, kept_count=0):
     wait_until(lambda: len(bucket.list_archive_keys()) >= object_count, "all are uploaded")
-    wait_until(lambda: not any(count_archives(cluster)), "all are evicted")
+    wait_until(lambda: sum(count_archives(cluster)) == kept_count, "all are evicted")
 
 
 def export_worker_ids(client, run_id, **options):
@@ -176,6 +177,7 @@ def test_damaged_objects_are_reported_and_never_served(bucket, start_cluster):
         client.start_scrub()
         expected = f"runs {', '.join(sorted(keys))} have no intact copy"
         wait_until(lambda: expected in str(client.get_cluster_status().problems))
+        assert "First restore the earlier versions" in str(client.get_cluster_status().problems)
         assert client.get_cluster_status().nodes[0].replica.object_store.damaged_object_count == 5
 
         for run_id, key in keys.items():
@@ -194,11 +196,12 @@ def test_archives_of_earlier_releases_are_uploaded(bucket, start_cluster, tmp_pa
     arguments = ["--replication-factor=3", *build_arguments(bucket)]
     cluster = start_cluster(6, data_directory=tmp_path, node_arguments=arguments)
     sealed_ids = [run_id for run_id in runs if not run_id.startswith("open")]
-    wait_for_eviction(cluster, bucket, len(sealed_ids))
+    wait_for_eviction(cluster, bucket, len(sealed_ids), 3 * ("open-scores" in runs))  # its roster
     with forkline.Client(cluster.urls) as client:
         for run_id, run in runs.items():
             for is_late, kind in enumerate(("records", "late_records")):
                 exported = export_raw(client, run_id, late=bool(is_late))
                 assert {record.record_id for record in exported} == run[kind].keys()
+        wait_until(lambda: are_results_abridged(cluster, sealed_ids))
         for run_id in sealed_ids:
             assert client.export_result(run_id).decode() == runs[run_id]["result"]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import shutil
 
@@ -19,6 +20,7 @@ from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.formats.archive import read_description
 from forkline.records.formats.archive_description import decode_description
 from tests.cluster.helpers import (
+    are_results_abridged,
     assert_pools,
     export_raw,
     generate_records,
@@ -153,6 +155,8 @@ def test_runs_of_six_nodes_move_to_their_home_groups(
     for is_recovery in False, True:
         cluster = start_cluster(6, recover_metadata=is_recovery, **options)
         with forkline.Client(cluster.urls) as client:
+            sealed_ids = [run_id for run_id in runs if not run_id.startswith("open")]
+            wait_until(functools.partial(are_results_abridged, cluster, sealed_ids))
             assert {run.run_id for run in client.list_runs()} == runs.keys()
             assert [run.run_id for run in client.list_runs("deleted")] == ["deleted"]
             for run_id, run in runs.items():

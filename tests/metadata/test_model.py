@@ -1,10 +1,13 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
 from forkline.errors import ConfigurationError, CorruptDataError
+from forkline.metadata.history import includes_run
 from forkline.metadata.model import (
+    ABRIDGED_RESULT_FIELDS,
     Node,
     Run,
     ShutdownMarker,
@@ -13,7 +16,9 @@ from forkline.metadata.model import (
     decode_value,
     encode_value,
 )
+from forkline.replication.reducers import Progress
 from forkline.schema import RunConfig
+from forkline.service.progress import _SealedSummary
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 NODE = Node(
@@ -55,13 +60,31 @@ def test_version_1_values_decode(name, expected):
 
 
 def test_a_later_version_is_refused():
-    with pytest.raises(ConfigurationError, match="format version 4"):
-        decode_value(b"\x04" + xxh3_64_digest(b"\x80", seed=4) + b"\x80", Run)
+    with pytest.raises(ConfigurationError, match="format version 5"):
+        decode_value(b"\x05" + xxh3_64_digest(b"\x80", seed=5) + b"\x80", Run)
 
 
-def test_only_a_run_with_an_object_needs_version_3():
-    assert [encode_value(value)[0] for value in (NODE, RUN, UPLOADED_RUN)] == [2, 2, 3]
+def test_only_a_run_with_an_object_needs_version_4():
+    assert [encode_value(value)[0] for value in (NODE, RUN, UPLOADED_RUN)] == [2, 2, 4]
     assert decode_value((FIXTURE_DIRECTORY / "run_version_3.bin").read_bytes(), Run) == UPLOADED_RUN
+    assert decode_value((FIXTURE_DIRECTORY / "run_version_4.bin").read_bytes(), Run) == UPLOADED_RUN
+
+
+def test_abridged_result_has_a_fixed_size_and_includes_the_whole_one():
+    def build_run(padding):
+        return replace(RUN, result=b'{"estimate":0.5,"slices":"%b"}' % padding, version=1)
+
+    whole = build_run(b"x" * 100_000)
+    abridged = replace(whole.abridge_result(), version=2)
+    assert abridged.result == b'{"estimate":0.5}'
+    assert includes_run(abridged, whole)
+    assert not includes_run(abridged, build_run(b"y"))
+
+
+def test_abridged_result_has_every_field_of_a_description():
+    assert {*Progress.__struct_fields__, *_SealedSummary.__struct_fields__} <= {
+        *ABRIDGED_RESULT_FIELDS
+    }
 
 
 @pytest.mark.parametrize("run", [RUN, UPLOADED_RUN])

@@ -1,12 +1,14 @@
 """The WAL that a killed process of an earlier release has left beside its table."""
 
 import random
+import sqlite3
 from contextlib import closing
 
 import pytest
 
 from forkline.errors import CorruptDataError
 from forkline.migrations.witness_table import convert_witness_table
+from forkline.storage import sorted_table
 from forkline.storage.sorted_table import SqliteTable
 
 HEADER_BYTES, FRAME_BYTES = 32, 24 + 4096
@@ -19,18 +21,23 @@ def files(request, tmp_path):
 
 def build_files(tmp_path, is_reused):
     """The database, its WAL, and the size of the WAL's frames since its last reset."""
-    with closing(SqliteTable(tmp_path / "table")) as table:
-        table.write({"run": b"new"})
-        table._connection.execute("PRAGMA journal_mode = WAL").fetchall()
+
+    def write_value(value):
+        row = "run", value, sorted_table._compute_checksum("run", value)
+        connection.execute("REPLACE INTO entries VALUES (?, ?, ?)", row)
+
+    with closing(sqlite3.connect(tmp_path / "table", isolation_level=None)) as connection:
+        connection.execute(sorted_table._CREATE)
+        write_value(b"new")
+        connection.execute("PRAGMA journal_mode = WAL").fetchall()
         if is_reused:
-            table.write({"run": bytes(100_000)})
-            table.write({"run": b""})
-            table._connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
-        table.write({"run": b"created"})
-        table.write({"run": b"open"})
-        table.write({"run": b"sealed"})
+            write_value(bytes(100_000))
+            write_value(b"")
+            connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+        for value in b"created", b"open", b"sealed":
+            write_value(value)
         database, wal = ((tmp_path / name).read_bytes() for name in ("table", "table-wal"))
-        [(_, frame_count, _)] = table._connection.execute("PRAGMA wal_checkpoint").fetchall()
+        [(_, frame_count, _)] = connection.execute("PRAGMA wal_checkpoint").fetchall()
     return database, wal, HEADER_BYTES + frame_count * FRAME_BYTES
 
 

@@ -29,6 +29,7 @@ def test_null_bound_fails_no_description():
     runs = [build_sealed_run(result, upper) for upper in (float("inf"), result.interval.upper)]
     context, reducers = mock.Mock(), mock.Mock(count_progress=mock.AsyncMock(return_value=[]))
     context.directory.get_node = mock.AsyncMock(return_value=Node(name="a", url="http://a"))
+    context.directory.reassign_streams = lambda run: run
     lifecycle = mock.Mock(context=context, reducers=reducers)
     lifecycle.runs.homes.list_lost_disks.return_value = [[], []]
     infos = asyncio.run(describe_runs(lifecycle, runs))
@@ -39,7 +40,7 @@ def test_null_bound_fails_no_description():
 def test_null_bound_fails_no_explanation():
     explanation = forkline.explain(RECORDS)
     run, body = build_sealed_run(explanation.result, float("inf")), msgspec.json.encode(explanation)
-    assert complete_explanation(body, run, run.config.get_pooling_options()) == body
+    assert complete_explanation(body, run.result) == body
 
 
 def test_client_refuses_a_null_bound_and_names_the_remedy():

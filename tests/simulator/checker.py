@@ -80,6 +80,7 @@ class RunChecker:
     stored: Run | None = None  # the current value in the metadata store
     sealed_result: bytes | None = None
     sealed_records: frozenset[bytes] = frozenset()
+    whole_results: dict[bytes, bytes] = field(default_factory=dict)  # of any history, by digest
     first_seal: Run | None = None
     is_result_published: bool = False
     stored_states: set[RunState] = field(default_factory=set)  # in any history of the store
@@ -123,7 +124,9 @@ class RunChecker:
         for copy in copies:
             lost_facts = {
                 "creation": self.created_at is None,
-                "seal": known.is_sealed > kept.is_sealed and result and copy.result == result,
+                "seal": known.is_sealed > kept.is_sealed
+                and result
+                and self._get_result(copy) == result,
                 "deletion": known.is_deleted > kept.is_deleted and copy.is_deleted,
                 "pin": known.is_pinned > kept.is_pinned and copy.is_pinned,
                 "late stream": (known.late_records - kept.late_records).intersection(
@@ -141,7 +144,8 @@ class RunChecker:
     def _forget_missing_facts(self) -> None:
         run, known = self.stored, self.known
         is_forgotten = run is None or self.created_at not in (None, run.created_at)
-        if is_forgotten or not (run.is_deleted or run.result == (self.sealed_result or run.result)):
+        result = run and self._get_result(run)
+        if is_forgotten or not (run.is_deleted or result == (self.sealed_result or result)):
             if self.is_result_published:
                 self.abandoned_results[self.created_at] = self.sealed_result
             self.sealed_result, self.sealed_records = None, frozenset()
@@ -157,6 +161,12 @@ class RunChecker:
             late_records=known.late_records.intersection(self._list_kept_late_records(run)),
         )
 
+    def _get_result(self, run: Run) -> bytes | None:
+        if run.result_digest is None:
+            return run.result
+        require(run.result_digest in self.whole_results, "a digest of no committed result")
+        return self.whole_results[run.result_digest]
+
     def _list_kept_late_records(self, run: Run) -> list[bytes]:
         """Return the late records that can only be in streams which `run` has."""
         facts = _list_late_streams(run)
@@ -170,6 +180,9 @@ class RunChecker:
     def check_transition(self, run: Run) -> None:
         previous, self.stored = self.stored, run
         self.stored_states.add(run.state)
+        if run.result and not run.result_digest:
+            self.whole_results[run.hash_result()] = run.result
+        result = self._get_result(run)
         require(self.may_be_deleted or not run.is_deleted, "a deletion without a request")
         self.check_accepted_losses(run)
         self.late_streams |= _list_late_streams(run)
@@ -178,7 +191,7 @@ class RunChecker:
         if records := self.abandoned_records.pop(run.created_at, None):  # its disks have returned
             self.update_view(records=self.known.records | records)
         if self.committed_seals is not None:
-            self.committed_seals |= {run.result: run} if run.result else {}
+            self.committed_seals |= {result: run} if result else {}
             return
         if previous is not None:
             require(run.is_deleted or not previous.is_deleted, "a deleted run came back")
@@ -199,9 +212,9 @@ class RunChecker:
         if run.is_deleted:
             return
         if self.sealed_result is not None:
-            require(run.result == self.sealed_result, "the sealed result changed")
-        elif run.result is not None:
-            self._check_seal(run, run.result)
+            require(result == self.sealed_result, "the sealed result changed")
+        elif result is not None:
+            self._check_seal(run, result)
             self.first_seal = run
 
     def check_label_reply(self, value: str, *, is_applied: bool) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import errno
 import random
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
@@ -178,8 +178,9 @@ class SimulatedTable:
     def verify_structure(self) -> None:
         """The simulated table has no index."""
 
-    def verify_next_entries(self) -> bool:
-        return True  # the file is replaced whole, so it cannot mix old and new entries
+    def read_values(self, keys: Iterable[str]) -> dict[str, bytes]:
+        entries = self._load()
+        return {key: entries[key] for key in keys if key in entries}
 
     def discard(self) -> None:
         raise AssertionError("the simulator does not corrupt the table")

@@ -35,7 +35,7 @@ from forkline.replication.witness.homes import HomeGroups
 from forkline.replication.witness.run_recall import RunRecall
 from forkline.replication.witness.witness_service import WitnessService
 from forkline.replication.witness.witness_store import ClockReading, WitnessStore
-from forkline.service import lifecycle, run_listing, submissions
+from forkline.service import lifecycle, run_listing
 from forkline.service.background import replica_node
 from forkline.service.background.maintenance import Maintenance
 from forkline.service.background.node_replacer import NodeReplacer
@@ -722,7 +722,7 @@ def seal_primary_stream_only() -> Patch:
 
 @register_bug
 def look_up_primary_stream_only() -> Patch:
-    return wrap_method(submissions, "select_sealed", lambda select, run: select(run).parts[0])
+    return wrap_method(lifecycle, "select_sealed", lambda select, run: select(run).parts[0])
 
 
 @register_bug

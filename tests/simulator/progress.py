@@ -3,10 +3,12 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
 
+from msgspec.structs import replace
+
 from forkline.archives.tier.object_ownership import FOREIGN_OWNER_MESSAGE
 from forkline.errors import CorruptDataError, ForklineError
 from forkline.metadata.group_layout import Layout
-from forkline.metadata.model import Node, Stream, decode_value
+from forkline.metadata.model import Node, Run, Stream, decode_value
 from forkline.metadata.registry import ACTIVE_PREFIX, LAYOUT_KEY, NODES_PREFIX, NOTIFICATIONS_PREFIX
 from forkline.replication.witness.lost_homes import find_lost_homes, list_unaccepted_names
 from forkline.service import losses
@@ -126,9 +128,21 @@ def revive_node(cluster: Cluster, node_name: str) -> None:
 
 
 def list_streams(cluster: Cluster) -> list[Stream]:
+    """Return the live streams, each with the nodes that should serve it."""
     runs = [checker.stored for checker in cluster.checker.runs.values()]
-    streams = [stream for run in runs if run and not run.is_deleted for stream in run.streams]
-    return [stream for stream in streams if not stream.is_abandoned]
+    streams, members = [], set(list_nodes(cluster, "member"))
+    for run in (run for run in runs if run and not run.is_deleted):
+        for stream in (stream for stream in run.streams if not stream.is_abandoned):
+            names = cluster.list_homes(run.run_id)[-1].names if stream.stored_object else ()
+            is_whole = members >= {*stream.replicas} and len(stream.replicas) >= len(names)
+            is_reassigned = run.result and names and not is_whole
+            streams.append(replace(stream, replicas=names) if is_reassigned else stream)
+    return streams
+
+
+def _has_other_result(cluster: Cluster, run: Run) -> bool:
+    """Whether an archive can be from a seal that a replaced store has lost."""
+    return len(cluster.checker.runs[run.run_id].whole_results) > 1
 
 
 async def check_status(cluster: Cluster, client: RunClient) -> None:
@@ -287,6 +301,13 @@ def find_unfinished_work(cluster: Cluster, *, allow_damage: bool = False) -> str
             return f"{node.name} was replaced and has not rejoined"
     streams = list_streams(cluster)
     members = list_nodes(cluster, "member")
+    for run in (checker.stored for checker in cluster.checker.runs.values()):
+        if (
+            run
+            and run.result
+            and not (run.result_digest or allow_damage or _has_other_result(cluster, run))
+        ):
+            return f"the metadata store holds the whole result of {run.run_id}"
     replica_count = min(cluster.options.replication_factor, len(members))
     for stream in streams:
         if len(stream.replicas) < replica_count or not set(stream.replicas) <= set(members):

@@ -5,6 +5,7 @@ Callers reach it through production's `ReducerClient`, with its failover, pings 
 
 import asyncio
 import hashlib
+import io
 import struct
 from collections.abc import Collection, Iterable
 
@@ -12,6 +13,7 @@ import msgspec
 
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
+from forkline.records.formats.archive_format import HEADER, find_description, write_frame
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.reduce import reducer_messages
 from forkline.reduce.dispatch import Dispatcher
@@ -60,15 +62,24 @@ def count_records(records: Collection[bytes]) -> RecordCounts:
     return RecordCounts(len(records), len({record[RECORD_ID_SIZE:] for record in records}), digest)
 
 
-def encode_archive(buffer: bytes) -> bytes:
-    return buffer + compute_checksum(buffer).to_bytes(ARCHIVE_CHECKSUM_SIZE, "little")
+def encode_archive(buffer: bytes, description: bytes = b"") -> bytes:
+    """Only the header and the description have the real format."""
+    file = io.BytesIO()
+    file.write(HEADER)
+    write_frame(file, description)
+    return _add_checksum(file.getvalue() + buffer)
+
+
+def _add_checksum(content: bytes) -> bytes:
+    return content + compute_checksum(content).to_bytes(ARCHIVE_CHECKSUM_SIZE, "little")
 
 
 def decode_archive(content: bytes) -> list[bytes]:
     buffer = content[:-ARCHIVE_CHECKSUM_SIZE]
-    if encode_archive(buffer) != content:
+    if _add_checksum(buffer) != content:
         raise CorruptDataError("the archive fails its checksum")
-    return split_records(buffer)
+    head = encode_archive(b"", find_description(buffer))[:-ARCHIVE_CHECKSUM_SIZE]
+    return split_records(buffer[len(head) :])
 
 
 class SimulatedReducer:
@@ -142,7 +153,8 @@ class SimulatedReducer:
         return [record_id for record_id in request.record_ids if record_id not in present_ids]
 
     async def build_archive(self, request: reducer_messages.BuildArchive) -> str:
-        content = encode_archive(b"".join(await self._read_records(request.selection)))
+        records = await self._read_records(request.selection)
+        content = encode_archive(b"".join(records), request.description)
         path = request.path.partition("/")[2]
 
         def write_archive() -> None:

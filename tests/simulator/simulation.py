@@ -10,13 +10,19 @@ from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import replace
 from unittest import mock
 
-from forkline.archives import archive_manager, archive_mover, archive_schedule, archive_transfer
+from forkline.archives import (
+    archive_manager,
+    archive_mover,
+    archive_schedule,
+    archive_transfer,
+    result_archiver,
+    run_queue,
+)
 from forkline.archives.tier import (
     archive_cache,
     archive_objects,
     archive_tier,
     object_ownership,
-    object_queue,
     object_reconciler,
     object_store_monitor,
 )
@@ -51,8 +57,9 @@ REDUCED_CONSTANTS = {
     (archive_tier, "INTERVAL_SECONDS"): 0.1,
     (object_ownership, "RENEWAL_SECONDS"): 1.0,
     (object_ownership, "TAKEOVER_SECONDS"): 3.0,
-    (object_queue, "MIN_RETRY_SECONDS"): 0.05,
-    (object_queue, "MAX_RETRY_SECONDS"): 0.5,
+    (result_archiver, "TAKEOVER_SECONDS"): 0.2,
+    (run_queue, "MIN_RETRY_SECONDS"): 0.05,
+    (run_queue, "MAX_RETRY_SECONDS"): 0.5,
     (object_reconciler, "TAKEOVER_SECONDS"): 0.2,
     (object_store_monitor, "PROBE_INTERVAL_SECONDS"): 0.2,
     (archive_schedule, "BUILD_TAKEOVER_SECONDS"): 0.3,

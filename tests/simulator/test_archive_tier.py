@@ -5,8 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from forkline.archives.tier import object_ownership, object_queue
+from forkline.archives import run_queue
+from forkline.archives.tier import object_ownership
 from forkline.archives.tier.object_store import ObjectStoreError
+from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.metadata.model import decode_value, encode_value
 from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress
@@ -125,7 +127,7 @@ def test_unreadable_object_is_retried_with_backoff_and_its_file_stays(monkeypatc
             await restart_nodes(script, archive_cache_bytes=0)
             await asyncio.sleep(2)
             refused_keys.clear()
-            await asyncio.sleep(10 * object_queue.MAX_RETRY_SECONDS)
+            await asyncio.sleep(10 * run_queue.MAX_RETRY_SECONDS)
             assert count_files(script) == [1, 1, 1]
             assert len(refused_keys) <= 3 * 11
 
@@ -229,8 +231,10 @@ def test_uploaded_run_survives_the_removal_of_all_its_replicas():
         for name in names:
             cluster.nodes.pop(name).lose_power()
         await progress.complete_membership_changes(cluster, list(names))
-        await wait_until(lambda: {*get_stream(script).replicas} == {*home_names})
-        assert count_files(script) == [0, 0, 0]
+        version = script.checker.stored.version
+        assert await script.client.export_records(progress.choose_machine(cluster)) == "ok"
+        await wait_until_idle(script)
+        assert (script.checker.stored.version, count_files(script)) == (version, [0, 0, 0])
 
     run_script(steps, 6, archive_cache_bytes=0)
 
@@ -243,7 +247,7 @@ def test_silent_node_is_replaced_without_a_copy_while_the_bucket_is_down():
         name = get_stream(script).replicas[0]
         cluster.nodes.pop(name).lose_power()
         await wait_until(lambda: progress.list_nodes(cluster, "removed") == [name])
-        assert {*get_stream(script).replicas} == cluster.nodes.keys()
+        assert name in get_stream(script).replicas
         cluster.bucket.refused_operations = set()
 
     run_script(steps, 4, archive_cache_bytes=0, replace_after_seconds=1)
@@ -303,5 +307,24 @@ def test_cluster_on_copied_block_devices_deletes_only_if_its_original_is_gone(or
         assert len(cluster.bucket.list_archive_keys()) == (original != "gone")
         renewals.cancel()
         assert await progress.run_operation(cluster, ClusterService.promote) == "ok"
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def test_emptied_bucket_is_an_outage_and_no_damaged_object(monkeypatch):
+    """The read of the object fails before the next periodic probe misses the marker."""
+
+    async def steps(script):
+        cluster, objects = script.cluster, script.cluster.bucket.objects
+        await seal_and_upload(script)
+        stored, contents = get_stream(script).stored_object, objects.copy()
+        with monkeypatch.context() as patch:
+            patch.setattr(ObjectStoreMonitor, "require_no_error", lambda _: None)
+            patch.setattr(ObjectStoreMonitor, "wait_until_usable", lambda _: asyncio.sleep(0))
+            objects.clear()
+            assert await script.client.export_records(cluster.machines[0]) == "unavailable"
+            await asyncio.sleep(2)
+        assert get_stream(script).stored_object == stored
+        objects.update(contents)
 
     run_script(steps, archive_cache_bytes=0)

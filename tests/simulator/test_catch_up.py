@@ -436,9 +436,9 @@ def test_replacing_each_node_under_a_new_name_loses_nothing():
 def test_last_holder_after_removals_is_unready(is_sweep_delayed, monkeypatch):
     iterate_copies = Reconciler._iterate_copies
 
-    async def iterate_after_delay(self):
+    async def iterate_after_delay(self, sweep):
         await asyncio.sleep(10)
-        async for run in iterate_copies(self):
+        async for run in iterate_copies(self, sweep):
             yield run
 
     async def steps(cluster):

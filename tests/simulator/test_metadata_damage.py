@@ -58,7 +58,11 @@ async def populate_as_release_0_3_0(cluster):
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(registry, "replace", replace_without_checksum)
-        patch.setattr(registry, "encode_value", lambda v: b"\x01" + msgspec.msgpack.encode(v))
+        patch.setattr(
+            registry,
+            "encode_value",
+            lambda v: b"\x01" + msgspec.msgpack.encode(msgspec.structs.asdict(v)),
+        )
         return await populate_cluster(cluster)
 
 
@@ -115,7 +119,11 @@ def test_damaged_value_without_a_checksum_is_never_served(preceding_bytes, first
         await call_ingress(first, lambda i: i.runs.delete_run("open"))
         assert replies in ([], [await call_ingress(first, read)])
         run = registry.verify_entry(cluster.metadata.entries[RUN_KEY])
-        assert (run.result, run.config, run.is_pinned) == (original.result, original.config, False)
+        assert (run.hash_result(), run.config, run.is_pinned) == (
+            original.hash_result(),
+            original.config,
+            False,
+        )
 
     run_steps(steps)
 
@@ -126,7 +134,7 @@ def test_intact_value_gets_a_checksum_at_its_first_read():
         assert cluster.metadata.entries[RUN_KEY].value[0] == 1
         assert await seal_run(cluster.machines[0]) == document
         await asyncio.sleep(0.1)
-        assert cluster.metadata.entries[RUN_KEY].value[0] == 2
+        assert cluster.metadata.entries[RUN_KEY].value[0] > 1
 
     run_steps(steps)
 
@@ -142,7 +150,7 @@ def test_start_rewrites_all_intact_values_in_a_format_that_0_1_0_refuses(monkeyp
             flip_bit_after(cluster, RUN_KEY, b'"record_count":')
         await start_machines(cluster.machines)
         assert cluster.metadata.is_in_order() != is_damaged
-        assert cluster.metadata.entries[RUN_KEY].value[0] == (1 if is_damaged else 2)
+        assert cluster.metadata.entries[RUN_KEY].value[0] == (1 if is_damaged else 4)
 
     run_steps(steps)
 
@@ -207,7 +215,10 @@ def test_damage_to_any_key_is_refused_and_recovered(key):
 def test_recovery_finds_damage_that_no_request_has_read(populate):
     async def steps(cluster):
         document = await populate(cluster)
-        flip_bit_after(cluster, RUN_KEY, b'"record_count":')
+        if populate is populate_cluster:  # its value is compressed
+            flip_bit(cluster, RUN_KEY, 100)
+        else:
+            flip_bit_after(cluster, RUN_KEY, b'"record_count":')
         await assert_recovery_restores_runs(cluster, document)
 
     run_steps(steps)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
 from forkline.service.cluster_service import ClusterService
+from forkline.service.scaling.run_mover import RunMover
 from forkline.storage.archive_store import ArchiveStore
 from tests.simulator import progress
 from tests.simulator.checker import require
@@ -330,15 +331,20 @@ def test_seal_does_not_count_the_fence_of_a_superseded_process():
     check_race(steps, "seal_without_reading_epochs")
 
 
-def test_replica_recovers_after_its_peer_was_removed():
+def test_replica_recovers_after_its_peer_was_removed(monkeypatch):
+    async def keep_stream(*_):
+        raise UnavailableError("an evacuation would let the run continue without the recovery")
+
     async def steps(script):
         a, b, c = script.list_replicas()
         c.lose_power()
         del script.cluster.nodes[c.node_name]
-        await progress.run_operation(script.cluster, ClusterService.remove_node, c.node_name)
-        a.lose_power()
-        await script.restart(a)
-        require(await script.client.submit(b, [OTHER_RECORD]) == "ok", "no acknowledgement")
+        with monkeypatch.context() as patch:
+            patch.setattr(RunMover, "evacuate_stream", keep_stream)
+            await progress.run_operation(script.cluster, ClusterService.remove_node, c.node_name)
+            a.lose_power()
+            await script.restart(a)
+            require(await script.client.submit(b, [OTHER_RECORD]) == "ok", "no acknowledgement")
 
     check_race(steps, "wait_for_removed_peers", node_count=4)
 

@@ -294,7 +294,7 @@ def test_snapshot_with_an_old_checkpoint_does_not_condemn_the_disks():
         assert await client.create_run(a) == "ok"
         assert await script.client.seal(a) == "ok"
         await progress.wait_until_resolved(
-            lambda: "archiving" if script.checker.stored.is_active else None
+            lambda: None if script.checker.stored.result_digest else "archiving"
         )
         image = script.cluster.metadata.take_image()
         await asyncio.sleep(2)  # the segments are freed

@@ -3,6 +3,7 @@
 import random
 import sqlite3
 from contextlib import closing, suppress
+from unittest import mock
 
 import pytest
 
@@ -85,8 +86,15 @@ def test_small_writes_need_no_further_disk_space(tmp_path):
 
 
 def verify_entries(table):
-    while not table.verify_next_entries():
-        pass
+    table.scan("", "z", 10**6)
+
+
+def remove_ranges(path, *, has_digest):
+    """Give the file the format of an earlier release."""
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("DROP TABLE ranges")
+        if not has_digest:
+            connection.execute("PRAGMA user_version = 0")
 
 
 def write_two_versions(table, path):
@@ -128,26 +136,45 @@ def test_old_pages_under_a_current_header_fail_the_verification(tmp_path):
     with closing(SqliteTable(path)) as table:
         old_content = write_two_versions(table, path)
     path.write_bytes(path.read_bytes()[:100] + old_content[100:])
+    with closing(SqliteTable(path)) as table, pytest.raises(CorruptDataError, match="digest"):
+        table.read_values(["runs/000"])
+
+
+def test_old_page_is_found_by_the_first_read_of_a_reopened_table(tmp_path):
+    path = tmp_path / "table"
     with closing(SqliteTable(path)) as table:
-        table.verify_structure()
-        with pytest.raises(CorruptDataError, match="digest"):
-            verify_entries(table)
+        old_content = write_two_versions(table, path)
+    content = path.read_bytes()
+    for offset in range(4096, len(content), 4096):
+        page = old_content[offset : offset + 4096]
+        if page != content[offset : offset + 4096]:
+            path.write_bytes(content[:offset] + page + content[offset + 4096 :])
+            with closing(SqliteTable(path)) as table, suppress(CorruptDataError):
+                assert table.read_values(["runs/000"]) == {"runs/000": b"deleted"}
+
+
+def test_reopened_table_reads_only_the_range_of_a_key(tmp_path, monkeypatch):
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        table.write({f"runs/{index:04}": b"" for index in range(5000)})
+    checksum = mock.Mock(wraps=sorted_table._compute_checksum)
+    monkeypatch.setattr(sorted_table, "_compute_checksum", checksum)
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        assert table.read_values(["runs/2500", "runs/2500-absent"]) == {"runs/2500": b""}
+    assert checksum.call_count < 3 * sorted_table.RANGE_ROW_COUNT
 
 
 @pytest.mark.parametrize("has_digest", [False, True])
-def test_writes_and_restarts_during_a_verification_are_no_damage(tmp_path, monkeypatch, has_digest):
-    monkeypatch.setattr(sorted_table, "VERIFICATION_PAGE_SIZE", 4)
-    rng, path = random.Random(0), tmp_path / "table"
-    for _ in range(10):
+def test_table_of_an_earlier_release_gains_its_ranges(tmp_path, has_digest):
+    path, entries = tmp_path / "table", {f"{index:03}": b"1" for index in range(200)}
+    with closing(SqliteTable(path)) as table:
+        table.write(entries)
+    remove_ranges(path, has_digest=has_digest)
+    for value in b"2", b"3":
         with closing(SqliteTable(path)) as table:
-            if has_digest:
-                verify_entries(table)
-            for _ in range(rng.randrange(1, 20)):
-                keys = map(str, rng.sample(range(30), 15))
-                table.write({key: rng.choice([None, b"", rng.randbytes(9)]) for key in keys})
-                table.verify_next_entries()
+            assert table.scan("", "z", 999) == entries
+            table.write(entries := entries | {"new": value})
     with closing(sqlite3.connect(path)) as connection:
-        assert connection.execute("PRAGMA user_version").fetchall() != [(0,)]
+        assert connection.execute("SELECT sum(row_count) FROM ranges").fetchall() == [(201,)]
 
 
 @pytest.mark.parametrize("is_reopened", [False, True])
@@ -162,7 +189,7 @@ def test_damaged_header_of_an_index_page_hides_no_key(tmp_path, key_count, is_re
         table.write(entries)
         if is_reopened:
             table.close()
-            verify_entries(table := SqliteTable(path))
+            (table := SqliteTable(path)).read_values([])
         content = bytearray(path.read_bytes())
         content[root_offset + bit_index // 8] ^= 1 << bit_index % 8
         path.write_bytes(content)
@@ -194,6 +221,7 @@ def test_first_verification_finds_rows_that_an_index_page_hides(tmp_path):
     path = tmp_path / "table"
     with closing(SqliteTable(path)) as table:
         table.write({f"i/sealed/{index}": b"" for index in range(3)})
+    remove_ranges(path, has_digest=False)
     content = bytearray(path.read_bytes())
     content[2 * 4096 + 4] ^= 1  # the low byte of the cell count in the root page of the index
     path.write_bytes(content)
@@ -201,8 +229,8 @@ def test_first_verification_finds_rows_that_an_index_page_hides(tmp_path):
         verify_entries(table)
 
 
-def test_scans_between_writes_and_verification_steps_find_no_damage(tmp_path, monkeypatch):
-    monkeypatch.setattr(sorted_table, "VERIFICATION_PAGE_SIZE", 70)
+def test_scans_between_writes_and_restarts_find_no_damage(tmp_path, monkeypatch):
+    monkeypatch.setattr(sorted_table, "RANGE_ROW_COUNT", 2)
     rng, keys = random.Random(0), [f"{index:03}" for index in range(600)]
     expected = dict.fromkeys(keys, b"")
     with closing(SqliteTable(tmp_path / "table")) as table:
@@ -218,7 +246,5 @@ def test_scans_between_writes_and_verification_steps_find_no_damage(tmp_path, mo
             )
             items = [(k, v) for k, v in expected.items() if start <= k < end and v is not None]
             assert list(table.scan(start, end, limit).items()) == items[:limit]
-            if step % 10 == 0:
-                table.verify_next_entries()
             if step % 170 == 20:
                 table.close()

@@ -65,7 +65,7 @@ class ArchiveManager:
             return (
                 has_batches
                 or (stream.is_missing and self._replica.name in stream.replicas)
-                or self._has_unusable_copy(stream)
+                or self._has_unusable_copy(run, stream)
                 or self.mover.needs_move(run, stream)
             )
         if run.is_deleted or self._replica.name not in stream.replicas:
@@ -138,16 +138,17 @@ class ArchiveManager:
         self._drop_batches(stream)
         await self.mover.move_stream(run, stream)
         await self.verifier.reverify_archive(stream)
-        if self._has_unusable_copy(stream):
+        if self._has_unusable_copy(run, stream):
             if self.tier is None:
                 raise UnavailableError(NO_OBJECT_STORE_MESSAGE)
             await self.tier.cache.evict_archive(stream.stream_id, stored)
 
-    def _has_unusable_copy(self, uploaded: Stream) -> bool:
+    def _has_unusable_copy(self, run: Run, uploaded: Stream) -> bool:
         """Whether the stream's file is damaged, or no reader will ask this node for it."""
         stream_id = uploaded.stream_id
         return self._archives.has_file(stream_id) and not (
-            self._replica.name in uploaded.replicas and self._archives.has_intact_archive(stream_id)
+            self._replica.name in self._context.directory.reassign_stream(run, uploaded).replicas
+            and self._archives.has_intact_archive(stream_id)
         )
 
     async def inspect_copy(self, request: InspectCopy) -> CopyState:
@@ -187,7 +188,10 @@ class ArchiveManager:
                 or (is_sealed and any(other.stream_id in blockers for other in run.streams))
             ):
                 names = tuple(sorted(stream.replicas))
-                blockers[stream_id] = Blocker(missing_nodes=names, is_sealed=is_sealed)
+                directory = self.tier.layout.format_stream_directory(stream_id) if self.tier else ""
+                blockers[stream_id] = Blocker(
+                    missing_nodes=names, is_sealed=is_sealed, object_directory=directory
+                )
         elif has_archive if stream.is_missing else is_lost:
             changed = set_missing(run, stream_id, is_lost)
             if committed := await self._context.registry.replace_run(changed, run):

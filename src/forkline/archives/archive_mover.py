@@ -55,6 +55,8 @@ class ArchiveMover:
         return is_replicating or get_membership(self._context).lacks_replicas(stream)
 
     def needs_move(self, run: Run, stream: Stream) -> bool:
+        if stream.stored_object and run.result:  # see `NodeDirectory.reassign_stream`
+            return False
         replicas = plan_next_replicas(run, stream, get_membership(self._context))
         if stream.stored_object:  # its home group moves it if all replicas may be gone
             may_move = self._replica.name in stream.replicas or self.lacks_copies(stream)

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from forkline.records.formats.archive_format import HEADER_WITHOUT_DESCRIPTION
 from forkline.replication.quorum_reader import select_final
 from forkline.replication.reducers import Reducers
 from forkline.replication.replica import Replica
+from forkline.replication.result_reader import ResultReader
 from forkline.replication.witness.confirmation import ConfirmedRuns
 
 MAX_CONCURRENT_BUILDS = 1  # they share the disk with the log's commits
@@ -46,6 +48,7 @@ class ArchiveProducer:
         self._context = replica.context
         self._archives = replica.archives
         self._runs = runs
+        self._results = ResultReader(replica.context)
         self._reducers = reducers
         self._schedule = schedule
         self._transfer = transfer
@@ -160,12 +163,17 @@ class ArchiveProducer:
         """Write the records that this node has of `stream` to `path`, and return their digest."""
         disk = self._archives.disk
         await disk.run(functools.partial(disk.write, path, 0, []))
+        if run.result_digest and stream.kind == "records":
+            abridged, run = run, replace(run, result=None)
+            with suppress(UnavailableError):  # this can be the only copy of the records
+                run = replace(run, result=await self._results.read_result(abridged))
         return await self._reducers.build_archive(
             select_final(run, stream), disk.get_absolute_path(path), describe_archive(run, stream)
         )
 
 
 def describe_archive(run: Run, stream: Stream) -> bytes:
+    """`run.result` must not be abridged."""
     stream_ids = [item.stream_id for item in run.record_streams if stream.kind == "records"]
     description = ArchiveDescription(
         run_id=run.run_id,

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from forkline.concurrency import discard_outcome
 from forkline.errors import UnavailableError
 from forkline.metadata.history import includes_node
-from forkline.metadata.model import Node, Stream
+from forkline.metadata.model import Node, Run, Stream
 from forkline.metadata.registry import Registry
 
 MAX_AGE_SECONDS = 0.25
@@ -52,6 +52,27 @@ class NodeDirectory:
         removed_names = self.list_removed_names()
         remaining = tuple(name for name in stream.replicas if name not in removed_names)
         return replace(stream, replicas=remaining) if len(remaining) < stream.majority else stream
+
+    def reassign_stream(self, run: Run, stream: Stream) -> Stream:
+        """Return `stream` with the nodes that serve it now. The result must not be committed.
+
+        An uploaded stream of a sealed run does not move, so that a change of the membership costs
+        no commit for each run. Once it lacks a replica, its home group serves it.
+        """
+        if not (run.result and stream.stored_object):
+            return stream
+        homes = self._registry.get_layout().list_homes(run.run_id)
+        names = tuple(filter(self._is_member, homes[-1].names if homes else stream.replicas))
+        is_whole = all(map(self._is_member, stream.replicas)) and len(stream.replicas) >= len(names)
+        return stream if is_whole or not names else replace(stream, replicas=names)
+
+    def reassign_streams(self, run: Run) -> Run:
+        if not run.has_stored_objects:
+            return run
+        return replace(run, streams=tuple(self.reassign_stream(run, s) for s in run.streams))
+
+    def _is_member(self, name: str) -> bool:
+        return name not in self.nodes or self.nodes[name].membership == "member"
 
     async def get_node(self, name: str) -> Node:
         """Return a recent entry of the node, or the cached one if the store is slow."""

@@ -49,8 +49,9 @@ def list_facts(run: Run) -> set[Fact]:
 
 
 def list_facts_with_result(run: Run) -> set[Fact]:
-    """Like `list_facts`, with the sealed bytes, which only a tombstone may omit."""
-    return list_facts(run) | ({("result", run.result, run.record_count)} if run.result else set())
+    """Like `list_facts`, with the sealed reply's digest, which only a tombstone may omit."""
+    facts = {("result", run.hash_result(), run.record_count)} if run.result else ()
+    return list_facts(run).union(facts)
 
 
 def has_facts(run: Run, facts: set[Fact]) -> bool:

@@ -13,10 +13,29 @@ from forkline.errors import ConfigurationError, CorruptDataError, UnavailableErr
 from forkline.schema import RestoreOwner, RunConfig, RunRestoration, RunState
 from forkline.settings import NodeSettings
 
-# Version 1 has no checksum. Only a run with a `StoredObject` has version 3: a reader of version 2
-# would ignore that field, and take the run's evicted archives for lost.
-FORMAT_VERSION = 3
-FORMAT_VERSION_WITHOUT_OBJECTS = 2
+# Version 1 has no checksum. Only a run with a `StoredObject` or an abridged result has version 4,
+# which is compressed: a reader of version 2 would ignore those fields. Version 3 is uncompressed.
+FORMAT_VERSION = 4
+UNCOMPRESSED_FORMAT_VERSION = 2
+# Deflate's preset dictionary, and so part of the format.
+COMPRESSION_DICTIONARY = (
+    b"\xaais_deleted\xc3\xabhas_expired\xabpin_version\xadedited_labels\xadlabel_version"
+    b"\xa4kind\xaclate_records\xa6roster\xadroster_digest\xd9@\xb1placement_version"
+    b'"missing_scores":{"count":,"test_count":,"share":,"present_mean":0."missing_cell_count":'
+    b'"missing_worker_count":0,"is_incomplete":true,\xaacluster_by\xa9auto_seal\xc3'
+    b"\xa6run_id\xa6config\xb0expected_workers\xa6labels\xa5model\xa5suite\xaacreated_at\xcbA"
+    b"\xa7streams\x91\xa9stream_id\xa8replicas\x93\xa6node-0\xa6epochs\x83\xa6node-1\x01"
+    b"\xa9opened_at\xcbA\xa5state\xa8archived\xb1record_set_digest\xd9@\xadstored_object\x93"
+    b"/v1/archives/.archive\xa9sealed_at\xcbA\xacrecord_count\xa6result\xc4"
+    b'{"record_count":,"worker_count":,"estimate":0.,"interval":[0.,"metric":"score",'
+    b'"method":"forkline-scores/4","warnings":["\xadresult_digest\xc4 \xa7version'
+    b"\xb1earlier_revisions\x96\xachas_checksum\xc3\xacrequest_logs\x81\xa4seal\x92\x01\x91\xc4"
+)
+# The fields of a sealed reply that a run's description repeats.
+ABRIDGED_RESULT_FIELDS = (
+    *("record_count", "worker_count", "missing_worker_count", "missing_cell_count", "estimate"),
+    *("interval", "metric", "method", "is_incomplete", "lost_disks", "warnings", "missing_scores"),
+)
 HEADER_SIZE = 9
 EPOCHS_PER_FORCED_RECOVERY = 100_000
 
@@ -165,7 +184,7 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_missing: bool = False
     # The run goes on without this stream, which counts as archived: it was lost, or a short roster.
     is_abandoned: bool = False
-    # While it is set, `replicas` serve the archived stream, and their files are only a cache.
+    # While it is set, files are only a cache, and `NodeDirectory.reassign_stream` applies.
     stored_object: StoredObject | None = None
     # A store revision at which the stream existed in this state. Set on read, not stored.
     revision: int = 0
@@ -185,7 +204,7 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return dict.fromkeys(names, 0) | self.accepted_losses
 
 
-class Run(msgspec.Struct, frozen=True, kw_only=True):
+class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A run's records are the union of its record streams, which can overlap.
 
     Its late streams hold disjoint sets of the records that missed the seal.
@@ -204,7 +223,10 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     has_expired: bool = False  # retention deleted it, and not a client
     sealed_at: float | None = None
     record_count: int | None = None
-    result: bytes | None = None  # the sealed reply, byte for byte
+    # The sealed reply, byte for byte. With `result_digest`, only its `ABRIDGED_RESULT_FIELDS`: the
+    # primary stream's archive has the rest. `ResultReader` returns the whole reply in either case.
+    result: bytes | None = None
+    result_digest: bytes | None = None
     version: int = 0  # `Registry` increases it at every commit
     earlier_revisions: tuple[int, ...] = ()  # of its last few versions, the newest first
     pin_version: int = 0  # increases at every pin and unpin, so it is odd while the run is pinned
@@ -277,6 +299,38 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     def is_active(self) -> bool:
         """Whether any stream still lives in the replicas' logs."""
         return not self.is_deleted and any(stream.state != "archived" for stream in self.streams)
+
+    @property
+    def has_stored_objects(self) -> bool:
+        return any(stream.stored_object for stream in self.streams)
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether no node has work for the run, whatever its disk and the membership are."""
+        if self.is_unconfirmed or self.is_restoring or not self.has_checksum:
+            return False
+        if self.is_deleted:
+            return not self.has_stored_objects
+        return self.result_digest is not None and all(
+            (stream.stored_object and not stream.is_missing) or stream.is_abandoned
+            for stream in self.streams
+        )
+
+    def hash_result(self) -> bytes | None:
+        """Return the SHA-256 of the whole sealed reply."""
+        return self.result_digest or (self.result and hashlib.sha256(self.result).digest())
+
+    def abridge_result(self) -> "Run":
+        assert self.result is not None
+        fields = msgspec.json.decode(self.result, type=dict[str, msgspec.Raw])
+        kept = {
+            name: fields[name]
+            for name in ABRIDGED_RESULT_FIELDS
+            if bytes(fields.get(name, b"null")) not in (b"null", b"false", b"[]")
+        }
+        return msgspec.structs.replace(
+            self, result=msgspec.json.encode(kept), result_digest=self.hash_result()
+        )
 
     @property
     def record_streams(self) -> list[Stream]:
@@ -400,8 +454,10 @@ def get_run_id(stream_id: str) -> str:
 
 def encode_value(value: msgspec.Struct) -> bytes:
     payload = msgspec.msgpack.encode(value)
-    has_objects = isinstance(value, Run) and any(stream.stored_object for stream in value.streams)
-    version = FORMAT_VERSION if has_objects else FORMAT_VERSION_WITHOUT_OBJECTS
+    version = UNCOMPRESSED_FORMAT_VERSION
+    if isinstance(value, Run) and (value.result_digest or value.has_stored_objects):
+        compressor = zlib.compressobj(wbits=-12, memLevel=4, zdict=COMPRESSION_DICTIONARY)
+        version, payload = FORMAT_VERSION, compressor.compress(payload) + compressor.flush()
     return bytes([version]) + xxh3_64_digest(payload, seed=version) + payload
 
 
@@ -416,6 +472,8 @@ def decode_value(data: bytes, value_type: type[T]) -> T:
             f"metadata has format version {version}; this release reads up to {FORMAT_VERSION}"
         )
     try:
+        if version == FORMAT_VERSION:
+            payload = zlib.decompressobj(-12, COMPRESSION_DICTIONARY).decompress(payload)
         return msgspec.msgpack.decode(payload, type=value_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise CorruptDataError(f"a value is no valid {value_type.__name__}: {error}") from None

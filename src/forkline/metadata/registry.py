@@ -286,6 +286,10 @@ class Registry:
             self._layout = entry, decode_entry(entry, Layout) if entry else Layout()
         return self._layout[1], get_revision(entry)
 
+    def get_layout(self) -> Layout:
+        """Return the result of the last `read_layout`."""
+        return self._layout[1]
+
     async def commit_layout(self, layout: Layout, revision: int) -> bool:
         """Store `group_layout` if its entry has `revision`."""
         return bool(await self.commit({LAYOUT_KEY: revision}, {LAYOUT_KEY: encode_value(layout)}))

@@ -14,6 +14,8 @@ from msgspec.structs import replace
 
 from forkline.archives.archive_manager import NO_OBJECT_STORE_MESSAGE, ArchiveManager
 from forkline.archives.archive_placement import get_membership
+from forkline.archives.descriptions import read_file_description
+from forkline.archives.result_archiver import ResultArchiver
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
@@ -68,9 +70,10 @@ SWEEP_PAGE_SIZE = 100
 logger = logging.getLogger(__name__)
 
 
-# A comparison of runs with the disk's records. local: of the disk's copies of the runs. store: of
-# all runs of the store, which also fills those copies. scrub: that, and every checksum.
-_Sweep = Literal["local", "store", "scrub"]
+# A comparison of runs with the disk's records. local: of the disk's copies of the unsettled runs.
+# copies: of all its copies. store: of all runs of the store, which also fills those copies. scrub:
+# that, and every checksum.
+_Sweep = Literal["local", "copies", "store", "scrub"]
 
 
 class Reconciler:
@@ -139,7 +142,8 @@ class Reconciler:
         self._orphaned_runs: dict[str, Run] = {}  # those that removals have left without a quorum
         self.poller.listeners += [self._follow_run, self._repairer.track_run]
         self._tier = archiver.tier
-        self._has_seen_objects = False  # in a run's value, on a node without a tier
+        self._results = ResultArchiver(replica, witness, runs, archiver)
+        self._unswept_paths: set[str] = set()  # of the files whose runs the last sweep has omitted
         if self._tier:
             self._tier.listeners.append(self._request_comparison)
 
@@ -160,6 +164,7 @@ class Reconciler:
             ReportCorruption: self.report_corruption,
             ScrubArchive: self.scrub_archive,
             StartScrub: self.start_scrub,
+            **self._results.get_handlers(),
         }
 
     async def run(self) -> None:
@@ -168,12 +173,14 @@ class Reconciler:
             for step in (
                 self._retry_pending_runs,
                 self._sweep_runs,
+                self._sweep_files,
                 self._last_copies.count_holders,
                 SpaceReclaimer(self._replica, self._has_damaged_streams).free_space,
             ):
                 group.create_task(repeat_forever(step, POLL_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._check_archives, ARCHIVE_CHECK_SECONDS))
             group.create_task(self._repair_forever())
+            group.create_task(self._results.run())
             group.create_task(self._catch_up.run(Jobs(group)))
 
     async def load_metadata(self) -> None:
@@ -344,7 +351,8 @@ class Reconciler:
     def _get_object_store_status(self) -> ObjectStoreStatus | None:
         if self._tier:
             return self._tier.get_status()
-        return ObjectStoreStatus(error=NO_OBJECT_STORE_MESSAGE) if self._has_seen_objects else None
+        has_objects = self._witness.copies.header.has_stored_objects
+        return ObjectStoreStatus(error=NO_OBJECT_STORE_MESSAGE) if has_objects else None
 
     def _list_pending_runs(self) -> list[PendingRun]:
         errors = self._pending_errors
@@ -453,8 +461,7 @@ class Reconciler:
         self._catch_up.track_run(run)
         if self._tier:
             self._tier.track_run(run)
-        else:
-            self._has_seen_objects |= any(stream.stored_object for stream in run.streams)
+        self._results.track_run(run)
         # A running job may yet install an archive that this version removes.
         is_pending = run.run_id in self._pending_versions
         if is_pending or self._has_work(run) or self._needs_confirmation(run):
@@ -476,6 +483,7 @@ class Reconciler:
         if not run.is_deleted:
             name = self._replica.name
             streams += (s for s in run.streams if s.state == "archived" and name in s.replicas)
+            streams = [stream for stream in streams if not (run.result and stream.stored_object)]
         if run.run_id not in self._orphaned_runs and any(
             map(self._archiver.mover.lacks_copies, streams)
         ):
@@ -604,18 +612,22 @@ class Reconciler:
             )
             self._copied_slots = self._witness.copies.header.copied_slots
             if has_lost_slots:
-                self._request_sweep("local")
+                self._request_sweep("copies")
         while self._requested_sweeps:
             sweep, loss_count = self._requested_sweeps[0], self._loss_count
             await self._replica.context.directory.refresh()
             if sweep == "scrub":
                 await self._witness.verify_table()
             runs = (
-                self._iterate_copies()
-                if sweep == "local"
+                self._iterate_copies(sweep)
+                if sweep in ("local", "copies")
                 else self._witness.iterate_and_record_runs()
             )
+            archives = self._replica.archives
+            paths = set(archives.sizes if sweep == "local" else ())
             async for run in runs:
+                if paths:
+                    paths.difference_update(archives.get_path(s.stream_id) for s in run.streams)
                 if sweep == "scrub":
                     await self._scrub_run(run)
                 self._mark_if_pending(run)
@@ -625,16 +637,29 @@ class Reconciler:
             if sweep == "scrub" and self._tier:
                 self._tier.scrubber.request_scrub()
             del self._requested_sweeps[0]
+            self._unswept_paths |= paths
             self._swept_loss_count = loss_count
             self._has_swept |= not self._requested_sweeps
 
-    async def _iterate_copies(self) -> AsyncIterator[Run]:
+    async def _sweep_files(self) -> None:
+        """Find the settled runs that have files here. Those are a cache, or await their removal."""
+        archives = self._replica.archives
+        for path in sorted(self._unswept_paths):
+            description = await read_file_description(archives.disk, path)
+            if description and (copy := await self._witness.read_copy(description.run_id)):
+                self._mark_if_pending(copy.run)
+            elif description is None and path in archives.sizes:
+                self._request_sweep("copies")
+            self._unswept_paths.discard(path)
+
+    async def _iterate_copies(self, sweep: _Sweep) -> AsyncIterator[Run]:
         """Yield the disk's copies, and drop those of slots that have moved away."""
         witness, after = self._witness, ""
+        list_runs = witness.list_unsettled_runs if sweep == "local" else witness.list_runs
         while runs := await (
             witness.count_next_runs(SWEEP_PAGE_SIZE)
-            if after == witness.run_counts.cursor
-            else witness.list_runs(after, SWEEP_PAGE_SIZE)
+            if sweep == "local" and after == witness.run_counts.cursor
+            else list_runs(after, SWEEP_PAGE_SIZE)
         ):
             for run in runs:
                 yield run

@@ -132,6 +132,7 @@ class Blocker(msgspec.Struct, frozen=True):
     is_acceptable: bool = False  # whether the stream can close without `removed_nodes`
     missing_nodes: tuple[str, ...] = ()  # had the only copies of a final stream of the run
     is_sealed: bool = False  # whether `missing_nodes` had the sealed records, which cannot change
+    object_directory: str = ""  # with `missing_nodes`: where the object store lacks the archive
     awaits_roster: bool = False
     is_restoring: bool = False
     seal_error: str = ""  # why a seal that has long begun does not finish

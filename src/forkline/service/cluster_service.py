@@ -67,9 +67,7 @@ QUOTA_MESSAGE = (
     "etcd is past its quota, so no run can be created, sealed or deleted, and no node can start; "
     f"if that lasts, {RAISE_QUOTA_ADVICE}"
 )
-NO_VOTE_MESSAGE = (
-    "votes once it has copied and verified the metadata and reached the other nodes of its group"
-)
+NO_VOTE_MESSAGE = "votes once it has copied the metadata and reached the other nodes of its group"
 STALE_MESSAGE = (
     "has not compared its disk with etcd and its peers recently, and may lack records; if that "
     "lasts, check its connections to them"

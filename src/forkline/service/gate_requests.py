@@ -67,18 +67,23 @@ async def build_gate_request(
         completeness,
         tuple(late),
         is_run_metric=overrides.get("metric") is None,
-        sealed_result=_find_current_result(runs[0], options) if len(runs) == 1 else None,
+        sealed_result=await _find_current_result(lifecycle, runs[0], options)
+        if len(runs) == 1
+        else None,
         needs_verdicts_only=gate is None,
     )
 
 
-def _find_current_result(run: Run, options: PoolingOptions) -> bytes | None:
+async def _find_current_result(
+    lifecycle: Lifecycle, run: Run, options: PoolingOptions
+) -> bytes | None:
     """The sealed result of an earlier release may be wrong, and lacks what a gate needs."""
     if not run.result or options != run.config.get_pooling_options():
         return None
-    stored = msgspec.json.decode(run.result, type=_StoredResult)
+    result = await lifecycle.read_result(run)
+    stored = msgspec.json.decode(result, type=_StoredResult)
     is_current = stored.design and stored.method in (METHOD_VERSION, SCORE_METHOD_VERSION)
-    return run.result if is_current else None
+    return result if is_current else None
 
 
 async def _read_completeness(lifecycle: Lifecycle, run: Run) -> Completeness:

@@ -5,7 +5,9 @@ confirms it before the next step or the reply.
 """
 
 import asyncio
+import hashlib
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from forkline.context import NodeContext
 from forkline.documents import convert_document, validate_names
 from forkline.errors import (
     ConflictError,
+    ForklineError,
     RunDeletedError,
     RunExistsError,
     RunIncompleteError,
@@ -33,6 +36,7 @@ from forkline.replication.quorum_reader import (
 from forkline.replication.recovery.blockers import describe_blocker, find_missing_streams
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.replication.replica_messages import ApplyRun
+from forkline.replication.result_reader import ResultReader
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.schema import MissingWorkers, RunConfig, RunRestoration
 from forkline.service.cluster_service import broadcast
@@ -105,6 +109,7 @@ class Lifecycle:
         self.reducers = reducers
         self.quorums = Quorums(context.transport, context.liveness)
         self.runs = ConfirmedRuns(context, self.quorums)
+        self._results = ResultReader(context)
         self._registry = context.registry
         self._closings = Coalescer(self._close_stream)
         self._seals = Coalescer(self._close_records)
@@ -116,6 +121,17 @@ class Lifecycle:
     async def read_result_run(self, run_id: str) -> Run:
         """Like `read_run`, for a caller that needs no late stream. It survives more outages."""
         return require_live(await self.runs.read_result_run(run_id))
+
+    async def read_result(self, run: Run) -> bytes:
+        """Return the sealed reply of `run`. If no copy is left, its records may give it again."""
+        try:
+            return await self._results.read_result(run)
+        except UnavailableError:
+            with suppress(ForklineError):
+                result = await self.reducers.compute_result(self.select_sealed(run), "sealed")
+                if hashlib.sha256(result).digest() == run.result_digest:
+                    return result
+            raise
 
     async def create_run(
         self, run_id: str, config: RunConfig, created_at: float, *, is_restoring: bool = False
@@ -154,7 +170,15 @@ class Lifecycle:
         run = await self.runs.modify_run(
             run.run_id, lambda run: run if run.result else run.advance_placement()
         )
-        return select_sealed(run) if require_live(run).result else selection
+        return self.select_sealed(run) if require_live(run).result else selection
+
+    def select_final(self, run: Run, stream: Stream) -> Selection:
+        """Return the content of a closed or archived stream, on the nodes that serve it now."""
+        directory = self.context.directory
+        return select_final(directory.reassign_streams(run), directory.reassign_stream(run, stream))
+
+    def select_sealed(self, run: Run) -> Selection:
+        return select_sealed(self.context.directory.reassign_streams(run))
 
     async def select_stream(self, run: Run, stream: Stream) -> Selection:
         """Return everything acknowledged in `stream`, finishing its close if one has begun."""
@@ -162,7 +186,7 @@ class Lifecycle:
             run = await self.close_stream(run.run_id, stream.stream_id)
             stream = run.get_stream(stream.stream_id)
         if stream.is_final:
-            return select_final(run, stream)
+            return self.select_final(run, stream)
         return await self._select_by_quorum(run, stream)
 
     async def seal_run(self, run_id: str, allow_incomplete: bool) -> Run:
@@ -270,6 +294,7 @@ class Lifecycle:
                 config=RunConfig(),
                 edited_labels=None,
                 result=None,
+                result_digest=None,
                 sealed_at=sealed_at if run.sealed_at is None else run.sealed_at,
                 restoration=None,
                 is_restoring=False,

@@ -39,17 +39,18 @@ class _SealedSummary(msgspec.Struct):
 
 async def describe_runs(lifecycle: Lifecycle, runs: list[Run]) -> list[RunInfo]:
     context, reducers = lifecycle.context, lifecycle.reducers
+    served_runs = list(map(context.directory.reassign_streams, runs))
     progress_by_id = {
         run.run_id: msgspec.json.decode(run.result, type=Progress) for run in runs if run.result
     }
     unsealed = [run for run in runs if run.state in ("open", "sealing")]
     progress_by_id |= await _count_progress(context, reducers, unsealed)
-    urls = await _find_urls(context, runs)
+    urls = await _find_urls(context, served_runs)
     checks = {run.run_id: has_late_records(lifecycle, run) for run in runs if run.late_streams}
     late_run_ids = set(compress(checks, await asyncio.gather(*checks.values())))
     return [
         _describe_run(run, urls, progress_by_id.get(run.run_id), names, run.run_id in late_run_ids)
-        for run, names in zip(runs, lifecycle.runs.homes.list_lost_disks(runs), strict=True)
+        for run, names in zip(served_runs, lifecycle.runs.homes.list_lost_disks(runs), strict=True)
     ]
 
 

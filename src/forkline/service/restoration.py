@@ -64,7 +64,7 @@ async def restore_run(
     )
     if restoration.result is not None:
         run = await lifecycle.close_records(run_id)
-        if run.result != restoration.result.encode():
+        if run.hash_result() != hashlib.sha256(restoration.result.encode()).digest():
             raise ConflictError(f"run {run_id!r} is sealed with another result")
     elif run.is_suspended and run.state == "open":
         await RunMover(lifecycle).invalidate_caches(run)
@@ -80,7 +80,7 @@ def _set_owner(run: Run, owner: RestoreOwner) -> Run:
     if run.state == "open":
         run = replace(run, is_restoring=True, is_suspended=True, restore_owner=owner)
         return run.advance_placement()
-    if not run.result or hashlib.sha256(run.result).hexdigest() != owner.result_digest:
+    if not (digest := run.hash_result()) or digest.hex() != owner.result_digest:
         raise ConflictError(f"run {run.run_id!r} is {run.state}, expected open")
     return run  # another restore has finished it
 
@@ -104,7 +104,7 @@ async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
     return RunContent(
         record_ids=await list_ids(await lifecycle.select_records(run)),
         late_record_ids=late_ids,
-        result=run.result.decode() if run.result else None,
+        result=(await lifecycle.read_result(run)).decode() if run.result else None,
         is_suspended=run.is_suspended,
         restore_owner=run.restore_owner,
     )

@@ -35,14 +35,13 @@ from forkline.records.formats.batch import pack_batch, unpack_batches
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.quorum import DamagedMajorityError
-from forkline.replication.quorum_reader import StaleStreamError, select_final
+from forkline.replication.quorum_reader import StaleStreamError
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
 from forkline.results import Explanation, Result
 from forkline.rpc.liveness import IsolatedError
 from forkline.schema import (
     AcceptedLosses,
     LossAcceptance,
-    PoolingOptions,
     RestoreCompletion,
     RunConfig,
     RunContent,
@@ -175,7 +174,9 @@ class RunService:
         async def read_roster() -> bytes:
             run = _require_roster(await self._lifecycle.read_result_run(run_id))
             assert run.roster_stream is not None
-            return await self._reducers.read_roster(select_final(run, run.roster_stream))
+            return await self._reducers.read_roster(
+                self._lifecycle.select_final(run, run.roster_stream)
+            )
 
         return await self._retry_attempt(read_roster)
 
@@ -208,15 +209,16 @@ class RunService:
 
         run = await self._change_run(run_id, "seal", request, seal_run)
         self._submissions.remember_run(run)
-        assert run.result is not None
-        return run.result
+        return await self._retry_attempt(partial(self._read_sealed_result, run))
 
     async def get_explanation(self, run_id: str, overrides: Overrides = NO_OVERRIDES) -> bytes:
         async def explain_run() -> bytes:
             async with self._select_records(run_id) as (run, selection):
                 options = resolve_run_options(run, overrides)
                 body = await self._reducers.compute_explanation(selection, _get_state(run), options)
-            return complete_explanation(body, run, options)
+            if not run.result or options != run.config.get_pooling_options():
+                return body
+            return complete_explanation(body, await self._lifecycle.read_result(run))
 
         return await self._retry_attempt(explain_run)
 
@@ -262,7 +264,7 @@ class RunService:
         """Replace the parts that have become final. Their archives may have moved too."""
         run = await self._retry_attempt(partial(self._lifecycle.read_run, selection.run_id))
         first, *others = (
-            select_final(run, stream) if stream.is_final else part
+            self._lifecycle.select_final(run, stream) if stream.is_final else part
             for part in selection.parts
             for stream in [run.get_stream(part.stream.stream_id)]
         )
@@ -382,13 +384,22 @@ class RunService:
         run = require_restored(await self._lifecycle.read_run(run_id))
         return [await self._lifecycle.select_stream(run, stream) for stream in run.late_streams]
 
+    async def _read_sealed_result(self, run: Run) -> bytes:
+        try:
+            return await self._lifecycle.read_result(run)
+        except UnavailableError:  # its archive has moved, or it was deleted
+            current = await self._lifecycle.read_result_run(run.run_id)
+            if not current.result:
+                raise
+            return await self._lifecycle.read_result(current)
+
     async def _read_result(self, key: tuple[str, bool, str]) -> bytes:
         run_id, include_record_ids, overrides = key
         async with self._select_records(run_id) as (run, selection):
             options = resolve_run_options(run, json.loads(overrides))
             is_default = options == run.config.get_pooling_options()
             if is_default and run.result:
-                result = run.result
+                result = await self._lifecycle.read_result(run)
             else:
                 result, selection = await self._reducers.poll_result(
                     selection, _get_state(run), None if is_default else options
@@ -400,13 +411,11 @@ class RunService:
         return b'%b,"record_ids":%b}' % (result.removesuffix(b"}"), record_ids)
 
 
-def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> bytes:
+def complete_explanation(body: bytes, sealed_result: bytes) -> bytes:
     """Add the sealed result and its reference intervals, if `body` has another result."""
-    if not run.result or options != run.config.get_pooling_options():
-        return body
     explanation = msgspec.json.decode(body, type=Explanation)
     try:
-        sealed = msgspec.json.decode(run.result, type=Result)
+        sealed = msgspec.json.decode(sealed_result, type=Result)
     except msgspec.ValidationError:  # 0.3.0 could seal null in place of an infinite bound
         return body
     if sealed == explanation.result:

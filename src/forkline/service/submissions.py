@@ -38,8 +38,6 @@ from forkline.replication.appender import (
 from forkline.replication.quorum import DamagedMajorityError
 from forkline.replication.quorum_reader import (
     select_before_fence,
-    select_final,
-    select_sealed,
     unite_parts,
 )
 from forkline.service.lifecycle import Lifecycle, require_live, require_restored
@@ -417,7 +415,7 @@ class Submissions:
         if missing_ids:
             if run.state == "sealing":
                 run = await self._lifecycle.close_records(run.run_id)
-            sealed = select_sealed(run)
+            sealed = self._lifecycle.select_sealed(run)
             missing_ids = await self._lifecycle.reducers.find_missing(sealed, missing_ids)
         late_ids = set(missing_ids)
         # A commit must report each late record, so those of earlier late streams are staged too.
@@ -430,7 +428,7 @@ class Submissions:
                 break
             if stream.state == "fenced":
                 run = await self._lifecycle.close_stream(run.run_id, stream.stream_id)
-            selection = select_final(run, run.late_streams[index])
+            selection = self._lifecycle.select_final(run, run.late_streams[index])
             missing_ids = await self._lifecycle.reducers.find_missing(selection, missing_ids)
             index += 1
         unstored_ids = set(missing_ids)

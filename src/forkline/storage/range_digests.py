@@ -1,33 +1,41 @@
-"""The digests of consecutive key ranges of a table, which show a row that a scan has missed."""
+"""The digests of consecutive key ranges of a table, which show a hidden or outdated row. No I/O."""
 
 import functools
 import operator
 from bisect import bisect_left
+from collections.abc import Sequence
+from typing import NamedTuple
 
 END_KEY = "\U0010ffff"  # sorts after every key
 
 
+class KeyRange(NamedTuple):
+    last_key: str  # it has the keys after the previous range's, up to this one
+    digest: int  # the XOR of its rows' digests
+    row_count: int
+
+
 class RangeDigests:
-    """Range i has the keys with `bounds[i]` < key <= `bounds[i + 1]`. Later keys are unknown."""
+    """The ranges cover all keys. Three lists take less memory than a list of `KeyRange`."""
 
-    def __init__(self) -> None:
-        self.bounds = [""]
-        self._digests: list[int] = []
+    def __init__(self, ranges: Sequence[tuple[str, int, int]]) -> None:
+        self.last_keys = [item[0] for item in ranges]
+        self._digests = [item[1] for item in ranges]
+        self._row_counts = [item[2] for item in ranges]
 
-    def toggle_row(self, key: str, digest: int) -> None:
-        """Add a row to the digest of its range, or remove it."""
-        if "" < key <= self.bounds[-1]:
-            self._digests[bisect_left(self.bounds, key) - 1] ^= digest
+    def compute_digest(self) -> int:
+        return functools.reduce(operator.xor, self._digests, 0)
 
-    def find_cover(self, first_key: str, last_key: str) -> tuple[str, str, int]:
-        """Return the bounds and the digest of the known ranges that overlap those keys."""
-        start = max(bisect_left(self.bounds, first_key) - 1, 0)
-        stop = min(bisect_left(self.bounds, last_key, start), len(self._digests))
-        digest = functools.reduce(operator.xor, self._digests[start:stop], 0)
-        return self.bounds[start], self.bounds[stop], digest
+    def find_index(self, key: str) -> int:
+        return bisect_left(self.last_keys, key)
 
-    def replace_ranges(self, after: str, digests: dict[str, int]) -> None:
-        """Store the ranges that follow the bound `after`. `digests` is by upper bound."""
-        start, stop = bisect_left(self.bounds, after), bisect_left(self.bounds, max(digests))
-        self.bounds[start + 1 : stop + 1] = digests
-        self._digests[start:stop] = digests.values()
+    def get_range(self, index: int) -> KeyRange:
+        return KeyRange(self.last_keys[index], self._digests[index], self._row_counts[index])
+
+    def get_previous_key(self, index: int) -> str:
+        return self.last_keys[index - 1] if index else ""
+
+    def replace_range(self, index: int, ranges: Sequence[KeyRange]) -> None:
+        self.last_keys[index : index + 1] = [item.last_key for item in ranges]
+        self._digests[index : index + 1] = [item.digest for item in ranges]
+        self._row_counts[index : index + 1] = [item.row_count for item in ranges]

@@ -6,17 +6,17 @@ import operator
 import os
 import sqlite3
 import threading
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
 import xxhash
 
 from forkline.errors import CorruptDataError, StorageFullError
-from forkline.storage.key_hashes import KeyHashes
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
-from forkline.storage.range_digests import END_KEY, RangeDigests
+from forkline.storage.range_digests import END_KEY, KeyRange, RangeDigests
 
 MAX_STATEMENT_ROWS = 48  # so few distinct statements all stay in the connection's cache
 # Free pages in the file, and as much journal, let small writes succeed on a full disk.
@@ -27,15 +27,14 @@ _CREATE = (
     " (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL)"
 )
 _SELECT = "SELECT key, value, checksum FROM entries WHERE"
-_SCAN = f"{_SELECT} key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SCAN_AFTER = f"{_SELECT} key > ? ORDER BY key LIMIT ?"
-_SCAN_RANGES = f"{_SELECT} key > ? AND key <= ? ORDER BY key"
-_SELECT_NEIGHBORS = (
-    f"SELECT * FROM ({_SELECT} key < ? ORDER BY key DESC LIMIT 1)"
-    f" UNION ALL SELECT * FROM ({_SELECT} key >= ? ORDER BY key LIMIT 1)"
+_SCAN_RANGE = f"{_SELECT} key > ? AND key <= ? ORDER BY key"
+_CREATE_RANGES = (
+    "CREATE TABLE IF NOT EXISTS ranges (last_key TEXT PRIMARY KEY,"
+    " digest INTEGER NOT NULL, row_count INTEGER NOT NULL) WITHOUT ROWID"
 )
-VERIFICATION_PAGE_SIZE = 500
-RANGE_ROW_COUNT = 50
+RANGE_ROW_COUNT = 40  # after a split; a range is split again at three times that
+PAGE_CACHE_KIB = 2**16
 _USER_VERSION_OFFSET = 60  # of a big-endian, signed 32-bit integer in the database header
 # SQLite quotes a damaged schema in its message, which Python then fails to decode.
 SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
@@ -59,21 +58,22 @@ class SortedTable(Protocol):
     def write(self, changes: Mapping[str, bytes | None]) -> None:
         """Apply `changes` atomically, and fsync them. A value of None deletes its key."""
 
-    def verify_structure(self) -> None:
-        """Read the whole table. A damaged index hides rows from `scan` without an error."""
+    def read_values(self, keys: Iterable[str]) -> dict[str, bytes]:
+        """Return the entries of those of `keys` that exist."""
 
-    def verify_next_entries(self) -> bool:
-        """Continue a pass that finds hidden and outdated entries. Returns whether it has ended."""
+    def verify_structure(self) -> None:
+        """Check the whole file at once, including its free pages."""
 
     def discard(self) -> None:
         """Leave an empty table for the next process. This object refuses all later operations."""
 
 
 class SqliteTable:
-    """Opens its file at the first use, in a time that does not depend on the file's size.
+    """Opens its file at the first use, and reads none of the entries for that.
 
-    Row checksums show neither a missing row nor an old one, so SQLite's `user_version` holds a
-    digest of all rows. 0 means unknown, as in the files of earlier releases.
+    Row checksums show neither a missing row nor an old one. So the table `ranges` has a digest of
+    every few rows, and SQLite's `user_version` the XOR of those. Every read takes whole ranges and
+    compares their digests. The files of earlier releases have no ranges, and some no digest.
     """
 
     def __init__(self, path: Path) -> None:
@@ -83,85 +83,64 @@ class SqliteTable:
         self._is_discarded = False
         # It stays open with the connection: closing any descriptor releases SQLite's POSIX lock.
         self._descriptor = -1
-        self._stored_digest = 0
-        self._digest: int | None = None  # of all rows; a pass determines an unknown one
-        self._verified_key = ""  # up to which the current pass has read
-        self._verified_digest = 0  # of the rows up to `_verified_key`
-        self._known_keys = KeyHashes()  # of the rows with a value that a pass or a write has seen
-        self._ranges = RangeDigests()  # as far as the first pass has read
+        self._stored_digest = self._digest = 0
+        self._ranges = RangeDigests([])
+        self._has_stored_ranges = False
 
     def scan(self, start: str, end: str, limit: int) -> dict[str, bytes]:
+        entries: list[tuple[str, bytes]] = []
         with self._use_connection() as connection:
-            rows = connection.execute(_SCAN, (start, end, limit)).fetchall()
-            # A search that a damaged key of the index has misdirected ends next to that key.
-            self._verify_rows(
-                rows or connection.execute(_SELECT_NEIGHBORS, (start, start)).fetchall()
-            )
-            self._require_known_keys([start] if start < end and limit else [], rows)
-            last_key = rows[-1][0] if rows and len(rows) == limit else end
-            if limit and start < last_key:
-                self._require_all_rows(connection, start, last_key, rows)
-        return {key: value for key, value, _ in rows}
+            index = self._ranges.find_index(start)
+            while len(entries) < limit and self._ranges.get_previous_key(index) < min(end, END_KEY):
+                rows = self._read_range(connection, index, self._ranges.get_range(index))
+                entries += [(key, value) for key, value, _ in rows if start <= key < end]
+                index += 1
+        return dict(entries[:limit])
+
+    def read_values(self, keys: Iterable[str]) -> dict[str, bytes]:
+        key_set = set(keys)
+        with self._use_connection() as connection:
+            return {
+                key: value
+                for index in sorted(set(map(self._ranges.find_index, key_set)))
+                for key, value, _ in self._read_range(
+                    connection, index, self._ranges.get_range(index)
+                )
+                if key in key_set
+            }
 
     def write(self, changes: Mapping[str, bytes | None]) -> None:
-        """Uses few statements: each must take the interpreter lock back from the event loop."""
-        rows = [(k, v, _compute_checksum(k, v)) for k, v in changes.items() if v is not None]
-        deleted_keys = [(key,) for key, value in changes.items() if value is None]
+        """Uses few statements: each must take the interpreter lock back from the event loop.
+
+        If an old row is hidden or outdated, the next read of its range still shows that.
+        """
+        keys = sorted(changes)
+        rows = [(k, v, _compute_checksum(k, v)) for k in keys if (v := changes[k]) is not None]
         with self._use_connection() as connection:
-            keys = [(key,) for key in changes]
-            old_rows = _execute_in_pages(connection, _SELECT + " key IN ({})", "?", keys)
+            parameters = [(key,) for key in keys]
+            old_rows = _execute_in_pages(connection, _SELECT + " key IN ({})", "?", parameters)
             self._verify_rows(old_rows)
-            self._require_known_keys(changes, old_rows)
-            changed_rows = old_rows + rows
-            digest = None if self._digest is None else self._digest ^ _compute_digest(changed_rows)
+            deleted_keys = [(key,) for key, _, _ in old_rows if changes[key] is None]
+            digest = self._digest ^ _compute_digest(old_rows + rows)
             with connection:
+                connection.execute("BEGIN")
                 _execute_in_pages(
                     connection, "DELETE FROM entries WHERE key IN ({})", "?", deleted_keys
                 )
                 _execute_in_pages(connection, "REPLACE INTO entries VALUES {}", "(?, ?, ?)", rows)
-                if digest is not None:
-                    connection.execute(f"PRAGMA user_version = {digest}")
-            self._digest, self._stored_digest = digest, digest or 0
-            for key, value in changes.items():
-                self._known_keys.set_membership(key, bool(value))
-            for row in changed_rows:
-                self._ranges.toggle_row(row[0], _compute_digest([row]))
-            self._verified_digest ^= _compute_digest(
-                row for row in changed_rows if row[0] <= self._verified_key
-            )
+                replacements = self._plan_ranges(connection, old_rows, rows)
+                self._write_ranges(connection, replacements)
+                connection.execute(f"PRAGMA user_version = {digest}")
+            self._digest = self._stored_digest = digest
+            self._has_stored_ranges = True
+            for index in sorted(replacements, reverse=True):
+                self._ranges.replace_range(index, replacements[index])
         with suppress(StorageFullError), self._use_connection() as connection:
             self._reserve_space(connection)
 
     def verify_structure(self) -> None:
         with self._use_connection() as connection:
-            [(verdict,)] = connection.execute("PRAGMA integrity_check(1)").fetchall()
-        if verdict != "ok":
-            raise CorruptDataError(f"{self._path}: {verdict}")
-
-    def verify_next_entries(self) -> bool:
-        with self._use_connection() as connection:
-            after = self._verified_key
-            rows = connection.execute(_SCAN_AFTER, (after, VERIFICATION_PAGE_SIZE)).fetchall()
-            self._verify_rows(rows)
-            if (keys := [after, *(key for key, _, _ in rows)]) != sorted(set(keys)):
-                raise CorruptDataError(f"{self._path}: the index is out of order after {after!r}")
-            for key in (key for key, value, _ in rows if value):
-                self._known_keys.set_membership(key, True)
-            if after == self._ranges.bounds[-1]:
-                last_key = keys[-1] if len(rows) == VERIFICATION_PAGE_SIZE else END_KEY
-                self._ranges.replace_ranges(after, _compute_range_digests(rows, last_key))
-            digest = self._verified_digest ^ _compute_digest(rows)
-            if len(rows) == VERIFICATION_PAGE_SIZE:
-                self._verified_key, self._verified_digest = keys[-1], digest
-                return False
-            if self._digest is None:  # no stored digest shows the rows that the index hides
-                self.verify_structure()
-            elif self._digest != digest:
-                raise CorruptDataError(
-                    f"{self._path}: the entries have digest {digest}, expected {self._digest}"
-                )
-            self._digest, self._verified_key, self._verified_digest = digest, "", 0
-            return True
+            self._verify_structure(connection)
 
     def discard(self) -> None:
         with self._lock:
@@ -186,24 +165,81 @@ class SqliteTable:
             if not is_well_formed or checksum != _compute_checksum(key, value):
                 raise CorruptDataError(f"{self._path}: the entry {key!r} fails its checksum")
 
-    def _require_known_keys(self, keys: Iterable[str], rows: Iterable[_Row]) -> None:
-        """A damaged page header of the index hides keys, and leaves their neighbors intact."""
-        for key in {*keys}.difference(row[0] for row in rows):
-            if key in self._known_keys:
-                raise CorruptDataError(f"{self._path}: the index hides the entry {key!r}")
+    def _verify_structure(self, connection: sqlite3.Connection) -> None:
+        [(verdict,)] = connection.execute("PRAGMA integrity_check(1)").fetchall()
+        if verdict != "ok":
+            raise CorruptDataError(f"{self._path}: {verdict}")
 
-    def _require_all_rows(
-        self, connection: sqlite3.Connection, start: str, end: str, rows: list[_Row]
+    def _read_range(
+        self, connection: sqlite3.Connection, index: int, expected: KeyRange
+    ) -> list[_Row]:
+        after = self._ranges.get_previous_key(index)
+        rows = connection.execute(_SCAN_RANGE, (after, expected.last_key)).fetchall()
+        self._verify_rows(rows)
+        if (_compute_digest(rows), len(rows)) != (expected.digest, expected.row_count):
+            raise CorruptDataError(f"{self._path}: the entries after {after!r} fail their digest")
+        return rows
+
+    def _plan_ranges(
+        self, connection: sqlite3.Connection, old_rows: list[_Row], rows: list[_Row]
+    ) -> dict[int, list[KeyRange]]:
+        """Return what replaces each changed range, by index. An empty one is dropped."""
+        changes: dict[int, tuple[list[_Row], list[_Row]]] = defaultdict(lambda: ([], []))
+        for is_new, group in enumerate((old_rows, rows)):
+            for row in group:
+                changes[self._ranges.find_index(row[0])][is_new].append(row)
+        replacements = {}
+        for index, (removed, added) in changes.items():
+            last_key, digest, row_count = self._ranges.get_range(index)
+            row_count += len(added) - len(removed)
+            changed = KeyRange(last_key, digest ^ _compute_digest(removed + added), row_count)
+            if row_count >= 3 * RANGE_ROW_COUNT:
+                replacements[index] = _split_range(
+                    self._read_range(connection, index, changed), last_key
+                )
+            else:
+                is_empty = not (row_count or changed.digest or last_key == END_KEY)
+                replacements[index] = [] if is_empty else [changed]
+        return replacements
+
+    def _write_ranges(
+        self, connection: sqlite3.Connection, replacements: dict[int, list[KeyRange]]
     ) -> None:
-        """Raise unless `rows` has each entry with `start` <= key < `end` in the known ranges."""
-        after, last_key, expected_digest = self._ranges.find_cover(start, end)
-        covering_rows = connection.execute(_SCAN_RANGES, (after, last_key)).fetchall()
-        self._verify_rows(covering_rows)
-        missing_rows = {row for row in covering_rows if start <= row[0] < end}.difference(rows)
-        if missing_rows or _compute_digest(covering_rows) != expected_digest:
-            raise CorruptDataError(f"{self._path}: the index hides an entry after {after!r}")
-        if after < last_key:  # splits ranges that have grown, and merges those that have shrunk
-            self._ranges.replace_ranges(after, _compute_range_digests(covering_rows, last_key))
+        last_keys = self._ranges.last_keys
+        if not self._has_stored_ranges:
+            connection.execute(_CREATE_RANGES)
+            connection.execute("DELETE FROM ranges")
+            unchanged = {index: [self._ranges.get_range(index)] for index in range(len(last_keys))}
+            replacements = unchanged | replacements
+        keys = [(last_keys[index],) for index, ranges in replacements.items() if not ranges]
+        _execute_in_pages(connection, "DELETE FROM ranges WHERE last_key IN ({})", "?", keys)
+        rows = [item for ranges in replacements.values() for item in ranges]
+        _execute_in_pages(connection, "REPLACE INTO ranges VALUES {}", "(?, ?, ?)", rows)
+
+    def _load_ranges(self, connection: sqlite3.Connection) -> None:
+        """Read the stored ranges, or else all entries. The next write then stores their ranges."""
+        ranges = []
+        if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'ranges'").fetchall():
+            ranges = connection.execute("SELECT * FROM ranges ORDER BY last_key").fetchall()
+        self._has_stored_ranges = _are_ranges_valid(ranges, self._stored_digest)
+        if not self._has_stored_ranges:
+            ranges, after = [], ""
+            while after != END_KEY:
+                rows = connection.execute(_SCAN_AFTER, (after, RANGE_ROW_COUNT)).fetchall()
+                self._verify_rows(rows)
+                last_key = rows[-1][0] if len(rows) == RANGE_ROW_COUNT else END_KEY
+                if last_key <= after:
+                    raise CorruptDataError(f"{self._path}: the index is unordered after {after!r}")
+                ranges.append((after := last_key, _compute_digest(rows), len(rows)))
+        self._ranges = RangeDigests(ranges)
+        self._digest = self._ranges.compute_digest()
+        if not self._stored_digest:  # nothing else shows the rows that the index hides
+            self._verify_structure(connection)
+        elif self._digest != self._stored_digest:
+            raise CorruptDataError(
+                f"{self._path}: the entries have digest {self._digest}, "
+                f"expected {self._stored_digest}"
+            )
 
     def _reserve_space(self, connection: sqlite3.Connection) -> None:
         """SQLite reuses the pages of a deleted row, and never shrinks a persistent journal."""
@@ -229,7 +265,13 @@ class SqliteTable:
             if self._is_discarded:  # a caller in flight would take a new file for the old one
                 raise CorruptDataError(f"{self._path} has been discarded")
             try:
-                self._connection = self._connection or self._open_database()
+                if self._connection is None:
+                    self._connection = self._open_database()
+                    try:
+                        self._load_ranges(self._connection)
+                    except BaseException:
+                        self.close()
+                        raise
                 yield self._connection
             except SQLITE_ERRORS as error:
                 primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
@@ -252,14 +294,13 @@ class SqliteTable:
             connection.execute("PRAGMA temp_store = MEMORY")
             # Otherwise the pages that one transaction adds and frees are a hole in the file.
             connection.execute("PRAGMA secure_delete = ON")
+            connection.execute(f"PRAGMA cache_size = -{PAGE_CACHE_KIB}")
             connection.execute(_CREATE)
             [(self._stored_digest,)] = connection.execute("PRAGMA user_version").fetchall()
             self._descriptor = os.open(self._path, os.O_RDONLY)
         except (*SQLITE_ERRORS, OSError):
             connection.close()
             raise
-        self._digest, self._verified_key, self._verified_digest = self._stored_digest or None, "", 0
-        self._ranges = RangeDigests()
         return connection
 
 
@@ -290,9 +331,23 @@ def _compute_digest(rows: Iterable[_Row]) -> int:
     return functools.reduce(operator.xor, (int.from_bytes(row[2]) for row in rows), 0) >> 33
 
 
-def _compute_range_digests(rows: list[_Row], last_key: str) -> dict[str, int]:
-    """Return the digest of every `RANGE_ROW_COUNT` rows by upper bound. The last is `last_key`."""
-    starts = range(0, max(len(rows), 1), RANGE_ROW_COUNT)
-    *pages, last_page = (rows[start : start + RANGE_ROW_COUNT] for start in starts)
-    digests = {page[-1][0]: _compute_digest(page) for page in pages}
-    return digests | {last_key: _compute_digest(last_page)}
+def _split_range(rows: list[_Row], last_key: str) -> list[KeyRange]:
+    pages = [
+        rows[start : start + RANGE_ROW_COUNT] for start in range(0, len(rows), RANGE_ROW_COUNT)
+    ]
+    last_keys = [*(page[-1][0] for page in pages[:-1]), last_key]
+    return [
+        KeyRange(key, _compute_digest(page), len(page))
+        for key, page in zip(last_keys, pages, strict=True)
+    ]
+
+
+def _are_ranges_valid(ranges: list[Any], expected_digest: int) -> bool:
+    """A damaged key or count that keeps the order fails the first read of its range instead."""
+    previous_key, digest = "", 0
+    for last_key, range_digest, row_count in ranges:
+        is_typed = type(last_key) is str and type(range_digest) is type(row_count) is int
+        if not (is_typed and previous_key < last_key):
+            return False
+        previous_key, digest = last_key, digest ^ range_digest
+    return (previous_key, digest) == (END_KEY, expected_digest)

@@ -18,6 +18,7 @@ from forkline.replication.replica import Replica
 
 MAX_CONCURRENT_FETCHES = 4
 MAX_CONCURRENT_EVICTIONS = 4
+MAX_CACHED_FILE_COUNT = 50_000  # bounds the memory and the work of a start, if the runs are small
 # A reducer answers no ping while it waits for its replica, so it polls a fetch that takes longer.
 FETCH_WAIT_SECONDS = 0.05
 FETCH_ERROR_SECONDS = 0.5  # until the next attempt, so that every reader's poll gets the error
@@ -126,7 +127,10 @@ class ArchiveCache:
         )
         candidates: dict[str, StoredObject] = {}
         for stream_id, entry in self._entries.items():
-            if excess_bytes <= 0 or len(candidates) == MAX_CONCURRENT_EVICTIONS:
+            fits = (
+                excess_bytes <= 0 and len(self._entries) - len(candidates) <= MAX_CACHED_FILE_COUNT
+            )
+            if fits or len(candidates) == MAX_CONCURRENT_EVICTIONS:
                 break
             if not self._is_in_use(entry):
                 candidates[stream_id] = entry.stored

@@ -2,9 +2,12 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 
+from forkline.archives.archive_producer import ArchiveProducer
 from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.archives.archive_verifier import ArchiveVerifier
+from forkline.archives.descriptions import read_description
 from forkline.archives.tier.archive_cache import ArchiveCache
 from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.object_layout import ObjectLayout
@@ -14,6 +17,7 @@ from forkline.archives.tier.object_scrubber import ObjectScrubber
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.concurrency import Jobs, repeat_forever
+from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
 from forkline.replication.recovery.hosts import ProcessIdentity
 from forkline.replication.replica import Replica
@@ -38,6 +42,7 @@ class ArchiveTier:
         witness: Witness,
         runs: ConfirmedRuns,
         verifier: ArchiveVerifier,
+        producer: ArchiveProducer,
         transfer: ArchiveTransfer,
         jobs: Jobs[str],
     ) -> None:
@@ -46,11 +51,14 @@ class ArchiveTier:
         self.listeners: list[Callable[[str], None]] = []
         self._replica = replica
         self._witness = witness
-        layout = ObjectLayout(replica.context.cluster_id)
+        self._store = store
+        self.layout = layout = ObjectLayout(replica.context.cluster_id)
         objects = ArchiveObjects(replica, store, layout, verifier, transfer)
         ownership = ObjectOwnership(replica.context, store, layout, process)
         self._monitor = monitor = ObjectStoreMonitor(replica.context, store, layout, ownership)
-        self._reconciler = ObjectReconciler(replica, runs, objects, monitor, self._follow_attempt)
+        self._reconciler = ObjectReconciler(
+            replica, runs, producer, objects, monitor, self._follow_attempt
+        )
         self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
         self.cache = ArchiveCache(
             replica, objects, monitor, jobs, self._reconciler, self._notify_listeners
@@ -95,6 +103,16 @@ class ArchiveTier:
             fetch_count=self.cache.fetch_count,
         )
 
+    async def read_result(self, stored: StoredObject) -> bytes:
+        """Return the sealed reply in an object's description, without downloading its records."""
+        self._monitor.require_no_error()
+        with suppress(CorruptDataError):
+            if description := await read_description(self._store.read_object(stored.key)):
+                return bytes(description.result)
+        raise UnavailableError(
+            f"the object {stored.key!r} is missing, or has no intact description"
+        )
+
     async def locate_stream(self, request: Locate) -> Location:
         stream, replica = request.stream, self._replica
         is_absent = stream.is_final and not replica.archives.has_intact_archive(stream.stream_id)
@@ -120,7 +138,7 @@ class ArchiveTier:
         identity = requested.stream_id, requested.record_set_digest
         for stream in () if run.is_deleted else run.streams:
             if (stream.stream_id, stream.record_set_digest) == identity:
-                return stream.stored_object if self._replica.name in stream.replicas else None
+                return stream.stored_object
         return None
 
     def _follow_attempt(self, run: Run) -> None:

@@ -6,8 +6,9 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from forkline.archives.archive_placement import get_replica_rank, rank_replicas
+from forkline.archives.archive_producer import ArchiveProducer
+from forkline.archives.run_queue import RunQueue
 from forkline.archives.tier.archive_objects import ArchiveObjects
-from forkline.archives.tier.object_queue import ObjectQueue
 from forkline.archives.tier.object_store import ObjectStoreError
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.errors import CorruptDataError, ForklineError, UnavailableError
@@ -46,16 +47,18 @@ class ObjectReconciler:
         self,
         replica: Replica,
         runs: ConfirmedRuns,
+        producer: ArchiveProducer,
         objects: ArchiveObjects,
         monitor: ObjectStoreMonitor,
         report_run: Callable[[Run], None],
     ) -> None:
-        self.queue = ObjectQueue()
+        self.queue = RunQueue()
         self.damaged_object_count = 0
         self.absent_ids: set[str] = set()  # streams whose last search found no intact object
         self._replica = replica
         self._context = replica.context
         self._runs = runs
+        self._producer = producer
         self._objects = objects
         self._monitor = monitor
         self._report_run = report_run
@@ -130,6 +133,7 @@ class ObjectReconciler:
         if (stored := await self._objects.find_object(stream)) is None:
             self.absent_ids.add(stream_id)
             archives.require_archive(stream_id)
+            await self._producer.add_description(run, stream)
         if stream.state == "archived":
             stored = stored or await self._objects.upload_archive(stream)
             await self._commit_object(run, stream, stored)
@@ -163,7 +167,10 @@ class ObjectReconciler:
         def set_object(current: Run) -> Run:
             if get_content(current.get_stream(stream.stream_id)) != get_content(stream):
                 return current
-            return current.replace_stream(stream.stream_id, stored_object=stored)
+            # Without its object, the stream needs the nodes that have cached it.
+            served = self._context.directory.reassign_stream(current, stream)
+            changes = {"replicas": served.replicas} if served is not stream else {}
+            return current.replace_stream(stream.stream_id, stored_object=stored, **changes)
 
         if (await self._runs.modify_run(run.run_id, set_object)).is_deleted:
             raise UnavailableError(f"run {run.run_id!r} was deleted, so its objects must be too")

@@ -1,16 +1,20 @@
 """Reading every object of a replica's streams, to find the missing and the damaged ones."""
 
+import asyncio
+from contextlib import suppress
+
 from forkline.archives.archive_placement import get_replica_rank
 from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.object_reconciler import ObjectReconciler
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.concurrency import run_concurrently
 from forkline.context import NodeContext
-from forkline.errors import ForklineError
+from forkline.errors import ForklineError, StorageFullError
 from forkline.metadata.model import Run
 from forkline.replication.witness.store_witness import Witness
 
-CONCURRENT_RUN_COUNT = 4
+PAGE_SIZE = 200
+MAX_CONCURRENT_READS = 4
 
 
 class ObjectScrubber:
@@ -32,7 +36,9 @@ class ObjectScrubber:
         self._objects = objects
         self._monitor = monitor
         self._reconciler = reconciler
-        self._request_count = self._finished_request_count = 0
+        self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
+        self._finished_request_count = 0
+        self._request_count = int(witness.copies.header.object_scrub_cursor is not None)
 
     @property
     def is_scrubbing(self) -> bool:
@@ -42,24 +48,33 @@ class ObjectScrubber:
         self._request_count += 1
 
     async def scrub_objects(self) -> None:
-        """Make one pass, if one was requested since the last one began."""
-        request_count, after = self._request_count, ""
-        while self.is_scrubbing and (
-            runs := await self._witness.list_runs(after, CONCURRENT_RUN_COUNT)
-        ):
+        """Make one pass, if one was requested since the last one began, or resume one."""
+        if not self.is_scrubbing:
+            return
+        witness, request_count = self._witness, self._request_count
+        after = witness.copies.header.object_scrub_cursor or ""
+        request_count = (
+            min(request_count, self._finished_request_count + 1) if after else request_count
+        )
+        while runs := await witness.list_runs(after, PAGE_SIZE):
+            with suppress(StorageFullError):
+                await witness.update_header(object_scrub_cursor=after)
             await self._monitor.wait_until_usable()
             await run_concurrently(map(self._scrub_run, runs))
             after = runs[-1].run_id
+        with suppress(StorageFullError):
+            await witness.update_header(object_scrub_cursor=None)
         self._finished_request_count = request_count
 
     async def _scrub_run(self, run: Run) -> None:
-        for stream in run.streams:
+        for stream in self._context.directory.reassign_streams(run).streams:
             if stream.state != "archived" or get_replica_rank(self._context, stream):
                 continue
             if run.is_deleted:  # an upload can have ended after the deletion, and then crashed
                 self._reconciler.queue.add_run(run.run_id)
             elif stream.stored_object:
                 try:
-                    await self._objects.verify_object(stream.stored_object)
+                    async with self._read_slots:
+                        await self._objects.verify_object(stream.stored_object)
                 except ForklineError:
                     self._reconciler.report_failure(run.run_id, stream.stored_object)

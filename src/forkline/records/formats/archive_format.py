@@ -28,6 +28,7 @@ _VERSIONS_BY_HEADER = {ARCHIVE_MAGIC + struct.pack("<I", version): version for v
 HEADER = ARCHIVE_MAGIC + struct.pack("<I", ARCHIVE_VERSION)
 HEADER_WITHOUT_DESCRIPTION = ARCHIVE_MAGIC + struct.pack("<I", 1)  # of release 0.1.0
 _FRAME_HEADER = struct.Struct("<QQ")  # payload size, XXH3-64 of the payload
+_MAX_DESCRIPTION_END = 2**22  # the largest labels, options and result take 1.3 MB
 _FOOTER = struct.Struct("<QQQ32s")  # offsets of the last two frames, record count, set digest
 _FOOTER_FRAME_SIZE = _FRAME_HEADER.size + _FOOTER.size
 
@@ -61,6 +62,21 @@ def write_trailer(
     """Append everything that follows the chunks."""
     offsets = write_frame(file, record_ids), write_frame(file, superseded)
     write_frame(file, _FOOTER.pack(*offsets, count, digest))
+
+
+def find_description(head: bytes) -> bytes | None:
+    """Return the description in the first bytes of an archive, or None if it needs more of them."""
+    start = len(HEADER) + _FRAME_HEADER.size
+    if len(head) < start:
+        return None
+    if (version := _VERSIONS_BY_HEADER.get(head[: len(HEADER)], 1)) == 1:
+        return b""
+    size, checksum = _FRAME_HEADER.unpack_from(head, len(HEADER))
+    if len(head) < start + size <= _MAX_DESCRIPTION_END:
+        return None
+    if _compute_checksum(payload := head[start : start + size], len(HEADER), version) != checksum:
+        raise CorruptDataError("the archive's description fails its checksum")
+    return payload
 
 
 class FrameReader:

@@ -2,6 +2,8 @@
 
 from collections.abc import Collection, Iterable, Sequence
 
+from msgspec.structs import replace
+
 from forkline.metadata.model import Run, get_run_id
 from forkline.replication.replica_messages import Blocker
 
@@ -16,7 +18,7 @@ def find_removed_quorum(run: Run, removed_names: Collection[str]) -> dict[str, B
     """Return the streams of `run` that cannot be served without `removed_names`, by stream ID.
 
     A stream needs a majority of its replicas until it is archived, and one of them afterwards.
-    An uploaded one needs none, because its home group gives it other replicas.
+    An uploaded one needs none, because its home group serves it.
     """
     blockers = {}
     for stream in run.streams if removed_names and not run.is_deleted else ():
@@ -44,9 +46,11 @@ def group_blockers(blockers: Iterable[tuple[str, Blocker]]) -> dict[Blocker, lis
     blockers = list(blockers)
     lost_run_ids = {get_run_id(stream_id) for stream_id, blocker in blockers if blocker.is_sealed}
     groups: dict[Blocker, list[str]] = {}
+    first_blockers: dict[Blocker, Blocker] = {}  # a group names the directory of its first stream
     for stream_id, blocker in blockers:
         if blocker.is_sealed or get_run_id(stream_id) not in lost_run_ids:
-            groups.setdefault(blocker, []).append(stream_id)
+            first = first_blockers.setdefault(replace(blocker, object_directory=""), blocker)
+            groups.setdefault(first, []).append(stream_id)
     return groups
 
 
@@ -63,6 +67,14 @@ def describe_blocker(blocker: Blocker, stream_ids: Sequence[str]) -> str:
         return (
             f"the roster of {runs} is not stored: create the run again with the same roster, or "
             "delete it"
+        )
+    if blocker.object_directory:
+        last_resort = "runs delete" if blocker.is_sealed else acceptance
+        return (
+            f"archives of {runs} have no intact copy in the object store or on "
+            f"{format_nodes(blocker.missing_nodes)}. First restore the earlier versions of their "
+            f"objects, such as those below {blocker.object_directory}/, or restart a node on its "
+            f"original data directory. Only if neither exists, run `forkline {last_resort}`"
         )
     if blocker.is_sealed:
         return (

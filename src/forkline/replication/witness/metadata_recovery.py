@@ -616,7 +616,10 @@ class _Recovery:
             restored = mark_other_disks(own, disk) if is_given_up else own
             await self._restore_runs([(restored, None)])
             return True
-        has_other_seal = not own.is_unconfirmed and own.result not in (None, stored.result)
+        has_other_seal = not own.is_unconfirmed and own.hash_result() not in (
+            None,
+            stored.hash_result(),
+        )
         has_other_seal &= not list_facts(stored) >= list_facts(own)  # else `own` is damaged
         if (is_given_up or has_other_seal) and not stored.is_deleted:
             # A stream does not wait for a missing witness that is none of its replicas.

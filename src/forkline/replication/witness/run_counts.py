@@ -20,7 +20,7 @@ class UnderReplicatedCounts(msgspec.Struct, frozen=True):
 
 
 class RunCounts:
-    """One scan of the node's copies fills the counters, and `replace_run` keeps them current.
+    """A scan of the unsettled runs fills the counters, and `replace_run` keeps them current.
 
     The caller must not change a copy between reading a page and passing it to `add_page`.
     """
@@ -40,7 +40,7 @@ class RunCounts:
 
     def replace_run(self, previous: Run | None, current: Run | None) -> None:
         for run, increment in (previous, -1), (current, 1):
-            if run and (self.cursor is None or run.run_id <= self.cursor):
+            if run and not run.is_settled and (self.cursor is None or run.run_id <= self.cursor):
                 self._add_count(run, increment)
 
     def count_under_replicated(

@@ -128,4 +128,4 @@ def _select_newest(copies: list[Run | None]) -> Run | None:
 
 
 def _has_same_outcome(left: Run, right: Run) -> bool:
-    return (left.is_deleted, left.result) == (right.is_deleted, right.result)
+    return (left.is_deleted, left.hash_result()) == (right.is_deleted, right.hash_result())

@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from forkline.concurrency import Coalescer, discard_outcome, repeat_forever, retry_until_available
+from forkline.concurrency import Coalescer, discard_outcome, repeat_forever
 from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, Names, get_slot
@@ -81,7 +81,6 @@ class Witness:
         self._pending_fields: dict[str, object] = {}  # of the header
         self._is_check_pending = False
         self.has_all_runs = False  # whether this process has found or made its copies complete
-        self.is_table_verified = False  # whether this process has compared it with its digest
         self.is_admitted = False  # whether its home group has checked the store for this process
         self.is_continuous = False  # whether this process provably continues an admitted one
         self.other_claim: str | None = None  # from `describe_other_claim`
@@ -107,7 +106,7 @@ class Witness:
     @property
     def has_metadata_copy(self) -> bool:
         """Whether the cluster has formed, and the disk counts in its home group."""
-        if self.tokens.is_verifying_store or not self.is_table_verified:
+        if self.tokens.is_verifying_store:
             return False
         return self.layout.version > 0 and self.copies.header.is_complete and self.may_vote
 
@@ -218,14 +217,7 @@ class Witness:
             await asyncio.gather(*(self.require_stored(copy.run) for copy in copies.values()))
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            group.create_task(repeat_forever(self._cover_copies, COVER_INTERVAL_SECONDS))
-            await retry_until_available(self._verify_entries)
-
-    async def _verify_entries(self) -> None:
-        with self._defer_fatal_errors():
-            await self.copies.verify_entries()
-        self.is_table_verified = True
+        await repeat_forever(self._cover_copies, COVER_INTERVAL_SECONDS)
 
     async def _cover_copies(self) -> None:
         if not self.refusal:
@@ -289,11 +281,11 @@ class Witness:
         return has_all or bool(self.layout.source_groups)
 
     async def count_next_runs(self, limit: int) -> list[Run]:
-        """Add the next copies to `run_counts`, and return them. Returns none once it has all."""
+        """Add the next unsettled runs to `run_counts`, and return them, or none at the end."""
         async with self._counting_lock:
             if (after := self.run_counts.cursor) is None:
                 return []
-            runs = await self.list_runs(after, limit)
+            runs = await self.list_unsettled_runs(after, limit)
             self.run_counts.add_page(runs)
             return runs
 
@@ -305,13 +297,21 @@ class Witness:
         with self._defer_fatal_errors():
             return await self.copies.list_runs(after, limit)
 
+    async def list_unsettled_runs(self, after: str, limit: int) -> list[Run]:
+        with self._defer_fatal_errors():
+            return await self.copies.list_unsettled_runs(after, limit)
+
+    async def read_result(self, run_id: str) -> bytes | None:
+        with self._defer_fatal_errors():
+            return await self.copies.read_result(run_id)
+
     async def search_copies(self, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
         with self._defer_fatal_errors():
             return await self.copies.search_copies(run_filter, after, limit)
 
     async def verify_table(self) -> None:
         with self._defer_fatal_errors():
-            await self.copies.verify_structure()
+            await self.copies.verify_entries()
 
     def read_clocks(self) -> ClockReading:
         now = asyncio.get_running_loop().time()
@@ -328,7 +328,7 @@ class Witness:
 
     def build_copy(self, run: Run, previous: RunCopy | None) -> RunCopy | None:
         """Return what replaces `previous` on this node's disk."""
-        if run.result is None or not run.has_replica(self._name):
+        if run.result is None or not (run.has_replica(self._name) or self._is_home(run)):
             return RunCopy(run, None) if self.needs_copy(run) else None
         return RunCopy(run, (previous and previous.seal_seen_at) or self.read_clocks())
 

@@ -79,7 +79,6 @@ class WitnessService:
         if layout_id and request.needs_sweep:
             if not self._poller.is_disk_current:  # the disk may be old
                 raise UnavailableError(f"{self._replica.name} is still copying the metadata")
-            self._require_verified_table()
             await self._prepare_vote(witness.layout.layout_id)
         elif layout_id:
             if witness.refusal:
@@ -102,16 +101,10 @@ class WitnessService:
         witness = self._witness
         await witness.audit_store()
         await self._prepare_vote(request.layout_id, is_read=True)
-        self._require_verified_table()
         page = await witness.search_copies(request.run_filter, request.after, request.limit)
         has_layout = request.layout_id == witness.layout.layout_id
         epochs = self._replica.get_epochs(request.replicas)
         return SearchReply(epochs, has_layout, page, witness.copies.header.anchor)
-
-    def _require_verified_table(self) -> None:
-        """Until then, a damaged index page can hide entries without an error."""
-        if not self._witness.is_table_verified:
-            raise UnavailableError(f"{self._replica.name} is still verifying its metadata")
 
     def _will_copy(self, request: ReadCopy) -> bool:
         """Whether a handoff has yet to copy the run's slot to this node."""

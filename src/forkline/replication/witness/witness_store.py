@@ -5,7 +5,9 @@ Keys of the table:
     header                   `WitnessHeader`
     nodes                    every `Node` of the cluster
     runs/RUN_ID              `RunCopy`, for each run of which this node is a home or a replica
-    expiry/UPTIME/RUN_ID     empty; the replica's sealed, unpinned runs in the order of their seals
+    expiry/UPTIME/RUN_ID     empty; the sealed, unpinned runs in the order of their seals
+    unsettled/RUN_ID         empty; the copies without `Run.is_settled`, which a start must read
+    results/RUN_ID           the sealed reply, compressed, if it was stored before its abridgement
     coverage                 `TokenCoverage`
     uncovered/REVISION/RUN_ID  empty; the copies that have changed since a token covered them
     i/ and t/                see `forkline.replication.witness.listing_index`
@@ -13,6 +15,7 @@ Keys of the table:
 
 import functools
 import logging
+import zlib
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from typing import Literal, NoReturn, TypeVar
 
@@ -35,13 +38,17 @@ Completeness = Literal["partial", "outdated", "complete"]
 
 WITNESS_FILE_NAME = "witness.sqlite3"
 # Version 1 has no layout and no listing index. The runs of version 2 lack the fields of 0.4.0.
-FORMAT_VERSION = 3
+# Version 3 has no index of unsettled runs.
+FORMAT_VERSION = 4
 FIRST_INDEXED_VERSION = 2  # `forkline.migrations` converts an earlier table to it
 MAX_RECENT_COPIES = 4096
 HEADER_KEY = "header"
 NODES_KEY = "nodes"
 COPIES_PREFIX = "runs/"
 EXPIRY_PREFIX = "expiry/"
+UNSETTLED_PREFIX = "unsettled/"
+RESULTS_PREFIX = "results/"
+PASS_PAGE_SIZE = 500
 COVERAGE_KEY = "coverage"
 UNCOVERED_PREFIX = "uncovered/"
 PREFIX_END = "\x7f"  # sorts after every character of a run ID
@@ -66,7 +73,7 @@ class ClockReading(msgspec.Struct, frozen=True, array_like=True):
 
 class RunCopy(msgspec.Struct, frozen=True, array_like=True):
     run: Run
-    seal_seen_at: ClockReading | None  # when this node, as a replica, first stored the run's seal
+    seal_seen_at: ClockReading | None  # when this node first stored the run's seal
 
 
 class TokenCoverage(msgspec.Struct, frozen=True):
@@ -103,6 +110,8 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     # The table has been partial, and the disk has not caught up since: it may lack archives that an
     # earlier disk of the node held. See `forkline.reconciliation.catch_up`.
     may_lack_archives: bool = False
+    has_stored_objects: bool = False  # some copy has named an object
+    object_scrub_cursor: str | None = None  # the last run ID of an unfinished `ObjectScrubber` pass
 
     @property
     def anchors(self) -> list[Run]:
@@ -146,7 +155,7 @@ class WitnessStore:
 
     async def load(self) -> bool:
         """Replace `header` and `nodes` by the stored ones. Returns whether there are any."""
-        values = await self._run_operation(self._read_values, (HEADER_KEY, NODES_KEY))
+        values = await self._run_operation(self._table.read_values, (HEADER_KEY, NODES_KEY))
         if HEADER_KEY not in values:
             return False
         version = msgspec.msgpack.decode(values[HEADER_KEY])["format_version"]
@@ -161,9 +170,19 @@ class WitnessStore:
         self.header = msgspec.structs.replace(header, format_version=FORMAT_VERSION)
         if NODES_KEY in values:
             self.nodes = msgspec.msgpack.decode(values[NODES_KEY], type=dict[str, Node])
-        for value in (await self._run_operation(self._read_values, [COVERAGE_KEY])).values():
+        for value in (await self._run_operation(self._table.read_values, [COVERAGE_KEY])).values():
             self.coverage = msgspec.msgpack.decode(value, type=TokenCoverage)
+        if version < FORMAT_VERSION:
+            await self._index_unsettled_runs()
         return True
+
+    async def _index_unsettled_runs(self) -> None:
+        """The next write stores the format version. Until then, each start repeats this."""
+        after = ""
+        while runs := await self.list_runs(after, PASS_PAGE_SIZE):
+            keys = (UNSETTLED_PREFIX + run.run_id for run in runs if not run.is_settled)
+            await self._write_values(dict.fromkeys(keys, b""), may_use_ballast=True)
+            after = runs[-1].run_id
 
     def get_cached_copy(self, run_id: str) -> RunCopy | None:
         return self._active_copies.get(run_id) or self._recent_copies.get(run_id)
@@ -186,7 +205,7 @@ class WitnessStore:
     async def read_copies(self, run_ids: Collection[str]) -> dict[str, RunCopy]:
         copies = {run_id: copy for run_id in run_ids if (copy := self.get_cached_copy(run_id))}
         if keys := [COPIES_PREFIX + run_id for run_id in run_ids if run_id not in copies]:
-            copies |= _decode_copies(await self._run_operation(self._read_values, keys))
+            copies |= _decode_copies(await self._run_operation(self._table.read_values, keys))
         return copies
 
     async def list_runs(self, after: str, limit: int) -> list[Run]:
@@ -194,6 +213,24 @@ class WitnessStore:
         start, end = f"{COPIES_PREFIX}{after}\x01", COPIES_PREFIX + PREFIX_END
         values = await self._run_operation(self._table.scan, start, end, limit)
         return [copy.run for copy in _decode_copies(values).values()]
+
+    async def list_unsettled_runs(self, after: str, limit: int) -> list[Run]:
+        """Like `list_runs`, but omit those with `is_settled`."""
+
+        def read_values() -> dict[str, bytes]:
+            start, end = f"{UNSETTLED_PREFIX}{after}\x01", UNSETTLED_PREFIX + PREFIX_END
+            run_ids = map(get_indexed_run_id, self._table.scan(start, end, limit))
+            return self._table.read_values(COPIES_PREFIX + run_id for run_id in run_ids)
+
+        copies = _decode_copies(await self._run_operation(read_values))
+        return [copies[run_id].run for run_id in sorted(copies)]
+
+    async def read_result(self, run_id: str) -> bytes | None:
+        """Return the run's sealed reply, if this disk has stored it."""
+        if (copy := await self.read_copy(run_id)) is None or not copy.run.result_digest:
+            return copy.run.result if copy else None
+        values = await self._run_operation(self._table.read_values, [RESULTS_PREFIX + run_id])
+        return next(map(zlib.decompress, values.values()), None)
 
     async def search_copies(self, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
         return await self._run_operation(search_index, self._table, run_filter, after, limit)
@@ -212,7 +249,7 @@ class WitnessStore:
     ) -> None:
         """Store everything with one fsync. Each of `changes` is (stored copy, its replacement)."""
         header = msgspec.structs.replace(header, write_count=self.header.write_count + 1)
-        values: dict[str, bytes | None] = {HEADER_KEY: msgspec.msgpack.encode(header)}
+        values: dict[str, bytes | None] = {}
         has_new_tombstone = False
         for previous, copy in changes:
             has_new_tombstone |= _is_tombstone(copy) and not _is_tombstone(previous)
@@ -221,6 +258,11 @@ class WitnessStore:
             if changed := copy or previous:
                 encoded = msgspec.msgpack.encode(copy) if copy else None
                 values[COPIES_PREFIX + changed.run.run_id] = encoded
+            if previous and previous.run.result:
+                values |= _build_result_writes(previous.run, copy.run if copy else None)
+            if copy and not header.has_stored_objects and copy.run.has_stored_objects:
+                header = msgspec.structs.replace(header, has_stored_objects=True)
+        values[HEADER_KEY] = msgspec.msgpack.encode(header)
         if nodes is not None:
             values[NODES_KEY] = msgspec.msgpack.encode(nodes)
         await self._write_values(values, has_new_tombstone)
@@ -245,9 +287,12 @@ class WitnessStore:
         await self.verify_entries()
 
     async def verify_entries(self) -> None:
-        """Compare the table with its digest, in pages between which other operations can run."""
-        while not await self._run_operation(self._table.verify_next_entries):
-            pass
+        """Read the whole table, in pages between which other operations can run."""
+        start = ""
+        while values := await self._run_operation(
+            self._table.scan, start, PREFIX_END, PASS_PAGE_SIZE
+        ):
+            start = f"{max(values)}\x01"
 
     async def clear_header(self) -> None:
         """Make a table that has no runs empty."""
@@ -260,12 +305,6 @@ class WitnessStore:
             if not (may_use_ballast and await release_ballast(self._disk, TOMBSTONE_BYTES)):
                 raise
             await self._run_operation(self._table.write, values)
-
-    def _read_values(self, keys: Iterable[str]) -> dict[str, bytes]:
-        values: dict[str, bytes] = {}
-        for key in keys:
-            values |= self._table.scan(key, f"{key}\x01", 1)
-        return values
 
     async def _run_operation(self, operation: Callable[..., T], *arguments: object) -> T:
         try:
@@ -291,6 +330,14 @@ def _format_expiry_key(uptime_seconds: float, run_id: str) -> str:
     return f"{EXPIRY_PREFIX}{round(uptime_seconds * 1000):016d}/{run_id}"
 
 
+def _build_result_writes(previous: Run, run: Run | None) -> dict[str, bytes | None]:
+    """Keep the sealed reply of `previous` for as long as the copy has only its digest."""
+    key = RESULTS_PREFIX + previous.run_id
+    if not (run and run.result_digest):
+        return {key: None} if previous.result_digest else {}
+    return {} if previous.result_digest else {key: zlib.compress(previous.result or b"", 1)}
+
+
 def _is_tombstone(copy: RunCopy | None) -> bool:
     return copy is not None and copy.run.is_deleted
 
@@ -300,6 +347,8 @@ def _list_empty_keys(copy: RunCopy | None) -> set[str]:
         return set()
     run = copy.run
     keys = {*list_index_keys(run), _format_uncovered_key(run.revision, run.run_id)}
+    if not run.is_settled:
+        keys.add(UNSETTLED_PREFIX + run.run_id)
     if copy.seal_seen_at and not (run.is_deleted or run.is_pinned):
         keys.add(_format_expiry_key(copy.seal_seen_at.uptime_seconds, run.run_id))
     return keys

@@ -175,5 +175,6 @@ class NodeReplacer:
     async def _require_no_active_run(self, name: str) -> None:
         """The replicas' reports can lag. No stream opens on a replaced node, so this is final."""
         for run in (await self._context.registry.list_active_runs())[0]:
-            if any(name in s.replicas and not s.is_abandoned for s in run.streams):
+            streams = self._context.directory.reassign_streams(run).streams
+            if any(name in s.replicas and not s.is_abandoned for s in streams):
                 raise UnavailableError(f"run {run.run_id!r} still counts on node {name!r}")

@@ -198,6 +198,7 @@ async def _serve_and_maintain(
                 witness,
                 lifecycle.runs,
                 archiver.verifier,
+                archiver.producer,
                 archiver.transfer,
                 Jobs(group),
             )

@@ -83,7 +83,7 @@ class Retention:
             if run.is_deleted or run.is_pinned or run.may_lack_pin or run.is_restoring:
                 return
             await self._lifecycle.runs.confirm_run(run)  # unlike the read, it fails in a lost home
-            stream = run.primary_stream
+            stream = self._replica.context.directory.reassign_stream(run, run.primary_stream)
             vote = CheckExpiry(run_id, stream.replicas)
             await self._lifecycle.quorums.gather(stream, vote, QuorumReply, VOTE_TIMEOUT_SECONDS)
             logger.info("deleting run %s: its retention period has ended", run_id)

@@ -1,4 +1,4 @@
-"""The runs whose objects need work, each with the time of its next attempt."""
+"""The runs that need one kind of background work, each with the time of its next attempt."""
 
 import asyncio
 import heapq
@@ -24,7 +24,7 @@ class _QueuedRun(msgspec.Struct, gc=False):
     retry_seconds: float = 0.0
 
 
-class ObjectQueue:
+class RunQueue:
     """It is separate from the reconciler's, so that a failing object store delays no archive.
 
     Invariants: at most one worker has a run, and a run stays queued until an attempt that began
@@ -78,7 +78,7 @@ class ObjectQueue:
     def _record_error(self, run_id: str, error: ForklineError) -> None:
         is_first = isinstance(error, ObjectStoreError) and not self.errors
         level = logging.WARNING if is_first else logging.DEBUG
-        logger.log(level, "the objects of run %s are not reconciled: %s", run_id, error)
+        logger.log(level, "the archives of run %s await a step: %s", run_id, error)
         if isinstance(error, ObjectStoreError):
             self.errors[run_id] = str(error)
         else:
