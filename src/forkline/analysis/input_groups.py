@@ -1,7 +1,6 @@
 """Splits tables by a column, and logs by their model, into the inputs of several runs."""
 
 import os
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -14,6 +13,7 @@ from forkline.importers.file_set import build_file_labels
 from forkline.importers.import_options import ImportOptions, format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.tables.cells import Table, format_cell, normalize_cell
+from forkline.importers.tables.coded_columns import Column, find_first_row, split_rows
 from forkline.importers.tables.columns import TableHeader, find_columns
 from forkline.importers.tables.path_columns import add_path_columns
 
@@ -29,28 +29,23 @@ class InputGroup:
     contents: list[Table | ImportedLog] = field(default_factory=list)
 
 
-def _read_cells(table: Table, option: str, name: str) -> list[str]:
+def _read_cells(table: Table, option: str, name: str) -> Column:
     header = TableHeader(table.header)
     [index] = header.require_columns(option, [name])
-    texts = list(map(format_cell, table.read_column(index)))
+    texts = table.columns[index].map_values(format_cell)
+    if (row := find_first_row(texts.codes == 0)) is not None:
+        raise InvalidRecordError(f"{table.get_position(row)}: column {name!r} of {option} is empty")
     # 7.0 is 7, but the point of 1.000 may separate thousands.
-    names = {
-        x: x if header.is_export or str(x).endswith(".000") else normalize_cell(x) for x in {*texts}
-    }
-    cells = list(map(names.get, texts))
-    if None in cells:
-        position = table.positions[cells.index(None)]
-        raise InvalidRecordError(f"{position}: column {name!r} of {option} is empty")
-    return list(map(str, cells))
+    return texts.map_values(
+        lambda x: x if header.is_export or x.endswith(".000") else normalize_cell(x)
+    )
 
 
 def _split_table(table: Table, by: str, order_by: str | None) -> Iterator[tuple[str, str, Table]]:
     names = _read_cells(table, "--by", by)
     steps = _read_cells(table, "--order-by", order_by) if order_by else names
-    row_indexes = defaultdict(list)
-    for index, key in enumerate(zip(names, steps, strict=True)):
-        row_indexes[key].append(index)
-    return ((*key, table.take_rows(indexes)) for key, indexes in row_indexes.items())
+    for row, rows in split_rows(names.codes, steps.codes):
+        yield names[row], steps[row], table.take_rows(rows)
 
 
 def _split_file(
@@ -61,7 +56,7 @@ def _split_file(
     with open_file(path, options) as content, name_file_in_errors(file_name):
         if isinstance(content, Table):
             table = add_path_columns(replace(content, file_name=file_name), options, label)
-            if not table.positions:  # The rows below an unknown header are not read.
+            if not len(table):  # The rows below an unknown header are not read.
                 find_columns(table, options)
             yield from _split_table(table, by, order_by)
             return

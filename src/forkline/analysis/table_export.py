@@ -20,12 +20,13 @@ from forkline.importers.definition_checks import check_pooled_scores
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.score_definition import ImportedRecords, read_import_description
 from forkline.importers.tables.cells import normalize_column_name
-from forkline.importers.tables.columns import EXPORT_COLUMNS, has_conventional_role
-from forkline.importers.tables.export_details import (
+from forkline.importers.tables.columns import (
     DETAILS_COLUMN,
+    EXPORT_COLUMNS,
     METADATA_COLUMN,
     RUN_ID_COLUMN,
     ExportDetails,
+    has_conventional_role,
 )
 from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import (

@@ -393,21 +393,12 @@ class ImportSelection:
         run_arguments: dict[str, Any] | None = None,
     ) -> "ImportOptions":
         """Return the options of an import, from the method's options: the caller's and a run's."""
-        from forkline.importers import ImportOptions
-        from forkline.results import NO_CLUSTERS
+        from forkline.importers.import_options import ImportOptions, select_method_fields
 
         fields = dataclasses.asdict(self)
         fields["score_values"] = self._parse_score_values()
-        arguments = (run_arguments or {}) | given_arguments
         fields["is_run_metric"] = "metric" not in given_arguments
-        fields |= {
-            name: arguments.get(name)
-            for name in ("metric", "cluster_by", "stratify_by", "weight_by", "where")
-        }
-        fields["has_planned_repeats"] = arguments.get("repeats") == "planned"
-        fields["has_missing_score"] = arguments.get("missing_score") is not None
-        if fields["cluster_by"] == NO_CLUSTERS:
-            del fields["cluster_by"]
+        fields |= select_method_fields((run_arguments or {}) | given_arguments)
         given = {name: value for name, value in fields.items() if value is not None}
         return ImportOptions(**given, allow_incomplete=allow_incomplete)
 

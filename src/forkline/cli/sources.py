@@ -158,7 +158,7 @@ class FileSource:
                 self.files.kinds <= {"table", "agent harness result"},
             )
             values = {
-                log.tags.get(key, {}).get(name) for log in logs for key in log.selected_scores
+                log.tags.get(name, {}).get(key) for log in logs for key in log.selected_scores
             }
             if not has_models or len(values) > 1 or values == {None}:
                 raise InvalidRequestError(

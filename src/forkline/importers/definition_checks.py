@@ -44,7 +44,8 @@ def _iterate_related_pairs(
     An unknown field matches any value, so agreement with one definition implies no other.
     """
     holders: dict[Hashable, tuple[DefinedScores, ...]] = {}  # by test ID, and by kind and task
-    for part in parts if len(parts) > 1 else ():
+    is_uniform = all(_has_same_definition(parts[0], part) for part in parts)
+    for part in () if is_uniform else parts:
         task = part.definition.kind, part.definition.task
         related = dict.fromkeys(_register_holder(holders, [task], part), False)
         related |= dict.fromkeys(_register_holder(holders, part.test_ids, part), True)

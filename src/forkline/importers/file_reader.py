@@ -20,14 +20,8 @@ from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.lm_eval.results_file import find_task_results
 from forkline.importers.lm_eval.samples_file import import_samples
-from forkline.importers.tables.cells import (
-    PARQUET_MAGIC,
-    Table,
-    read_parquet_table,
-    read_text_table,
-)
+from forkline.importers.tables.cells import PARQUET_MAGIC, Table
 from forkline.importers.tables.columns import count_known_columns
-from forkline.importers.tables.json_tables import read_json_table
 from forkline.records import record_files
 from forkline.records.formats.partial_format import PARTIAL_MAGIC
 from forkline.records.record_layout import ARCHIVE_MAGIC
@@ -112,7 +106,9 @@ def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOption
     chunks = chain([head], chunks)
     if _is_text_table(head, path):
         options.check_score_options("table")
-        return read_text_table(b"".join(chunks), partial(count_known_columns, options=options))
+        from forkline.importers.tables.text_tables import read_text_table  # loads NumPy
+
+        return read_text_table(chunks, partial(count_known_columns, options=options))
     first_key = _FIRST_KEY.match(head)
     if first_key is not None and first_key[1].decode() not in FIELDS:
         if is_inspect_json(head):
@@ -131,6 +127,8 @@ def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOption
         return convert_jobs(read_jobs(b"".join(chunks), path), options)
     if _is_json_table(keys, options):
         options.check_score_options("table")
+        from forkline.importers.tables.json_tables import read_json_table
+
         return read_json_table(b"".join(chunks), partial(count_known_columns, options=options))
     return record_files.parse_record_chunks(chunks)
 
@@ -152,7 +150,10 @@ def _read_stream(
     chunks = chain([head], record_files.iterate_file_chunks(file))
     if head.startswith(PARQUET_MAGIC):
         options.check_score_options("table")
-        return read_parquet_table(b"".join(chunks))
+        from forkline.importers.tables.arrow_tables import read_parquet_table
+
+        is_plain_file = path and path.is_file() and not is_compressed
+        return read_parquet_table(file if is_plain_file else io.BytesIO(b"".join(chunks)))
     if head.startswith(_ZIP_MAGIC):
         if _SPREADSHEET_MEMBER.search(head):
             raise InvalidRecordError("the file is a spreadsheet; save the table as CSV")

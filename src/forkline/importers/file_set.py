@@ -24,7 +24,7 @@ from forkline.importers.file_reader import (
     get_file_name,
     open_file,
 )
-from forkline.importers.import_options import ImportOptions, InputKind, format_names
+from forkline.importers.import_options import ArrowTable, ImportOptions, InputKind, format_names
 from forkline.importers.imported_log import (
     DiagnosticHandler,
     ImportedLog,
@@ -42,8 +42,6 @@ from forkline.importers.score_definition import (
     define_log_scores,
 )
 from forkline.importers.tables.cells import Table
-from forkline.importers.tables.path_columns import add_path_columns
-from forkline.importers.tables.score_table import import_tables
 from forkline.importers.tag_selection import assign_tags
 from forkline.importers.trial_counts import remove_possible_reruns
 from forkline.records.export_ids import ExportCounter
@@ -56,6 +54,7 @@ from forkline.records.export_mark import (
     list_marked_gaps,
     read_export_marks,
 )
+from forkline.records.ingest import ValidRecords
 from forkline.records.record_layout import DEFAULT_METRIC, RECORD_ID_SIZE
 
 
@@ -68,7 +67,7 @@ class FileSet:
     context manager.
 
     Args:
-        paths: Files, directories of them, or "-" for standard input.
+        paths: Files, directories of them, "-" for standard input, or tables in memory.
         options: Which score to import, and the overrides of the checks.
         on_notice: Receives a line of plain text for each irregularity. Default: `warnings.warn`.
         allow_unused_options: Whether `options` may also be meant for files outside this set.
@@ -83,7 +82,7 @@ class FileSet:
 
     def __init__(
         self,
-        paths: Iterable[str | Path],
+        paths: Iterable[str | Path | ArrowTable],
         options: ImportOptions | None = None,
         on_notice: DiagnosticHandler | None = None,
         *,
@@ -92,7 +91,8 @@ class FileSet:
         contents: Sequence[Table | ImportedLog] = (),
     ) -> None:
         self._options, self._on_notice = options or ImportOptions(), on_notice or warnings.warn
-        self._arguments = arguments = list(paths)
+        inputs = list(paths)
+        self._arguments = arguments = [x for x in inputs if not isinstance(x, ArrowTable)]
         self._directories = [
             Path(os.path.abspath(path)) for path in arguments if Path(path).is_dir()
         ]
@@ -114,10 +114,17 @@ class FileSet:
                 self.paths, build_file_labels(self.paths, self._directories), strict=True
             ):
                 self._add_file(path, label)
-            self.logs += import_tables(self._tables, self._options, self._on_notice)
+            for index, item in enumerate(inputs):
+                if isinstance(item, ArrowTable):
+                    self._add_arrow_table(item, f"table {index + 1}" if inputs[1:] else "table")
+            if self._tables:
+                from forkline.importers.tables.score_table import import_tables  # loads NumPy
+
+                self.logs += import_tables(self._tables, self._options, self._on_notice)
             self._tables.clear()
-            if self.paths and self._options.where and not (self.logs or self._record_files):
-                raise InvalidRecordError(f"{format_names(self.paths)}: --where selects no row")
+            if inputs and self._options.where and not (self.logs or self._record_files):
+                names = format_names(self.paths) or "<table>"
+                raise InvalidRecordError(f"{names}: --where selects no row")
             if not allow_unused_options:
                 self._options.check_options_used(self.kinds)
             for path, _ in self._record_files[:1] if self.logs else ():
@@ -182,6 +189,8 @@ class FileSet:
         """
         if self._record_files or any(log.lineage or log.is_worker_named for log in self.logs):
             return False
+        if len(self.logs) == 1:
+            return True
         tasks = [log.task for log in self.logs if log.kind != "table"]
         tests = [key for log in self.logs for key in set[str]().union(*log.scores.values())]
         return len(set(tasks)) == len(tasks) and len(set(tests)) == len(tests)
@@ -233,6 +242,9 @@ class FileSet:
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records. `forkline.pool` accepts them as they are."""
+        return ValidRecords(self._iterate_records())
+
+    def _iterate_records(self) -> Iterator[bytes]:
         yield from encode_logs(self.logs, self._options)
         for path, records in self._record_files:
             opened = contextlib.nullcontext(records) if records else open_file(path, self._options)
@@ -274,15 +286,27 @@ class FileSet:
                     log.file_name = get_file_name(path)
                 self.logs += content
             elif isinstance(content, Table):
-                table = dataclasses.replace(content, file_name=get_file_name(path))
-                with name_file_in_errors(table.file_name):
-                    self._tables.append(add_path_columns(table, self._options, label))
+                self._add_table(content, get_file_name(path), label)
             elif is_reopenable:
                 # Opened again later, because a process may hold only so many open files.
                 self._record_files.append((path, None))
             else:
                 self._record_files.append((path, content))
                 self._stack.enter_context(stack.pop_all())
+
+    def _add_arrow_table(self, source: ArrowTable, label: str) -> None:
+        from forkline.importers.tables.arrow_tables import read_arrow_table
+
+        with name_file_in_errors(f"<{label}>"):
+            table = read_arrow_table(source)
+        self._add_table(table, f"<{label}>", label)
+
+    def _add_table(self, table: Table, file_name: str, label: str) -> None:
+        from forkline.importers.tables.path_columns import add_path_columns
+
+        table = dataclasses.replace(table, file_name=file_name)
+        with name_file_in_errors(file_name):
+            self._tables.append(add_path_columns(table, self._options, label))
 
     def _remove_superseded_logs(self) -> list[ImportedLog]:
         """Return the logs without those that a retry of the same samples replaces."""
@@ -355,7 +379,7 @@ class FileSet:
         """Refuse a log that lacks a field by which the method is to group or weight its tests."""
         for name, flag in self._options.method_tags.items():
             for log in self.logs if flag != "--where" else ():
-                if not any(name in tags for tags in log.tags.values()):
+                if name not in log.tags:
                     raise InvalidRecordError(
                         f"{log.file_name}: {flag} {name!r} is not a field of any sample",
                         field=flag.removeprefix("--").replace("-", "_"),
@@ -444,7 +468,7 @@ def _is_part_of_run(records: Iterator[bytes]) -> bool:
 
 
 def read_records(
-    path: str | Path,
+    path: str | Path | ArrowTable,
     options: ImportOptions | None = None,
     on_notice: DiagnosticHandler | None = None,
 ) -> Iterator[bytes]:
@@ -454,7 +478,8 @@ def read_records(
     several files together, and returns the clusters and range that a log declares.
 
     Args:
-        path: A record file, an eval log or a score table; "-" for standard input.
+        path: A record file, an eval log or a score table, which may be in memory; "-" for
+            standard input.
         options: Which score to import, if the file has several.
         on_notice: Receives a line of plain text for each irregularity. Default: `warnings.warn`.
 
@@ -463,8 +488,16 @@ def read_records(
         ConflictError: A log failed before it scored a sample, or a table has several models.
         OSError: The file cannot be read.
     """
-    report_diagnostic = on_notice or warnings.warn
-    with FileSet([path], options, report_diagnostic) as file_set:
+    return ValidRecords(_iterate_file_records(path, options, on_notice or warnings.warn))
+
+
+def _iterate_file_records(
+    source: str | Path | ArrowTable,
+    options: ImportOptions | None,
+    report_diagnostic: DiagnosticHandler,
+) -> Iterator[bytes]:
+    path = "<table>" if isinstance(source, ArrowTable) else source
+    with FileSet([source], options, report_diagnostic) as file_set:
         for gap in (gaps := file_set.gaps):
             report_diagnostic(gap)
         if (cluster_by := file_set.get_pooling_arguments().get("cluster_by")) and not (

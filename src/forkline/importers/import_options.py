@@ -3,10 +3,11 @@
 import shlex
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Literal, TypeAlias
+from typing import Any, Literal, Protocol, TypeAlias, runtime_checkable
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.results import NO_CLUSTERS
 
 MAX_LISTED_NAMES = 10
 
@@ -31,6 +32,13 @@ _KINDS_BY_OPTION: dict[str, tuple[InputKind, ...]] = {
     "retry_column": ("table",),
     **dict.fromkeys(("worker_column", "lineage_columns", "no_summary_rows"), ("table",)),
 }
+
+
+@runtime_checkable
+class ArrowTable(Protocol):
+    """A score table in memory, such as one of pandas, Polars, DuckDB or pyarrow."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
 
 
 @dataclass(frozen=True)
@@ -116,6 +124,18 @@ class ImportOptions:
                 )
 
 
+def select_method_fields(arguments: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the fields of `ImportOptions` that the `arguments` of the method imply."""
+    names = "metric", "cluster_by", "stratify_by", "weight_by", "where"
+    fields = {name: arguments[name] for name in names if arguments.get(name) is not None}
+    if fields.get("cluster_by") == NO_CLUSTERS:
+        del fields["cluster_by"]
+    return fields | {
+        "has_planned_repeats": arguments.get("repeats") == "planned",
+        "has_missing_score": arguments.get("missing_score") is not None,
+    }
+
+
 def _format_flag(field_name: str) -> str:
     is_repeatable = field_name.endswith(("_columns", "_values"))
     return "--" + (field_name[:-1] if is_repeatable else field_name).replace("_", "-")
@@ -126,10 +146,10 @@ def format_options(option: str, values: Iterable[str]) -> str:
     return " ".join(f"{option} {shlex.quote(value)}" for value in values)
 
 
-def format_names(names: Collection[object]) -> str:
-    """Return the first `MAX_LISTED_NAMES` of `names`, and the count of the others."""
+def format_names(names: Collection[object], count: int | None = None) -> str:
+    """Return the first `MAX_LISTED_NAMES` of `names`, and how many others there are of `count`."""
     listed = ", ".join(str(name)[:100] for name in list(names)[:MAX_LISTED_NAMES])
-    excess_count = len(names) - MAX_LISTED_NAMES
+    excess_count = (len(names) if count is None else count) - MAX_LISTED_NAMES
     return f"{listed} and {excess_count:,} more" if excess_count > 0 else listed
 
 

@@ -6,12 +6,15 @@ import math
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
-from typing import NamedTuple, TypeAlias
+from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
 from forkline.importers.import_description import AbsentLog, ImportDescription, ScoreScale
 from forkline.importers.import_options import ImportOptions, InputKind, format_names
 from forkline.records import record_limits
+
+if TYPE_CHECKING:
+    from forkline.importers.tables.table_scores import TableScores
 
 DiagnosticHandler: TypeAlias = Callable[[str], None]
 RepeatsByTest: TypeAlias = dict[str, list[float | None]]  # None is an attempt that errored
@@ -48,11 +51,13 @@ class TagFields:
     required_names: Collection[str | None] = ()
     min_value_limit: int = 0  # a field with this many values is a tag, however few the tests
     other_names: Collection[str] = ()  # of fields that cannot become tags
+    # Of a table, in place of `fields_by_test`: the text of each field, by name and test ID.
+    texts_by_name: dict[str, dict[str, str]] = field(default_factory=dict)
 
 
 @dataclass
 class ImportedLog:
-    """The scores of one worker: an eval log, a samples file, or one worker's rows of a table.
+    """The scores of one worker: an eval log or a samples file; or of like workers of a table.
 
     The mean over the tests of `scores[metric]` is the score that the source reports, if it
     reports one and the options do not waive the check.
@@ -62,12 +67,14 @@ class ImportedLog:
     kind: InputKind
     metric: str  # the selected one
     scores: dict[str, RepeatsByTest]  # by metric
+    # Of a table: the scores themselves. `scores` then has a `TableMetric` for each metric.
+    table_scores: "TableScores | None" = None
     # By test ID, the samples or rows of the file to which the selected metric applies.
     sample_counts: Mapping[str, int] = field(default_factory=dict)
     # By test ID, one for each of its repeats, or one for all. Empty if the source proves none.
     executions: dict[str, list[Execution]] = field(default_factory=dict)
     tag_fields: TagFields = field(default_factory=TagFields)
-    tags: dict[str, dict[str, str]] = field(default_factory=dict)  # by test ID
+    tags: dict[str, dict[str, str]] = field(default_factory=dict)  # by name and test ID
     lineage: Sequence[str] = ()
     metadata: dict[str, object] = field(default_factory=dict)
     model: str | None = None

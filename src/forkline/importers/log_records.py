@@ -3,7 +3,8 @@
 import dataclasses
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from itertools import chain
+from functools import partial
+from itertools import chain, groupby
 from typing import Any
 
 import msgspec
@@ -19,64 +20,63 @@ from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT
 from forkline.records.ingest import encode_mapping
 
 # Pure Python encodes fewer scores in less time than Numba takes to load.
-_MIN_COMPILED_SCORE_COUNT = 50_000
+MIN_COMPILED_SCORE_COUNT = 50_000
 _MAX_GAP_LENGTH = 1024
 
 
-def _build_marks(log: ImportedLog) -> dict[str, str]:
+def build_metadata(log: ImportedLog, description: dict[str, Any]) -> dict[str, object]:
     """Return what a verdict must know of `log`, wherever its records are pooled."""
     marks = {INCOMPLETE_EXPORT_FIELD: log.gaps[0][:_MAX_GAP_LENGTH]} if log.gaps else {}
     if log.run_options:
         marks[OPTIONS_EXPORT_FIELD] = log.run_options[0]
     elif log.cluster_by:
         marks[OPTIONS_EXPORT_FIELD] = msgspec.json.encode({"cluster_by": log.cluster_by}).decode()
-    return marks
+    return log.metadata | marks | {IMPORT_FIELD: description}
 
 
-def _build_fields(
-    log: ImportedLog, test_ids: list[str], description: dict[str, Any]
+def build_fields(
+    log: ImportedLog, execution: Execution, test_ids: list[str], description: dict[str, Any]
 ) -> dict[str, Any]:
+    """Return the record of the scores that `log` has of `test_ids`."""
     metrics = sorted(log.scores, key=lambda name: name != log.metric)
     scores: dict[str, dict[str, Any]] = {}
     for name in metrics[: record_limits.MAX_METRICS_PER_RECORD]:
         column = log.scores[name]
         for test_id in filter(column.__contains__, test_ids):
             scores.setdefault(test_id, {})[name] = column[test_id]
+    tags: dict[str, dict[str, str]] = {key: {} for key in scores}
+    for name, texts in log.tags.items():
+        for test_id in filter(texts.__contains__, scores):
+            tags[test_id][name] = texts[test_id]
     return {
         "worker_id": log.worker_id,
         "lineage": list(log.lineage),
-        "metadata": log.metadata | _build_marks(log) | {IMPORT_FIELD: description},
+        "metadata": build_metadata(log, description),
         "scores": scores,
         "evidence": log.evidence or None,
-        "tags": {key: log.tags[key] for key in scores if key in log.tags} or None,
+        "tags": {key: members for key, members in tags.items() if members} or None,
+        **execution._asdict(),
     }
 
 
-def _encode_log(
-    log: ImportedLog,
-    execution: Execution,
-    test_ids: list[str],
-    description: dict[str, Any],
-    encode: Callable[[dict[str, Any]], bytes],
+def encode_halves(
+    tests: Any, metric_count: int, description: dict[str, Any], encode: Callable[..., bytes]
 ) -> list[bytes]:
-    """Return the record of `test_ids`, or several if one would be past a limit."""
+    """Return `encode(tests, description)`, or several records if one would be past a limit."""
     # A test that has only omitted metrics does not count toward the limit.
     if (
-        len(test_ids) <= record_limits.MAX_IDS_PER_RECORD
-        or len(log.scores) > record_limits.MAX_METRICS_PER_RECORD
+        len(tests) <= record_limits.MAX_IDS_PER_RECORD
+        or metric_count > record_limits.MAX_METRICS_PER_RECORD
     ):
         try:
-            return [encode(_build_fields(log, test_ids, description) | execution._asdict())]
+            return [encode(tests, description)]
         except LimitExceededError:
-            if len(test_ids) == 1:
+            if len(tests) == 1:
                 raise
-    middle = len(test_ids) // 2
-    description = {"test_count": len(test_ids)} | description
-    halves = test_ids[:middle], test_ids[middle:]
+    middle, description = len(tests) // 2, {"test_count": len(tests)} | description
+    halves = tests[:middle], tests[middle:]
     return [
-        record
-        for half in halves
-        for record in _encode_log(log, execution, half, description, encode)
+        item for half in halves for item in encode_halves(half, metric_count, description, encode)
     ]
 
 
@@ -97,10 +97,20 @@ def _split_scores(log: ImportedLog) -> dict[Execution, dict[str, RepeatsByTest]]
 
 def encode_logs(logs: Sequence[ImportedLog], options: ImportOptions) -> Iterator[bytes]:
     """Yield the stored records of `logs`."""
+    if eval_logs := [log for log in logs if log.kind != "table"]:
+        yield from _encode_eval_logs(eval_logs, options)
+    for scores, group in groupby(logs, lambda log: log.table_scores):
+        if scores is not None:
+            from forkline.importers.tables.table_records import TableEncoder  # loads NumPy
+
+            yield from TableEncoder(scores, list(group), options).iterate_records()
+
+
+def _encode_eval_logs(logs: Sequence[ImportedLog], options: ImportOptions) -> Iterator[bytes]:
     score_count = sum(
         len(item) for log in logs for scores in log.scores.values() for item in scores.values()
     )
-    encode = encode_mapping if score_count >= _MIN_COMPILED_SCORE_COUNT else encode_fields
+    encode = encode_mapping if score_count >= MIN_COMPILED_SCORE_COUNT else encode_fields
     for log in logs:
         description = msgspec.to_builtins(describe_import(log, options))
         parts = _split_scores(log)
@@ -108,6 +118,11 @@ def encode_logs(logs: Sequence[ImportedLog], options: ImportOptions) -> Iterator
             description["execution_count"] = len(parts)
         for execution, scores in parts.items():
             if test_ids := list(dict.fromkeys(chain.from_iterable(scores.values()))):
-                part = dataclasses.replace(log, scores=scores)
+                build = partial(build_fields, dataclasses.replace(log, scores=scores), execution)
                 with name_file_in_errors(log.file_name):
-                    yield from _encode_log(part, execution, test_ids, description, encode)
+                    yield from encode_halves(
+                        test_ids,
+                        len(scores),
+                        description,
+                        lambda *x, build=build: encode(build(*x)),
+                    )

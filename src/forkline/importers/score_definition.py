@@ -128,7 +128,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
     identities = log.content_hashes.items() if options.test_id else log.test_ids_by_key.items()
     digests = ((hash_content(key)[:16], hash_content(value)[:8]) for key, value in identities)
     trial_hashes = [] if log.is_worker_named else _hash_replicates(log)
-    shard = [sorted(log.selected_scores), trial_hashes]
+    shard = [] if log.is_worker_named else [sorted(log.selected_scores), trial_hashes]
     return ImportDescription(
         version=1,
         definition=_remove_waived_fields(definition, options),

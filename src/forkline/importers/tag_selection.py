@@ -10,7 +10,6 @@ from forkline.importers.imported_log import (
     ImportedLog,
     TagFields,
     format_tag_value,
-    list_present_scores,
     shorten_name,
 )
 from forkline.records import record_limits
@@ -18,7 +17,7 @@ from forkline.records import record_limits
 
 def _format_fields(source: TagFields) -> dict[str, dict[str, str]]:
     """Return the text of each field, by name and test ID."""
-    texts_by_name: dict[str, dict[str, str]] = defaultdict(dict)
+    texts_by_name: dict[str, dict[str, str]] = defaultdict(dict, source.texts_by_name)
     for test_id, fields in source.fields_by_test.items():
         for name, value in fields.items():
             is_compound = name in source.required_names and isinstance(value, list | tuple | dict)
@@ -60,29 +59,16 @@ def assign_tags(logs: Sequence[ImportedLog]) -> None:
             for source in lacking_sources:
                 kept_names[source].add(name)
                 free_counts[source] -= 1
-    tags: dict[TagFields, dict[str, dict[str, str]]] = {source: {} for source in sources}
-    for source, names in kept_names.items():
-        for name in sorted(names):
-            for test_id, text in columns[name][source].items():
-                tags[source].setdefault(test_id, {})[name] = shorten_name(text)
+    tags = {
+        source: {name: _shorten_texts(columns[name][source]) for name in sorted(names)}
+        for source, names in kept_names.items()
+    }
     for log in logs:
         source = log.tag_fields
         log.tags, log.omitted_tags = tags[source], all_names[source] - kept_names[source]
-    _find_partial_tags(logs)
+        log.partial_tags = kept_names[source].intersection(log.partial_tags)
 
 
-def _find_partial_tags(logs: Sequence[ImportedLog]) -> None:
-    """Set `partial_tags`. A table's row of a test that errored often has no other cells."""
-    tables = [log for log in logs if log.kind == "table" and log.execution is None]
-    unscored_tests = {test_id for log in tables for test_id in log.selected_scores}
-    for log in tables:
-        scores = log.selected_scores.items()
-        unscored_tests -= {test_id for test_id, repeats in scores if list_present_scores(repeats)}
-    all_names, names_by_test = set[str](), {test_id: set[str]() for test_id in unscored_tests}
-    for tags_by_test in {log.tag_fields: log.tags for log in tables if unscored_tests}.values():
-        for test_id, tags in tags_by_test.items():
-            all_names.update(tags)
-            names_by_test.get(test_id, set()).update(tags)
-    for log in tables:
-        test_ids = filter(unscored_tests.__contains__, log.selected_scores)
-        log.partial_tags = {name for key in test_ids for name in all_names - names_by_test[key]}
+def _shorten_texts(texts: dict[str, str]) -> dict[str, str]:
+    is_short = max(map(len, texts.values())) <= record_limits.MAX_ID_LENGTH
+    return texts if is_short else {test_id: shorten_name(text) for test_id, text in texts.items()}

@@ -15,10 +15,12 @@ from forkline.gates.exports import list_omitted_options
 from forkline.gates.gate_schema import GateArguments, GateOptions, GateReport, split_gate_arguments
 from forkline.gates.policy import PolicyLike, PolicyReport, evaluate_checks
 from forkline.gates.verdicts import decide_verdicts
+from forkline.importers.import_options import ArrowTable
 from forkline.pooling.index.pair_snapshot import PairSnapshot
 from forkline.pooling.methods import compute_comparison, needs_union
 from forkline.pooling.pool import (
     LocalReduction,
+    RunRecords,
     ScoreArguments,
     encode_records,
     pool_stored,
@@ -27,7 +29,6 @@ from forkline.pooling.pool import (
 )
 from forkline.pooling.record_survey import RecordSurvey, add_import_checks, compute_survey
 from forkline.records.encoding import Buffer
-from forkline.records.ingest import RecordLike
 from forkline.records.placeholders import ValidRoster
 from forkline.records.roster_entries import RosterLike
 from forkline.results import Comparison, Result
@@ -56,15 +57,15 @@ def _get_reduction(
     return kept[key]
 
 
-def _store_records(records: Iterable[RecordLike]) -> IndexedRecords:
-    return (
-        records if isinstance(records, IndexedRecords) else IndexedRecords(encode_records(records))
-    )
+def _store_records(records: RunRecords, options: PoolingOptions) -> IndexedRecords:
+    if isinstance(records, IndexedRecords):
+        return records
+    return IndexedRecords(encode_records(records, options))
 
 
 def compare(
-    records_a: Iterable[RecordLike],
-    records_b: Iterable[RecordLike],
+    records_a: RunRecords,
+    records_b: RunRecords,
     confidence: float = DEFAULT_CONFIDENCE,
     fixed_kinds: Iterable[str] = (),
     *,
@@ -104,8 +105,8 @@ class RecordGateArguments(GateArguments, ScoreArguments, total=False):
 
 
 def evaluate_gate(
-    records: Iterable[RecordLike],
-    baseline_records: Iterable[RecordLike] | None = None,
+    records: RunRecords,
+    baseline_records: RunRecords | None = None,
     *,
     roster: RosterLike | None = None,
     **arguments: Unpack[RecordGateArguments],
@@ -131,8 +132,8 @@ def evaluate_gate(
 
 def evaluate_policy(
     policy: PolicyLike,
-    records: Iterable[RecordLike],
-    baseline_records: Iterable[RecordLike] | None = None,
+    records: RunRecords,
+    baseline_records: RunRecords | None = None,
     *,
     roster: RosterLike | None = None,
 ) -> PolicyReport:
@@ -141,17 +142,22 @@ def evaluate_policy(
     Raises:
         ForklineError: The policy is invalid, or as for `evaluate_gate`. It names the check.
     """
-    runs = [_store_records(item) for item in (records, baseline_records) if item is not None]
+    # Each check imports a table with its own options.
+    runs = [
+        item if isinstance(item, ArrowTable) else _store_records(item, PoolingOptions())
+        for item in (records, baseline_records)
+        if item is not None
+    ]
     return evaluate_checks(policy, lambda x: evaluate_gate(*runs, roster=roster, **x.arguments))
 
 
 def _collect_evidence(
-    runs: Sequence[Iterable[RecordLike]],
+    runs: Sequence[RunRecords],
     options: PoolingOptions,
     gate: GateOptions,
     roster: RosterLike | None,
 ) -> GateEvidence:
-    stored = list(map(_store_records, runs))
+    stored = [_store_records(records, options) for records in runs]
     document, surveys = pool_and_survey(stored, options, [validate_roster(roster)] * len(runs))
     evidence = GateEvidence(document, options, ())
     inputs = []

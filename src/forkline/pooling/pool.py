@@ -2,13 +2,16 @@
 
 import dataclasses
 import itertools
+import warnings
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Protocol, TypeVar, Unpack
+from typing import Any, Protocol, TypeAlias, TypeVar, Unpack
 
 import msgspec
 
 from forkline.documents import build_pooling_options
+from forkline.importers import FileSet
+from forkline.importers.import_options import ArrowTable, ImportOptions, select_method_fields
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
 from forkline.pooling.index.record_chunk import join_buffers
 from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
@@ -28,6 +31,7 @@ from forkline.results import Explanation, Result
 from forkline.schema import DEFAULT_CONFIDENCE, OptionArguments, PoolingOptions
 
 T = TypeVar("T")
+RunRecords: TypeAlias = Iterable[RecordLike] | ArrowTable
 DEFAULT_OPTIONS = PoolingOptions()
 
 
@@ -44,7 +48,7 @@ class QuerySource(Protocol):
 
 
 def pool(
-    records: Iterable[RecordLike],
+    records: RunRecords,
     confidence: float = DEFAULT_CONFIDENCE,
     fixed_kinds: Iterable[str] = (),
     *,
@@ -57,7 +61,8 @@ def pool(
     pooled.
 
     Args:
-        records: Records or their JSON form, in any order. Copies count once.
+        records: Records or their JSON form, in any order. Copies count once. Or a score table of
+            pandas, Polars, DuckDB or another Arrow library, which is read as its file would be.
         confidence: The coverage of the interval, between 0 and 1.
         fixed_kinds: Kinds of evidence that the estimate is conditional on, such as `base_model`.
         roster: What the run should report, as for `create_run`: worker IDs, or mappings with
@@ -83,11 +88,11 @@ def pool(
         InvalidRequestError: An argument is invalid, or `metric` and `where` select no test.
     """
     options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
-    return pool_stored(encode_records(records), options, validate_roster(roster))
+    return pool_stored(encode_records(records, options), options, validate_roster(roster))
 
 
 def explain(
-    records: Iterable[RecordLike],
+    records: RunRecords,
     confidence: float = DEFAULT_CONFIDENCE,
     fixed_kinds: Iterable[str] = (),
     *,
@@ -96,7 +101,7 @@ def explain(
 ) -> Explanation:
     """Pool `records` as `pool` does, and say why the interval has its width."""
     options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
-    return explain_stored(encode_records(records), options, validate_roster(roster))
+    return explain_stored(encode_records(records, options), options, validate_roster(roster))
 
 
 def validate_roster(roster: RosterLike | None) -> ValidRoster | None:
@@ -212,6 +217,15 @@ def answer_queries(snapshot: QuerySource, queries: Sequence[Query]) -> list[Any]
     return [answers[side].popleft() for side in sides]
 
 
-def encode_records(records: Iterable[RecordLike]) -> Iterable[bytes]:
+def encode_records(
+    records: RunRecords, options: PoolingOptions = DEFAULT_OPTIONS
+) -> Iterable[bytes]:
     """Return the stored form of each record. An error names the index of the record."""
-    return ingest.iterate_encoded_records(records)
+    if not isinstance(records, ArrowTable):
+        return ingest.iterate_encoded_records(records)
+    arguments = select_method_fields(msgspec.structs.asdict(options))
+    # A result counts the missing scores, which are all that the notices of a table are about.
+    with FileSet([records], ImportOptions(**arguments), lambda _: None) as files:
+        for gap in files.gaps:
+            warnings.warn(gap, stacklevel=3)
+        return files.iterate_records()

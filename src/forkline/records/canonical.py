@@ -102,7 +102,8 @@ def encode_declaration(trial: str | None, retry: int) -> bytes:
     return text + DECLARATION_TRAILER.pack(retry, len(text))
 
 
-def _encode_declared_fields(fields: Mapping[str, Any]) -> bytes:
+def encode_declared_fields(fields: Mapping[str, Any]) -> bytes:
+    """Validate `trial` and `retry`, and return the declaration section."""
     trial, retry = fields.get("trial"), fields.get("retry")
     if retry is not None:
         retry = validation.validate_integer("retry", retry, 0, record_limits.MAX_RETRY)
@@ -238,7 +239,7 @@ def _encode_scored_fields(
         _encode_sorted(list(map(tags.get, keys))) if tags else b"",
         score_columns.encode_columns(columns, masks),
         any(column.has_null for column in columns),
-        _encode_declared_fields(fields),
+        encode_declared_fields(fields),
     )
     # An export repeats a metric's name for each test, and spells out a score of one bit.
     metrics_size = sum(len(name) * len(scores) for name, scores in table.scores_by_metric.items())
@@ -292,7 +293,7 @@ def encode_fields(
     sample_count = validation.validate_sample_count(fields["sample_count"])
     keys, masks, names = encode_evidence(fields["evidence"])
     sections = estimate, precision, sample_count, keys, masks, path, names, metadata
-    stored = join_sections(*sections, declaration=_encode_declared_fields(fields))
+    stored = join_sections(*sections, declaration=encode_declared_fields(fields))
     _check_export_size(stored)
     return stored
 

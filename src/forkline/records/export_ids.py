@@ -6,7 +6,7 @@ keeps its earlier IDs, separated by spaces, so that the export of a partial copy
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable
 
 from forkline.records.record_limits import ID_EXPORT_FIELD
@@ -31,6 +31,7 @@ class ExportCounter:
     def __init__(self, unit: str = "records") -> None:
         self._unit = unit
         self._keys: defaultdict[str, set[Hashable]] = defaultdict(set)  # by export ID
+        self._counts: Counter[str] = Counter()
 
     def add_item(self, mark: str, key: Hashable) -> None:
         """Count an item whose `ID_EXPORT_FIELD` is `mark`. Its copies have the same `key`."""
@@ -42,6 +43,11 @@ class ExportCounter:
         for export_id in mark.split():
             self._keys[export_id].update(keys)
 
+    def add_count(self, export_id: str, count: int) -> None:
+        """Count distinct items of one export, of which no other call adds a copy."""
+        self._keys[export_id].update(())
+        self._counts[export_id] += count
+
     def accept_export(self, export_id: str) -> None:
         """Count an export as whole, whatever the marks of its items."""
         self._keys.pop(export_id, None)
@@ -52,9 +58,9 @@ class ExportCounter:
         for export_id, keys in sorted(self._keys.items()):
             if not (match := _ID_PATTERN.fullmatch(export_id)):
                 sentences.append(f"{ID_EXPORT_FIELD} is cut or invalid: {export_id[:100]!r}")
-            elif len(keys) < (count := int(match[1])):
+            elif (present_count := len(keys) + self._counts[export_id]) < (count := int(match[1])):
                 sentences.append(
-                    f"only {len(keys):,} of the {count:,} {self._unit} of an export are present "
-                    f"({ID_EXPORT_FIELD} {export_id})"
+                    f"only {present_count:,} of the {count:,} {self._unit} of an export are "
+                    f"present ({ID_EXPORT_FIELD} {export_id})"
                 )
         return sentences

@@ -136,6 +136,16 @@ def encode_mapping(fields: Mapping[str, Any]) -> bytes:
     return stored or encode_fields(fields)
 
 
+class ValidRecords(Iterator[bytes]):
+    """Stored records that this process has encoded or verified, and need not verify again."""
+
+    def __init__(self, records: Iterator[bytes]) -> None:
+        self._records = records
+
+    def __next__(self) -> bytes:
+        return next(self._records)
+
+
 def iterate_encoded_records(records: Iterable[RecordLike]) -> Iterator[bytes]:
     """Yield the stored form of each record. A record given as stored bytes is verified.
 
@@ -146,6 +156,8 @@ def iterate_encoded_records(records: Iterable[RecordLike]) -> Iterator[bytes]:
         raise InvalidRecordError(
             f"records must be an iterable of records, got {type(records).__name__}"
         )
+    if isinstance(records, ValidRecords):
+        yield from records
     for index, record in enumerate(records):
         try:
             if isinstance(record, Record):

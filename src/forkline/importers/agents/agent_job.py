@@ -20,7 +20,7 @@ from forkline.importers.imported_log import (
     describe_samples,
     shorten_name,
 )
-from forkline.importers.tables.json_tables import iterate_json_values
+from forkline.importers.json_values import iterate_json_values
 from forkline.records.record_layout import DEFAULT_METRIC
 
 T = TypeVar("T")

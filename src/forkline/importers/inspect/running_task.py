@@ -103,10 +103,7 @@ def _encode_provisional_log(imported: ImportedLog, options: ImportOptions) -> li
     """Only the whole log shows which other fields are tags, and what the task lacks."""
     assign_tags([imported])
     required_names = imported.tag_fields.required_names
-    imported.tags = {
-        test_id: {name: value for name, value in tags.items() if name in required_names}
-        for test_id, tags in imported.tags.items()
-    }
+    imported.tags = {name: x for name, x in imported.tags.items() if name in required_names}
     imported.omitted_tags, imported.gaps, imported.manifest_keys = (), [], []
     imported.metadata = {"model": imported.model}
     return list(encode_logs([imported], options))

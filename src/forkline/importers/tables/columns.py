@@ -7,14 +7,21 @@ import re
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
+import msgspec
+
 from forkline.errors import InvalidRecordError
+from forkline.importers.import_description import ImportDescription
 from forkline.importers.import_options import ImportOptions, format_names, format_options
-from forkline.importers.tables.cells import Table, normalize_cell, normalize_column_name
+from forkline.importers.tables.cells import Table, normalize_column_name
 from forkline.importers.tables.scores import is_score
 from forkline.records.export_mark import EXPORT_FIELDS
 from forkline.records.record_layout import DEFAULT_METRIC
 
 EXPORT_COLUMNS = ("worker_id", "lineage", "execution", "test_id", "metric", "repeat", "score")
+DETAILS_COLUMN = "forkline_details"  # JSON, in the first row of each record
+# An export of many runs starts with this column and their labels, and also has the second one.
+RUN_ID_COLUMN, METADATA_COLUMN = "run_id", "metadata"
+Evidence = dict[str, list[str]] | list[str]
 
 FILE_COLUMN = ":file"  # the name by which options refer to the file of a row
 ROW_COLUMN = ":row"  # and to the index of a row among those of its test
@@ -74,6 +81,14 @@ TEST_SET_NAME = re.compile(
     r"(subject|topic|category|domain|data_?set|benchmark|suite|split|subset|repo|repository"
     r"|language|env|environment|task|subtask)(_(name|id))?"
 )
+
+
+class ExportDetails(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A cell of `DETAILS_COLUMN`."""
+
+    evidence: Evidence = {}  # other than the tests, which have rows
+    tags: dict[str, str] = {}  # the tag of each column that would not be read as that tag
+    imported_from: ImportDescription | None = None
 
 
 @dataclass(frozen=True)
@@ -171,10 +186,8 @@ def _find_score_columns(
     table: Table, header: TableHeader, options: ImportOptions, has_metric: bool, named: set[int]
 ) -> list[int]:
     def is_candidate(index: int) -> bool:
-        cells = table.read_column(index)
-        return any(cell is not None for cell in cells) and all(
-            is_score(cell, options.score_values) for cell in cells
-        )
+        cells = table.columns[index]
+        return cells.has_cells and all(is_score(x, options.score_values) for x in cells.values)
 
     indexes = header.require_columns("--score-column", options.score_columns)
     if header.is_export:
@@ -207,23 +220,23 @@ def _find_score_columns(
     return indexes
 
 
-def read_row_keys(table: Table, *indexes: int | None) -> list[tuple[str | None, ...]]:
-    """Return the normalized cells of each row, in those of the columns `indexes` that exist."""
-    columns = (map(normalize_cell, table.read_column(item)) for item in indexes if item is not None)
-    return list(zip(*columns, strict=True))
-
-
 def _count_values(table: Table, *indexes: int | None) -> int:
-    return len(set(read_row_keys(table, *indexes)))
+    """Return the number of distinct rows in those of the columns `indexes` that exist."""
+    first, *others = (table.read_texts(index) for index in indexes if index is not None)
+    return first.count_keys(*others)
+
+
+def _are_all_cells(table: Table, index: int, predicate: Callable[[str], object]) -> bool:
+    column = table.columns[index]
+    return column.codes.all() and all(map(predicate, map(str, column.iterate_values())))
 
 
 def _find_aliases(table: Table, header: TableHeader, test: int, excluded: set[int]) -> list[int]:
     """Return the other candidates for the test column, which must group the rows as `test` does."""
     is_row_id = bool(_ROW_ID_NAME.fullmatch(header.normalized_names[test]))
     test_count, aliases = _count_values(table, test), []
-    cells = table.read_column(test)
-    is_random = is_row_id and not all(str(cell).isdigit() for cell in cells)
-    is_random = is_random and all(_RANDOM_ID.fullmatch(str(cell)) for cell in cells)
+    is_random = is_row_id and _are_all_cells(table, test, _RANDOM_ID.fullmatch)
+    is_random = is_random and not _are_all_cells(table, test, str.isdigit)
     for index, name in enumerate(header.normalized_names):
         is_test_name = name in _TEST_NAMES or _OTHER_TEST_NAME.fullmatch(name)
         is_candidate = is_test_name or (is_row_id and _ENTITY_NAME.fullmatch(name))
@@ -251,7 +264,7 @@ def _check_test_has_repeats(
     table: Table, header: TableHeader, test: int, metric: int | None, attempts: list[int]
 ) -> None:
     """Refuse a table whose attempt numbers recur, although no value of `test` does."""
-    if not attempts or _count_values(table, test, metric) < len(table.positions):
+    if not attempts or _count_values(table, test, metric) < len(table):
         return
     for index in attempts:
         if 1 < _count_values(table, index) < _count_values(table, test):
@@ -274,15 +287,8 @@ def _find_retry_column(header: TableHeader, options: ImportOptions, named: set[i
 
 def _find_index_column(table: Table, header: TableHeader) -> list[int]:
     """Return the column of row numbers. Several such columns are the levels of a key."""
-    indexes = [
-        index
-        for index in header.match_columns(_INDEX_NAME.fullmatch)
-        if any(cell is not None for cell in table.read_column(index))
-    ]
-    is_numbering = len(indexes) == 1 and all(
-        str(cell).isdigit() for cell in table.read_column(indexes[0])
-    )
-    return indexes if is_numbering else []
+    indexes = [x for x in header.match_columns(_INDEX_NAME.fullmatch) if table.columns[x].has_cells]
+    return indexes if len(indexes) == 1 and _are_all_cells(table, indexes[0], str.isdigit) else []
 
 
 def find_columns(table: Table, options: ImportOptions) -> TableColumns:

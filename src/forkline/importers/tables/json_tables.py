@@ -1,43 +1,24 @@
 """Tables in JSON: a sequence or an array of rows, an object of rows by test, or one of columns."""
 
-import json
-import re
 from collections.abc import Callable, Iterator
 from itertools import chain
+from operator import methodcaller
 from typing import Any, TypeAlias
 
+import numpy as np
+
 from forkline.errors import InvalidRecordError, LimitExceededError
+from forkline.importers.json_values import iterate_json_values
 from forkline.importers.tables.cells import Table, strip_cell
+from forkline.importers.tables.coded_columns import Column
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD
 
 Rows: TypeAlias = list[tuple[str, Any]]  # with their positions
 
 MAX_COLUMN_COUNT = 1000
 _MAX_NESTED_KEY_COUNT = 64  # An object with more distinct keys is data, and stays one cell.
-_NON_SPACE = re.compile(r"[^\s\ufeff]")  # Concatenated files repeat the byte-order mark.
 _SWE_BENCH_KEY = "patch_successfully_applied"
 _SWE_BENCH_GAP = "SWE-bench writes no report.json after an error; pass the report of the whole run"
-
-
-def _build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
-    if len(members := dict(pairs)) < len(pairs):
-        names = [name for name, _ in pairs]
-        name = next(x for x, y in zip(names, [*members, None], strict=False) if x != y)
-        raise ValueError(f"an object has the key {name!r:.100} twice")
-    return members
-
-
-def iterate_json_values(data: bytes) -> Iterator[tuple[str, Any]]:
-    """Yield each JSON value in `data`, with a position such as "line 7"."""
-    decoder, line_number, start, end = json.JSONDecoder(object_pairs_hook=_build_object), 1, 0, 0
-    try:
-        text = data.decode()
-        while match := _NON_SPACE.search(text, end):
-            line_number += text.count("\n", start, match.start())
-            value, end = decoder.raw_decode(text, start := match.start())
-            yield f"line {line_number}", value
-    except (ValueError, RecursionError) as error:
-        raise InvalidRecordError(f"line {line_number}: not valid JSON in UTF-8: {error}") from None
 
 
 def _list_rows(document: Any, count_known_columns: Callable[[list[str]], int]) -> Rows:
@@ -56,15 +37,15 @@ def _list_rows(document: Any, count_known_columns: Callable[[list[str]], int]) -
     return [(f"row {index + 1}", row) for index, row in enumerate(values)]
 
 
-def _split_column(name: str, cells: list[Any]) -> Iterator[tuple[str, list[object]]]:
+def _split_column(name: str, column: Column) -> Iterator[tuple[str, Column]]:
     """Yield a column NAME.KEY for each key of a column of objects, or else the column itself."""
-    objects = [cell or {} for cell in cells if cell is None or isinstance(cell, dict)]
-    keys = dict.fromkeys(chain.from_iterable(objects))
-    if len(objects) == len(cells) and 0 < len(keys) <= _MAX_NESTED_KEY_COUNT:
+    has_objects = all(isinstance(cell, dict) for cell in column.iterate_values())
+    keys = dict.fromkeys(chain.from_iterable(column.iterate_values()) if has_objects else ())
+    if 0 < len(keys) <= _MAX_NESTED_KEY_COUNT:
         for key in keys:
-            yield f"{name}.{key}", [strip_cell(item.get(key)) for item in objects]
+            yield f"{name}.{key}", column.map_values(methodcaller("get", key))
     else:
-        yield name, list(map(strip_cell, cells))
+        yield name, column
 
 
 def read_json_table(data: bytes, count_known_columns: Callable[[list[str]], int]) -> Table:
@@ -87,9 +68,13 @@ def read_json_table(data: bytes, count_known_columns: Callable[[list[str]], int]
             f"the rows may have at most {MAX_COLUMN_COUNT:,} distinct keys, got {len(names):,}"
         )
     columns = [
-        column
+        item
         for name in names
-        for column in _split_column(name, [row.get(name) for _, row in rows])
+        for item in _split_column(name, Column.from_cells([row.get(name) for _, row in rows]))
     ]
-    positions = [position for position, _ in rows]
-    return Table([name for name, _ in columns], positions, lambda index: columns[index][1])
+    return Table(
+        [name for name, _ in columns],
+        [column.map_values(strip_cell) for _, column in columns],
+        np.arange(len(rows)),
+        [position for position, _ in rows].__getitem__,
+    )

@@ -4,8 +4,11 @@ import re
 from dataclasses import replace
 from urllib.parse import unquote
 
+import numpy as np
+
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.tables.cells import Table
+from forkline.importers.tables.coded_columns import Column
 from forkline.importers.tables.columns import FILE_COLUMN, ROW_COLUMN, TableHeader
 
 _PARTITION_DIRECTORY = re.compile(r"([^=]+)=(.*)")
@@ -26,13 +29,12 @@ def _list_path_cells(options: ImportOptions, file_label: str) -> dict[str, str |
 
 def add_path_columns(table: Table, options: ImportOptions, file_label: str) -> Table:
     """Return the rows that are not empty. `file_label` is the value of `FILE_COLUMN`."""
-    names, columns = list(table.header), list(map(table.read_column, range(len(table.header))))
-    indexes = [
-        index for index, row in enumerate(zip(*columns, strict=True)) if row.count(None) < len(row)
-    ]
+    names, columns, is_empty = list(table.header), list(table.columns), np.ones(len(table), bool)
+    for column in columns:
+        is_empty &= column.codes == 0
     for name, cell in _list_path_cells(options, file_label).items():
         if TableHeader(names).find_column(name) is None:
             names.append(name)
-            columns.append([cell] * len(table.positions))
-    table = replace(table, header=names, read_column=columns.__getitem__)
-    return table if len(indexes) == len(table.positions) else table.take_rows(indexes)
+            columns.append(Column.from_constant(cell, len(table)))
+    table = replace(table, header=names, columns=columns)
+    return table.take_rows(~is_empty) if is_empty.any() else table

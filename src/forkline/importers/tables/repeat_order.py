@@ -6,13 +6,16 @@ nothing, because tools list the newest row first or sort by score.
 
 import math
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from datetime import UTC, datetime
 from typing import TypeAlias
 
+import numpy as np
+
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import format_names
+from forkline.importers.tables.coded_columns import Column, concatenate_columns, group_rows
 from forkline.importers.tables.columns import FILE_COLUMN, ROW_COLUMN, is_counter_column
 from forkline.importers.tables.table_rows import NUMBERED_ID, TableRows
 
@@ -54,60 +57,65 @@ def _parse_numbers(texts: Collection[str]) -> dict[str, float]:
     )
 
 
-def _rank_column(name: str, cells_by_test: dict[str, set[str]]) -> dict[str, float]:
+def _rank_column(name: str, test_ids: Column, texts: Column) -> dict[str, float]:
     """Return a sort key for each cell of a repeat column, or nothing if it has no order."""
-    test_counts = Counter(text for cells in cells_by_test.values() for text in cells)
-    numbers = _parse_numbers(test_counts)
+    numbers = _parse_numbers(cells := list(texts.iterate_values()))
     is_time = _TIME_NAME.fullmatch(name) and min(numbers.values(), default=0) >= _MIN_UNIX_TIME
     if numbers and (is_time or is_counter_column(name)):
         return numbers
-    if times := _parse_all(test_counts, _parse_time):
+    if times := _parse_all(cells, _parse_time):
         return times
     # Any other column may be a measurement, such as a latency, which correlates with the score.
     # It counts attempts if its numbers are those of the most repeated test, from 0 or 1.
-    count = max(map(len, cells_by_test.values()), default=0)
+    _, rows = group_rows(test_ids.codes, texts.codes)
+    rows = rows[texts.codes[rows] > 0]
+    count = np.bincount(test_ids.codes[rows]).max()
     is_counter = sorted(numbers.values()) in ([*range(count)], [*range(1, count + 1)])
-    if "seed" in name and len(test_counts) == count:
+    if "seed" in name and len(cells) == count:
+        test_counts = dict(zip(texts.values, np.bincount(texts.codes[rows]).tolist(), strict=True))
         # If seeds were tried in turn until a pass, an earlier one has more tests.
-        ordered = sorted(
-            test_counts, key=lambda text: (-test_counts[text], numbers.get(text), text)
-        )
+        ordered = sorted(cells, key=lambda text: (-test_counts[text], numbers.get(text), text))
         return {text: index for index, text in enumerate(ordered)}
     return numbers if is_counter else {}
 
 
 def rank_repeats(tables: Sequence[TableRows]) -> dict[str, Rank]:
     """Return a sort key for each of the `repeat_names`. Equal keys have no known order."""
-    columns: dict[str, dict[str, set[str]]] = defaultdict(lambda: defaultdict(set))
+    columns: dict[str, list[tuple[Column, Column]]] = defaultdict(list)
     cells_by_repeat: dict[str, dict[str, str | None]] = defaultdict(dict)
     for rows in tables:
+        _, first_rows = group_rows(rows.repeat_names.codes)
+        repeats = rows.repeat_names.list_cells(first_rows)
         for index in rows.columns.repeats:
             if (name := rows.header.normalized_names[index]) in (FILE_COLUMN, ROW_COLUMN):
                 continue
             texts = rows.read_texts(index)
-            for test_id, repeat, text in zip(rows.test_ids, rows.repeat_names, texts, strict=True):
+            for repeat, text in zip(repeats, texts.list_cells(first_rows), strict=True):
                 cells_by_repeat[repeat][name] = text
-                if text is not None:
-                    columns[name][test_id].add(text)
+            if texts.has_cells:
+                columns[name].append((rows.test_ids, texts))
     # Beside a trial, an attempt number counts its retries, which follow all first attempts.
     names = sorted(
         columns,
         key=lambda name: (not is_counter_column(name), "attempt" not in name, "seed" in name),
     )
-    ranks = {name: _rank_column(name, columns[name]) for name in names}
+    ranks = {
+        name: _rank_column(name, *map(concatenate_columns, zip(*columns[name], strict=True)))
+        for name in names
+    }
     return {
         # A first attempt may have no number.
         repeat: tuple(
             ranks[name].get(cells_by_repeat[repeat].get(name) or "", -math.inf) for name in names
         )
         for rows in tables
-        for repeat in set(rows.repeat_names)
+        for repeat in rows.repeat_names.iterate_values()
     }
 
 
 def parse_retries(tables: Sequence[TableRows]) -> dict[str | None, float]:
     """Return the number of each cell of the retry column. An empty cell is the first execution."""
-    texts = {text for rows in tables for text in rows.read_texts(rows.columns.retry) if text}
+    texts = {text for rows in tables for text in rows.read_texts(rows.columns.retry).values if text}
     numbers = (
         _parse_numbers(texts)
         or _parse_all(texts, _parse_time)

@@ -6,13 +6,23 @@ differ. A column of the evaluation's design, such as a run or a subject, may not
 
 import shlex
 import unicodedata
-from collections import Counter, defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
+
+import numpy as np
 
 from forkline.errors import ConflictError, ForklineError, InvalidRecordError
 from forkline.importers.import_options import format_names, format_options
 from forkline.importers.tables.cells import normalize_column_name
+from forkline.importers.tables.coded_columns import (
+    Column,
+    concatenate_columns,
+    count_keys,
+    find_first_row,
+    find_group_values,
+    group_rows,
+    hash_groups,
+)
 from forkline.importers.tables.columns import (
     FILE_COLUMN,
     ROW_COLUMN,
@@ -21,7 +31,7 @@ from forkline.importers.tables.columns import (
     is_run_column,
 )
 from forkline.importers.tables.scores import is_missing_score
-from forkline.importers.tables.table_rows import TableRows
+from forkline.importers.tables.table_rows import TableRows, join_columns, join_keys, locate_row
 
 # A column of unknown name is part of the design if this share of the tests has the same unequal
 # cells in it. A measurement with two equally likely values reaches one half.
@@ -32,31 +42,32 @@ class _Row(NamedTuple):
     rows: TableRows
     row_index: int
 
-    def get_cell(self, name: str) -> str | None:
+    def get_cell(self, name: str) -> object:
         return _read_column(self.rows, name)[self.row_index]
 
     def format_position(self, first: "_Row") -> str:
         """Return the position, for a message that begins with the file of `first`."""
         table = self.rows.table
         suffix = "" if self.rows is first.rows else f" of {table.file_name}"
-        return table.positions[self.row_index] + suffix
+        return table.get_position(self.row_index) + suffix
 
 
-def _read_column(rows: TableRows, name: str) -> list[str | None]:
+def _read_column(rows: TableRows, name: str) -> Column:
     return rows.read_texts(rows.free_columns.get(name))
 
 
 def _is_crossed_with_tests(tables: Sequence[TableRows], name: str) -> bool:
     """Return whether most tests have the same unequal cells in the column `name`."""
-    cells_by_test: dict[Hashable, list[str]] = defaultdict(list)
-    for rows in tables:
-        keys = zip(rows.test_ids, rows.metrics, strict=True)
-        for key, text in zip(keys, _read_column(rows, name), strict=True):
-            if text is not None:
-                cells_by_test[key].append(text)
-    counts = Counter(tuple(sorted(cells)) for cells in cells_by_test.values())
-    test_count = max((count for cells, count in counts.items() if cells[0] != cells[-1]), default=0)
-    return test_count > max(1, _MIN_CROSSED_TEST_SHARE * counts.total())
+    tests, metrics, texts = join_keys(
+        tables, lambda x: [x.test_ids, x.metrics, _read_column(x, name)]
+    )
+    tests, metrics, texts = (item[texts > 0] for item in (tests, metrics, texts))
+    groups, first_rows = group_rows(tests, metrics)
+    has_unequal_cells = np.zeros(len(first_rows), np.bool_)
+    has_unequal_cells[groups[texts != texts[first_rows][groups]]] = True
+    hashes = hash_groups(groups, texts, len(first_rows))[has_unequal_cells]
+    test_count = np.unique(hashes, return_counts=True)[1].max(initial=0)
+    return bool(test_count > max(1, _MIN_CROSSED_TEST_SHARE * len(first_rows)))
 
 
 def is_design_column(tables: Sequence[TableRows], name: str) -> bool:
@@ -67,31 +78,41 @@ def is_design_column(tables: Sequence[TableRows], name: str) -> bool:
 
 def _find_difference(tables: Sequence[TableRows], name: str) -> tuple[_Row, _Row] | None:
     """Return two rows of a test and model that differ in the column `name`."""
-    first_rows: dict[Hashable, tuple[TableRows, int, str | None]] = {}
-    for rows in (item for item in tables if name in item.free_columns):
+    tables = [rows for rows in tables if name in rows.free_columns]
+    test_ids = join_columns(tables, lambda rows: rows.test_ids)
+    texts, flags, metrics = join_columns(tables, lambda rows: _read_column(rows, name)), [], []
+    if texts.codes.all() and find_group_values(test_ids, texts) is not None:
+        return None
+    for rows in tables:
         is_tag = rows.free_columns[name] in rows.columns.tags.values()
-        scores = rows.table.read_column(rows.columns.scores[0])
-        for index, text in enumerate(_read_column(rows, name)):
-            # The row of an attempt that errored often has no other cells.
-            if text is None and (is_tag or is_missing_score(scores[index], {})):
-                continue
-            metric = None if is_tag else rows.metrics[index]
-            key = rows.test_ids[index], metric
-            first, first_index, first_text = first_rows.setdefault(key, (rows, index, text))
-            if text != first_text:
-                return _Row(first, first_index), _Row(rows, index)
-    return None
+        # The row of an attempt that errored often has no other cells.
+        flags.append(is_compared := _read_column(rows, name).codes > 0)
+        if not is_tag:
+            scores = rows.table.columns[rows.columns.scores[0]].take_rows(~is_compared)
+            is_compared[~is_compared] = ~scores.match_rows(lambda x: is_missing_score(x, {}))
+        metrics.append(rows.read_texts(None) if is_tag else rows.metrics)
+    indexes = np.flatnonzero(np.concatenate(flags))
+    groups, first_rows = group_rows(
+        test_ids.codes[indexes], concatenate_columns(metrics).codes[indexes]
+    )
+    codes = texts.codes[indexes]
+    if (row := find_first_row(codes != codes[first_rows][groups])) is None:
+        return None
+    return _locate_rows(tables, indexes[first_rows[groups[row]]], indexes[row])
+
+
+def _locate_rows(tables: Sequence[TableRows], first: int, second: int) -> tuple[_Row, _Row]:
+    return _Row(*locate_row(tables, first)), _Row(*locate_row(tables, second))
 
 
 def _find_equal_attempts(tables: Sequence[TableRows]) -> tuple[_Row, _Row] | None:
     """Return two rows of one attempt and metric."""
-    first_rows: dict[Hashable, tuple[TableRows, int]] = {}
-    for rows in tables:
-        keys = zip(rows.list_attempts(), rows.metrics, strict=True)
-        for index, key in enumerate(keys):
-            if (first := first_rows.setdefault(key, row := (rows, index))) is not row:
-                return _Row(*first), _Row(*row)
-    return None
+    keys = join_keys(tables, lambda rows: [*rows.list_attempt_columns(), rows.metrics])
+    if count_keys(*keys) == len(keys[0]):
+        return None
+    groups, first_rows = group_rows(*keys)
+    row = int(np.argmax(groups != np.arange(len(groups))))
+    return _locate_rows(tables, first_rows[groups[row]], row)
 
 
 def _build_column_error(name: str, first: _Row, second: _Row) -> InvalidRecordError:
@@ -163,7 +184,7 @@ def _check_spellings(tables: Sequence[TableRows]) -> None:
     """Refuse IDs that two files spell differently, such as 007 and 7."""
     first_tables: dict[str, tuple[TableRows, set[str], str]] = {}
     for rows in tables:
-        for test_id in (test_ids := set(rows.test_ids)):
+        for test_id in (test_ids := set(rows.test_ids.iterate_values())):
             key = unicodedata.normalize("NFKC", test_id).casefold().lstrip("0")
             first, first_ids, first_id = first_tables.setdefault(key, (rows, test_ids, test_id))
             if first_id not in test_ids and test_id not in first_ids:
@@ -178,8 +199,8 @@ def _check_spellings(tables: Sequence[TableRows]) -> None:
 
 def check_repeats(tables: Sequence[TableRows]) -> None:
     """Raise an error unless the rows of each test and metric are repeats or retries."""
-    test_ids = [test_id for rows in tables for test_id in rows.test_ids]
-    if len(set(test_ids)) < len(test_ids):
+    test_ids = join_columns(tables, lambda rows: rows.test_ids)
+    if test_ids.count_keys() < len(test_ids):
         if pair := _find_equal_attempts(tables):
             raise _build_attempt_error(tables, *pair)
         tag_names = set(map(normalize_column_name, tables[0].columns.tags))

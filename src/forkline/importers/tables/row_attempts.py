@@ -5,218 +5,215 @@ have decided whether a test ran again, so its attempts become a list of repeats,
 the method counts the first.
 """
 
-import functools
-from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.imported_log import Execution, shorten_name
-from forkline.importers.tables.repeat_order import Rank, parse_retries, rank_repeats
+from forkline.importers.tables.coded_columns import (
+    Array,
+    Column,
+    count_keys,
+    group_rows,
+    hash_groups,
+    mark_changes,
+    sort_rows,
+)
+from forkline.importers.tables.repeat_order import parse_retries, rank_repeats
 from forkline.importers.tables.row_scores import RowScores
-from forkline.importers.tables.table_rows import TableRows, WorkerKey
+from forkline.importers.tables.table_rows import WorkerKey, join_columns
 
 _MAX_RETRY_COUNTER = 10_000  # a larger number is a time, and would give each row its own record
 _SINGLE_TRIAL = "0"  # of a table that has retries and no repeats
 
 
-@dataclass(slots=True)
-class TableAttempt:
-    """One execution of a test. It has a row for each metric, or one for all."""
-
-    repeat: str  # one of `TableRows.repeat_names`
-    retry: float
-    scores: dict[str, list[float | None]]  # by metric; a cell may be a list, or skipped
-
-
-@dataclass(eq=False)
-class TableWorker:
-    """The attempts that become one `ImportedLog`."""
-
+class TableWorker(NamedTuple):
     key: WorkerKey
-    tables: dict[RowScores, None] = field(default_factory=dict)  # an ordered set
-    attempts: dict[str, list[TableAttempt]] = field(default_factory=lambda: defaultdict(list))
-    executions: dict[str, list[Execution]] = field(default_factory=dict)
-    gaps: list[str] = field(default_factory=list)
+    table: RowScores  # the first that has its rows
 
 
-def group_attempts(tables: Sequence[RowScores], joins_files: bool) -> list[TableWorker]:
-    """Return the workers. Unless `joins_files`, each file without a worker column is one."""
-    retries = parse_retries([table.rows for table in tables])
-    workers: dict[Hashable, TableWorker] = {}
-    attempts: dict[Hashable, TableAttempt] = {}
-    for table in tables:
-        rows, own_workers = table.rows, {}
-        for key in dict.fromkeys(rows.workers):
-            scope = None if joins_files or key.worker_id else table
-            own_workers[key] = workers.setdefault((key, scope), TableWorker(key))
-            own_workers[key].tables[table] = None
-        retry_cells = rows.read_texts(rows.columns.retry)
-        for test_id, key, repeat, retry, scores in zip(
-            rows.test_ids, rows.workers, rows.repeat_names, retry_cells, table.scores, strict=True
-        ):
-            worker, attempt = own_workers[key], TableAttempt(repeat, retries[retry], scores)
-            if rows.columns.metric is not None:
-                first = attempts.setdefault((worker, test_id, repeat, retry), attempt)
-                if first is not attempt:
-                    first.scores = first.scores | scores
-                    continue
-            worker.attempts[test_id].append(attempt)
-    return list(workers.values())
+class TableAttempts:
+    """The executions of tests. One has a row for each metric, or one for all.
+
+    `rows`, `workers`, `tests`, `repeats` and `retries` have an element for each attempt. The
+    attempts of one worker and test are adjacent, and form a list in an order that does not depend
+    on that of the rows. Unless `joins_files`, each file without a worker column is one worker.
+    """
+
+    def __init__(self, tables: Sequence[RowScores], joins_files: bool = False) -> None:
+        all_rows = [table.rows for table in tables]
+        self.tables, self.gaps = tables, list[str]()
+        self.test_ids = join_columns(all_rows, lambda rows: rows.test_ids)
+        self.repeat_names = join_columns(all_rows, lambda rows: rows.repeat_names)
+        self.worker_keys: list[TableWorker] = []
+        self.workers = self._number_workers(joins_files)
+        retry_cells = join_columns(all_rows, lambda rows: rows.read_texts(rows.columns.retry))
+        numbers = np.array(list(map(parse_retries(all_rows).get, retry_cells.values)), object)
+        self.retry_numbers, retry_ranks = np.unique(numbers, return_inverse=True)
+        self.retries = retry_ranks.astype(retry_cells.codes.dtype).take(retry_cells.codes)
+        self.tests, self.repeats = self.test_ids.codes, self.repeat_names.codes
+        # The first row of each attempt, and that of each row's attempt.
+        self.rows = self.first_rows = np.arange(len(self.tests), dtype=np.int32)
+        if any(rows.columns.metric is not None for rows in all_rows):
+            is_whole = join_columns(all_rows, lambda rows: rows.metrics).codes == 0
+            keys = self.workers, self.tests, self.repeats, retry_cells.codes, self.rows * is_whole
+            attempts, rows = group_rows(*keys)
+            self.first_rows = rows.take(attempts)
+            self.select(rows)
+        ranks = rank_repeats(all_rows)
+        self.ranks = self.repeat_names.rank_values(ranks.get)  # by the code of a repeat
+        self.has_retries = any(rows.columns.retry is not None for rows in all_rows)
+        self.has_lists = self.has_retries or any(ranks)
+        if self.has_lists:
+            order = self.repeat_names.rank_values(lambda name: (ranks[name], name))
+            lists, _ = group_rows(self.workers, self.tests)
+            self.select(sort_rows(lists, order.take(self.repeats), self.retries))
+        # The record of each attempt, and the worker and the execution of each record.
+        self.records: Array | None = None
+        self.executions = [(index, Execution(None)) for index in range(len(self.worker_keys))]
+
+    def _number_workers(self, joins_files: bool) -> Array:
+        indexes: dict[tuple[WorkerKey, RowScores | None], int] = {}
+        parts = []
+        for table in self.tables:
+            numbers = [0]
+            for key in table.rows.workers.iterate_values():
+                scope = None if joins_files or key.worker_id else table
+                numbers.append(indexes.setdefault((key, scope), len(indexes)))
+                if len(indexes) > len(self.worker_keys):
+                    self.worker_keys.append(TableWorker(key, table))
+            dtype = np.min_scalar_type(len(indexes))
+            parts.append(np.array(numbers, dtype).take(table.rows.workers.codes))
+        return np.concatenate(parts)
+
+    def select(self, indexes: Array) -> None:
+        """Keep the attempts that a mask or an array of indexes selects."""
+        arrays = self.rows, self.workers, self.tests, self.repeats, self.retries
+        self.rows, self.workers, self.tests, self.repeats, self.retries = (
+            array[indexes] for array in arrays
+        )
+
+    def find_lists(self) -> tuple[Array, Array]:
+        """Return the first attempt and the length of each list."""
+        starts = np.flatnonzero(mark_changes(self.workers, self.tests))
+        return starts, np.diff(starts, append=len(self.tests)).astype(np.int32)
+
+    def count_by_test(self) -> Array:
+        """Return the number of attempts of each test, at its code minus 1."""
+        return np.bincount(self.tests)[1:]
 
 
-def _iterate_lists(workers: Sequence[TableWorker]) -> Iterator[tuple[str, list[TableAttempt]]]:
-    for worker in workers:
-        yield from worker.attempts.items()
+class _Trials:
+    """The trial of each attempt, over all workers."""
 
+    def __init__(self, attempts: TableAttempts) -> None:
+        self._attempts, tests, repeats = attempts, attempts.tests, attempts.repeats
+        # A retry often runs on another worker, and must keep its trial. But if two workers have
+        # one test, repeat and retry, each numbers its own trials.
+        has_own_trials = not attempts.has_retries or (
+            count_keys(tests, repeats, attempts.retries) < len(tests)
+        )
+        self._scopes = Column.from_keys(
+            "/".join(filter(None, (*key.lineage, key.worker_id))) if has_own_trials else ""
+            for key, _ in attempts.worker_keys
+        )
+        scopes = self._scopes.codes.take(attempts.workers)
+        self._trials, self._first_attempts = group_rows(scopes, tests, repeats)
 
-def _has_own_trials(workers: Sequence[TableWorker]) -> bool:
-    """Return whether two workers have one test, repeat and retry, so that each numbers its own."""
-    keys = [
-        (test_id, attempt.repeat, attempt.retry)
-        for test_id, attempts in _iterate_lists(workers)
-        for attempt in attempts
-    ]
-    return len(set(keys)) < len(keys)
-
-
-class _TrialTable:
-    """The executions of each test and trial, over all workers."""
-
-    def __init__(self, workers: Sequence[TableWorker], has_retries: bool) -> None:
-        self._workers, self._has_retries = workers, has_retries
-        # A retry often runs on another worker, and must keep its trial.
-        self._is_worker_in_trial = not has_retries or _has_own_trials(workers)
-        self._retries: dict[str, dict[tuple[str, str], list[float]]] = defaultdict(dict)
-        for worker in workers:
-            scope = self._get_scope(worker)
-            for test_id, attempts in worker.attempts.items():
-                trials = self._retries[test_id]
-                for attempt in attempts:
-                    trials.setdefault((scope, attempt.repeat), []).append(attempt.retry)
-
-    def _get_scope(self, worker: TableWorker) -> str:
-        names = filter(None, (*worker.key.lineage, worker.key.worker_id))
-        return "/".join(names) if self._is_worker_in_trial else ""
-
-    def are_trials_planned(self, has_planned_repeats: bool) -> bool:
+    def are_planned(self, has_planned_repeats: bool) -> bool:
         """Return whether each attempt is one score of a trial that no score has caused."""
-        patterns = {tuple(sorted(name for _, name in trials)) for trials in self._retries.values()}
-        names = {name for pattern in patterns for name in pattern}
-        if not (any(names) or self._has_retries):
+        attempts = self._attempts
+        columns = [column for table in attempts.tables for column in table.columns]
+        if any((x.cells.counts != 1).take(x.codes).any() for x in columns):
             return False
-        for _, attempts in _iterate_lists(self._workers):
-            if any(len(cell) != 1 for item in attempts for cell in item.scores.values()):
-                return False
+        tests, repeats = (x[self._first_attempts] for x in (attempts.tests, attempts.repeats))
+        name_count, test_count = (
+            len(x.values) - 1 for x in (attempts.repeat_names, attempts.test_ids)
+        )
         if has_planned_repeats:
-            return any(names == set(pattern) for pattern in patterns)
+            return bool(np.bincount(tests[group_rows(tests, repeats)[1]]).max() == name_count)
+        patterns = hash_groups(tests, repeats, test_count + 1)[1:]
         # The attempts of a single test may have stopped at its first pass.
-        return len(patterns) == 1 and (len(self._retries) > 1 or len(names) == 1)
+        return bool((patterns == patterns[0]).all()) and (test_count > 1 or name_count == 1)
 
     def declare_executions(self) -> None:
-        """Set the `executions` of each worker."""
-        lists = _iterate_lists(self._workers)
-        retries = {attempt.retry for _, attempts in lists for attempt in attempts}
-        is_counter = all(retry % 1 == 0 and retry <= _MAX_RETRY_COUNTER for retry in retries)
-
-        @functools.cache
-        def build_execution(scope: str, repeat: str, retry: float) -> Execution:
+        """Give each trial and retry of a worker its record."""
+        attempts = self._attempts
+        retries, numbers = attempts.retries, attempts.retry_numbers
+        if not all(number % 1 == 0 and number <= _MAX_RETRY_COUNTER for number in numbers):
+            # The retry is the number of earlier executions of the trial.
+            order, numbers = sort_rows(self._trials, retries), np.arange(len(retries))
+            keys, retries = (self._trials[order], retries[order]), np.empty_like(numbers)
+            tie_starts, trial_starts = (
+                np.maximum.accumulate(numbers * mark_changes(*x)) for x in (keys, keys[:1])
+            )
+            retries[order] = tie_starts - trial_starts
+        attempts.records, firsts = group_rows(attempts.workers, attempts.repeats, retries)
+        workers, attempts.executions = attempts.workers[firsts], []
+        for worker, scope, repeat, retry in zip(
+            workers.tolist(),
+            self._scopes.list_cells(workers),
+            attempts.repeat_names.list_cells(attempts.rows[firsts]),
+            numbers[retries[firsts]],
+            strict=True,
+        ):
             trial = "/".join(filter(None, (scope, repeat))) or _SINGLE_TRIAL
-            return Execution(shorten_name(trial), int(retry))
-
-        for worker in self._workers:
-            scope = self._get_scope(worker)
-            for test_id, attempts in worker.attempts.items():
-                executions = worker.executions[test_id] = []
-                for attempt in attempts:
-                    retry = attempt.retry
-                    if not is_counter:
-                        retry = sorted(self._retries[test_id][scope, attempt.repeat]).index(retry)
-                    executions.append(build_execution(scope, attempt.repeat, retry))
+            attempts.executions.append((worker, Execution(shorten_name(trial), int(retry))))
 
     def remove_retries(self) -> None:
         """Keep the lowest retry of each trial, as the method would if it were declared."""
-        for worker in self._workers:
-            scope = self._get_scope(worker)
-            for test_id, attempts in worker.attempts.items():
-                trials = self._retries[test_id]
-                attempts[:] = [
-                    item for item in attempts if item.retry == min(trials[scope, item.repeat])
-                ]
+        retries = self._attempts.retries
+        lowest = retries[self._first_attempts]
+        np.minimum.at(lowest, self._trials, retries)
+        self._attempts.select(retries == lowest[self._trials])
 
 
-def _check_order(workers: Sequence[TableWorker], ranks: dict[str, Rank], rows: TableRows) -> None:
+def _check_order(attempts: TableAttempts) -> None:
     """Refuse a list of repeats without an order. The tests have unequal numbers of attempts."""
-    for test_id, attempts in _iterate_lists(workers):
-        if len({ranks[attempt.repeat] for attempt in attempts}) < len(attempts):
-            raise InvalidRecordError(
-                f"{rows.table.file_name}: the tests have unequal numbers of attempts, so only "
-                f"their first ones count, but no column orders those of test {test_id!r:.100}. "
-                "Pass --repeat-column with the column of their number or ISO 8601 start time, add "
-                "rows without a score for the lost attempts, or pass --repeats planned if no "
-                "score chose these numbers"
-            )
+    ranks = attempts.ranks[attempts.repeats]
+    if len(ties := np.flatnonzero(~mark_changes(attempts.workers, attempts.tests, ranks))):
+        test_id = attempts.test_ids[attempts.rows[ties[attempts.workers[ties].argmin()]]]
+        raise InvalidRecordError(
+            f"{attempts.tables[0].rows.table.file_name}: the tests have unequal numbers of "
+            "attempts, so only their first ones count, but no column orders those of test "
+            f"{test_id!r:.100}. Pass --repeat-column with the column of their number or ISO 8601 "
+            "start time, add rows without a score for the lost attempts, or pass --repeats planned "
+            "if no score chose these numbers"
+        )
 
 
-def _list_ranks(workers: Sequence[TableWorker], ranks: dict[str, Rank]) -> dict[str, list[Rank]]:
-    ranks_by_test: dict[str, list[Rank]] = defaultdict(list)
-    for test_id, attempts in _iterate_lists(workers):
-        ranks_by_test[test_id] += [ranks[attempt.repeat] for attempt in attempts]
-    return ranks_by_test
-
-
-def _keep_first_attempts(workers: Sequence[TableWorker], ranks: dict[str, Rank]) -> None:
+def _keep_first_attempts(attempts: TableAttempts) -> None:
     """Apply the method's rule for lists to attempts that are numbered across workers."""
-    ranks_by_test = _list_ranks(workers, ranks)
-    if sum(bool(attempts) for _, attempts in _iterate_lists(workers)) == len(ranks_by_test):
+    counts, ranks = attempts.count_by_test(), attempts.ranks[attempts.repeats]
+    if len(attempts.find_lists()[0]) == len(counts):
         return  # Each test has one list.
-    counts = sorted(set(map(len, ranks_by_test.values())))
-    last_ranks = {test_id: sorted(item)[counts[0] - 1] for test_id, item in ranks_by_test.items()}
-    for test_id, attempts in _iterate_lists(workers):
-        attempts[:] = [item for item in attempts if ranks[item.repeat] <= last_ranks[test_id]]
-    workers[0].gaps.append(
-        f"the tests have {counts[0]} to {counts[-1]} attempts over several workers, so each keeps "
-        f"its first {counts[0]}; pass --retry-column if the others are retries, or --repeats "
-        "planned if no score chose these numbers"
+    last_attempts = sort_rows(attempts.tests, ranks)[counts.cumsum() - counts + counts.min() - 1]
+    attempts.select(ranks <= ranks[last_attempts][attempts.tests - 1])
+    attempts.gaps.append(
+        f"the tests have {counts.min()} to {counts.max()} attempts over several workers, so each "
+        f"keeps its first {counts.min()}; pass --retry-column if the others are retries, or "
+        "--repeats planned if no score chose these numbers"
     )
 
 
-def _is_common_order(ranks_of_tests: Iterable[list[Rank]]) -> bool:
-    """Return whether the ranks order all attempts of each test, and some test has several."""
-    repeated = [ranks for ranks in ranks_of_tests if len(ranks) > 1]
-    return bool(repeated) and all(len(set(ranks)) == len(ranks) for ranks in repeated)
-
-
-def sort_attempts(workers: Sequence[TableWorker], ranks: dict[str, Rank]) -> None:
-    """Sort each list of attempts, so that no record depends on the order of the rows."""
-    for _, attempts in _iterate_lists(workers):
-        if len(attempts) > 1:
-            attempts.sort(key=lambda item: (ranks[item.repeat], item.repeat, item.retry))
-
-
-def arrange_attempts(tables: Sequence[RowScores]) -> list[TableWorker]:
-    """Return the workers of `tables`, with declared executions or with ordered repeats."""
-    all_rows = [table.rows for table in tables]
-    has_planned_repeats = all_rows[0].options.has_planned_repeats
-    has_retries = any(rows.columns.retry is not None for rows in all_rows)
-    workers, ranks = group_attempts(tables, joins_files=False), rank_repeats(all_rows)
-    if not (has_retries or any(ranks)):
-        return workers
-    sort_attempts(workers, ranks)
-    trials = _TrialTable(workers, has_retries)
-    if trials.are_trials_planned(has_planned_repeats):
+def arrange_attempts(tables: Sequence[RowScores]) -> TableAttempts:
+    """Return the attempts of `tables`, with declared executions or with ordered repeats."""
+    has_planned_repeats = tables[0].rows.options.has_planned_repeats
+    if not (attempts := TableAttempts(tables)).has_lists:
+        return attempts
+    if (trials := _Trials(attempts)).are_planned(has_planned_repeats):
         trials.declare_executions()
-        return workers
+        return attempts
     trials.remove_retries()
-    ranks_by_test = _list_ranks(workers, ranks)
-    if has_planned_repeats or len(set(map(len, ranks_by_test.values()))) == 1:
-        return workers
-    if _is_common_order(ranks_by_test.values()):
-        # A file for each round of attempts must give the result of one file.
-        workers = group_attempts(tables, joins_files=True)
-        sort_attempts(workers, ranks)
-        _TrialTable(workers, has_retries).remove_retries()
-        _keep_first_attempts(workers, ranks)
-    elif len({len(attempts) for _, attempts in _iterate_lists(workers) if attempts}) > 1:
-        _check_order(workers, ranks, all_rows[0])
-    return workers
+    if has_planned_repeats or not np.ptp(attempts.count_by_test()):
+        return attempts
+    if count_keys(attempts.tests, attempts.ranks[attempts.repeats]) == len(attempts.tests):
+        # The ranks order all attempts of each test. A file for each round of attempts must give
+        # the result of one file.
+        _Trials(attempts := TableAttempts(tables, joins_files=True)).remove_retries()
+        _keep_first_attempts(attempts)
+    elif np.ptp(attempts.find_lists()[1]):
+        _check_order(attempts)
+    return attempts

@@ -2,24 +2,87 @@
 
 import functools
 import math
-from collections import defaultdict
+from itertools import chain
+from typing import Any, NamedTuple
+
+import numpy as np
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.import_description import ScoreScale
-from forkline.importers.import_options import select_choice
+from forkline.importers.import_options import MAX_LISTED_NAMES, format_names, select_choice
 from forkline.importers.imported_log import is_skipped
-from forkline.importers.tables.columns import FILE_COLUMN
-from forkline.importers.tables.scores import (
-    SUMMARY_LABEL,
-    check_decimal_marks,
-    find_score_scale,
-    find_summary_row,
-    parse_score,
+from forkline.importers.tables.coded_columns import (
+    Array,
+    Column,
+    NumberValues,
+    index_within_runs,
+    split_rows,
 )
+from forkline.importers.tables.columns import FILE_COLUMN
+from forkline.importers.tables.scores import check_decimal_marks, parse_score
+from forkline.importers.tables.summary_rows import classify_ids, find_summary_row
 from forkline.importers.tables.table_rows import TableRows
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.validation import prefix_error
+
+
+class ScoreCells(NamedTuple):
+    """Score cells by code. A cell has `counts[code]` consecutive `numbers`: a list has several."""
+
+    counts: Array  # 0 for a cell that is skipped
+    numbers: Array  # NaN is a missing score
+
+    def expand_cells(self, codes: Array) -> tuple[Array, Array]:
+        """Return, for each number of the cells `codes`, its indexes in `codes` and in `numbers`."""
+        if (self.counts == 1).all():
+            return slice(None), codes
+        counts, starts = self.counts[codes], (self.counts.cumsum() - self.counts)[codes]
+        cells = np.arange(len(codes)).repeat(counts)
+        return cells, starts[cells] + index_within_runs(counts)
+
+
+class ParsedColumn(NamedTuple):
+    metrics: Column  # of each row
+    codes: Array
+    cells: ScoreCells
+
+
+def _list_items(cell: object) -> list[object]:
+    return (cell or [None]) if isinstance(cell, list) else [cell]
+
+
+def _read_number(cell: Any) -> float:
+    """Return the number that a cell plainly spells, or else NaN."""
+    try:
+        return float(cell) if type(cell) in (str, int, float) else math.nan
+    except (ValueError, OverflowError):
+        return math.nan
+
+
+def _find_score_scale(column: Column, codes: Array, scores: Array, name: str) -> ScoreScale | None:
+    """Return the scale of one metric's cells. Refuse a number such as 52 beside one such as 48%."""
+    is_percentage, magnitudes = np.zeros(len(codes), np.bool_), abs(scores)
+    if not isinstance(column.values, NumberValues):
+        is_percentage = Column(codes, column.values).match_rows(
+            lambda x: type(x) is str and x[-1] == "%"
+        )
+    is_plain = (magnitudes > 1) & (magnitudes <= 100) & ~is_percentage
+    if percentage_count := np.count_nonzero(is_percentage):
+        are_fractions = not (magnitudes[is_percentage] > 1).any()
+        if are_fractions and is_plain.any():
+            plain, percentage = (
+                column.values[x] for x in (codes[is_plain][-1], codes[is_percentage][0])
+            )
+            raise InvalidRecordError(
+                f"{name} {plain!r} may be a percentage, as {percentage!r} is; "
+                "write all scores with a percent sign or all without"
+            )
+        if percentage_count > np.count_nonzero(
+            (magnitudes > 0) & (magnitudes <= 1) & ~is_percentage
+        ):
+            return "percentages" if are_fractions else None
+    return "points" if is_plain.any() else None
 
 
 class RowScores:
@@ -27,12 +90,12 @@ class RowScores:
 
     def __init__(self, rows: TableRows) -> None:
         self.rows, self._columns, self._options = rows, rows.columns, rows.options
-        # The numbers of each row, by metric. None is a missing score; a skipped cell has no item.
-        self.scores: list[dict[str, list[float | None]]] = [{} for _ in rows.test_ids]
+        self.columns: list[ParsedColumn] = []
         self.score_scales: dict[str, ScoreScale | None] = {}  # by metric
-        self.unscored_positions: dict[str, list[str]] = {}  # by metric
-        self.offered_metrics = set(filter(None, rows.metrics)) or rows.header.normalized_names
+        self.unscored_positions: dict[str, str] = {}  # by metric, for a message
+        self.offered_metrics = set(rows.metrics.iterate_values()) or rows.header.normalized_names
         self._scored_metrics: set[str] = set()
+        self._classify_ids = functools.cache(classify_ids)
         self._metrics = {index: rows.header.names[index] for index in self._columns.scores}
         is_unnamed = len(self._metrics) == 1 and not self._options.metric
         if is_unnamed or self._options.metric == DEFAULT_METRIC:
@@ -42,58 +105,88 @@ class RowScores:
                 self._add_column(index)
             self.metric = self._select_metric(self._scored_metrics or set(self.unscored_positions))
 
-    def _get_metric_name(self, index: int, row_metric: str | None) -> str:
-        """Return the metric of the score column `index`, in a row whose metric is `row_metric`."""
-        if row_metric is None:
-            return self._metrics[index]
-        is_first = index == self._columns.scores[0]
-        return row_metric if is_first else f"{row_metric}/{self._metrics[index]}"
+    def _read_metrics(self, index: int) -> Column:
+        """Return the metric of each cell of the score column `index`."""
+        if self._columns.metric is None:
+            return Column.from_constant(self._metrics[index], len(self.rows.table))
+        suffix = "" if index == self._columns.scores[0] else f"/{self._metrics[index]}"
+        return self.rows.metrics.map_values(lambda metric: metric + suffix)
+
+    def _parse_cells(self, column: Column, name: str) -> ScoreCells:
+        score_values, values = self._options.score_values, column.values
+
+        def parse_cell(cell: object) -> list[float]:
+            pairs = ((item, parse_score(item, name, score_values)) for item in _list_items(cell))
+            return [
+                x for item, x in pairs if not (math.isnan(x) and is_skipped(item, score_values))
+            ]
+
+        # A finite number stands for itself, unless `score_values` gives it another meaning.
+        if isinstance(values, NumberValues):
+            numbers = values.numbers.astype(float)
+        else:
+            numbers = np.fromiter(map(_read_number, values), float)
+        numbers[0], counts = math.nan, np.ones(len(values), np.int64)
+        is_special = ~np.isfinite(numbers) | np.isin(numbers, list(map(_read_number, score_values)))
+        codes = np.flatnonzero(is_special).tolist()
+        try:
+            cells = [parse_cell(values[code]) for code in codes]
+        except InvalidRecordError:
+            for row in np.flatnonzero(is_special[column.codes]).tolist():
+                try:
+                    parse_cell(column[row])
+                except InvalidRecordError as error:
+                    raise prefix_error(error, self.rows.table.get_position(row)) from None
+            raise
+        counts[codes], items = list(map(len, cells)), list(chain.from_iterable(cells))
+        # A derived worker ID spells a declared score as it was given, which may be as an integer.
+        numbers = numbers.astype(float if {float}.issuperset(map(type, items)) else object)
+        numbers = numbers.repeat(counts)
+        numbers[is_special.repeat(counts)] = items
+        return ScoreCells(counts, numbers)
 
     def _add_column(self, index: int) -> None:
-        table, score_values = self.rows.table, self._options.score_values
         self.rows.check_readable(index)
-        name, cells = table.header[index], table.read_column(index)
-        check_decimal_marks(cells, name)
-        pairs_by_metric: dict[str, list[tuple[int, float]]] = defaultdict(list)
-        parse = functools.partial(parse_score, column=name, score_values=score_values)
-        parse_text = functools.cache(parse)
-        for row_index, cell in enumerate(cells):
-            metric = self._get_metric_name(index, self.rows.metrics[row_index])
-            numbers = self.scores[row_index][metric] = []
-            for item in (cell or [None]) if isinstance(cell, list) else [cell]:
-                try:
-                    score = parse_text(item) if type(item) is str else parse(item)
-                except InvalidRecordError as error:
-                    raise prefix_error(error, table.positions[row_index]) from None
-                if not (math.isnan(score) and is_skipped(item, score_values)):
-                    pairs_by_metric[metric].append((row_index, score))
-                    numbers.append(None if math.isnan(score) else score)
-        for metric, pairs in pairs_by_metric.items():
-            self._check_summary_rows(pairs)
-            scored_cells = ((cells[row], score) for row, score in pairs)
-            self.score_scales[metric] = find_score_scale(scored_cells, name)
-            positions = [table.positions[row] for row, score in pairs if math.isnan(score)]
-            self.unscored_positions[metric] = positions
-            if len(positions) < len(pairs):
+        table, metrics = self.rows.table, self._read_metrics(index)
+        name, column = table.header[index], table.columns[index]
+        if not isinstance(column.values, NumberValues):
+            check_decimal_marks(column.values, name)
+        cells = self._parse_cells(column, name)
+        self.columns.append(ParsedColumn(metrics, column.codes, cells))
+        all_rows, items = cells.expand_cells(column.codes)
+        all_rows, all_scores = (
+            np.arange(len(table), dtype=np.int32)[all_rows],
+            cells.numbers.astype(float).take(items),
+        )
+        for first, indexes in split_rows(metrics.codes[all_rows]):
+            metric, rows, scores = metrics[all_rows[first]], all_rows[indexes], all_scores[indexes]
+            self._check_summary_rows(rows, scores)
+            self.score_scales[metric] = _find_score_scale(column, column.codes[rows], scores, name)
+            unscored_rows = rows[np.isnan(scores)]
+            positions = list(map(table.get_position, unscored_rows[:MAX_LISTED_NAMES]))
+            self.unscored_positions[metric] = format_names(positions, len(unscored_rows))
+            if len(unscored_rows) < len(rows):
                 self._scored_metrics.add(metric)
 
-    def _check_summary_rows(self, rows: list[tuple[int, float]]) -> None:
+    def _check_summary_rows(self, rows: Array, scores: Array) -> None:
         if self._options.no_summary_rows or self.rows.header.is_export:
             return
-        columns, scores = self._columns, [score for _, score in rows]
+        columns = self._columns
         # A pivot table's margin is labelled in any column of the key.
         key_columns = [*columns.tests, *columns.repeats, columns.worker]
         for index in (item for item in key_columns if item is not None):
             texts = self.rows.read_texts(index)
-            labels = [texts[row_index] or "" for row_index, _ in rows]
+            is_plain, is_label = self._classify_ids(texts)
             is_test = index in columns.tests and self.rows.header.names[index] != FILE_COLUMN
-            if not (is_test or any(map(SUMMARY_LABEL.fullmatch, set(labels)))):
+            if not (is_test or (is_label.any() and is_label[texts.codes[rows]].any())):
                 continue
-            if (found := find_summary_row(labels, scores)) is not None:
+            if (
+                found := find_summary_row(texts.codes[rows], is_plain, is_label, scores)
+            ) is not None:
                 raise InvalidRecordError(
-                    f"{self.rows.table.positions[rows[found][0]]}: the row with the "
-                    f"{self.rows.header.names[index]} {labels[found]!r:.100} looks like a summary "
-                    "of other rows; delete it, or pass --no-summary-rows if it is a test"
+                    f"{self.rows.table.get_position(rows[found])}: the row with the "
+                    f"{self.rows.header.names[index]} {texts[rows[found]] or ''!r:.100} looks like "
+                    "a summary of other rows; delete it, or pass --no-summary-rows if it is a test"
                 )
 
     def _select_metric(self, metrics: set[str]) -> str:

@@ -8,15 +8,24 @@
 | Any other, such as a metric's name | Also keeps each attempt without a match, with no score |
 """
 
-from collections import defaultdict
-from collections.abc import Hashable, Sequence
-from itertools import compress
+from collections.abc import Sequence
+
+import numpy as np
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.import_options import ImportOptions, format_options
 from forkline.importers.imported_log import DiagnosticHandler
 from forkline.importers.tables.cells import Table, normalize_cell, normalize_column_name
+from forkline.importers.tables.coded_columns import (
+    Array,
+    Column,
+    concatenate_columns,
+    count_keys,
+    find_first_row,
+    find_group_values,
+    group_rows,
+)
 from forkline.importers.tables.columns import (
     METRIC_KEY_NAME,
     RUN_OR_METRIC_NAME,
@@ -27,19 +36,34 @@ from forkline.importers.tables.columns import (
     is_run_column,
 )
 from forkline.importers.tables.scores import is_missing_score, is_score, parse_score
-from forkline.importers.tables.table_rows import TableRows
+from forkline.importers.tables.table_rows import TableRows, join_columns, join_keys, locate_row
 
 
-def _match_rows(table: Table, name: str, *values: str | None) -> list[bool]:
+def _match_rows(table: Table, name: str, *values: str | None) -> Array:
     with name_file_in_errors(table.file_name):
         (index,) = TableHeader(table.header).require_columns("--where", [name])
-    expected = set(map(normalize_cell, values))
-    return [normalize_cell(cell) in expected for cell in table.read_column(index)]
+    return table.read_texts(index).match_rows(set(map(normalize_cell, values)).__contains__)
 
 
 def _filter_rows(table: Table, name: str, *values: str | None) -> Table:
-    matches = _match_rows(table, name, *values)
-    return table.take_rows(list(compress(range(len(matches)), matches)))
+    return table.take_rows(_match_rows(table, name, *values))
+
+
+def _read_tags(tables: Sequence[TableRows], name: str) -> Column:
+    return join_columns(tables, lambda rows: rows.read_texts(rows.columns.tags[name]))
+
+
+def _read_scores(tables: Sequence[TableRows]) -> Column:
+    return join_columns(tables, lambda rows: rows.table.columns[rows.columns.scores[0]])
+
+
+def _number_attempts(tables: Sequence[TableRows]) -> Array:
+    return group_rows(*join_keys(tables, TableRows.list_attempt_columns))[0]
+
+
+def _mark_units(units: Array, flags: Array) -> Array:
+    """Return, for each number that `units` may have, whether a row of it has one of `flags`."""
+    return np.bincount(units[flags], minlength=len(units) + 1) > 0
 
 
 def _selects_run(name: str, options: ImportOptions) -> bool:
@@ -66,7 +90,7 @@ def _has_generic_score(rows: TableRows) -> bool:
 
 def _is_numbered_test_set(tables: Sequence[TableRows]) -> bool:
     """Return whether the tests count from 0 or 1, and the score column is named for its metric."""
-    test_ids = {test_id for rows in tables for test_id in rows.test_ids}
+    test_ids = {test_id for rows in tables for test_id in rows.test_ids.iterate_values()}
     first_number = int("0" not in test_ids)
     numbers = range(first_number, first_number + len(test_ids))
     return test_ids == set(map(str, numbers)) and not any(map(_has_generic_score, tables))
@@ -74,15 +98,15 @@ def _is_numbered_test_set(tables: Sequence[TableRows]) -> bool:
 
 def _check_same_attempts(tables: Sequence[TableRows], name: str) -> None:
     """Refuse attempts without the selected `name`, which are either unscored or of another set."""
-    attempts: dict[str | None, set[Hashable]] = defaultdict(set)  # by value
-    for rows in tables:
-        texts = rows.read_texts(rows.columns.tags[name])
-        for text, attempt in zip(texts, rows.list_attempts(), strict=True):
-            attempts[text].add(attempt)
-    selected = attempts.pop(normalize_cell(tables[0].options.where[name]), set())
-    unnamed = attempts.pop(None, set())  # `_resolve_empty_cells` decides on these.
-    others = set[Hashable]().union(*attempts.values())
-    if (other_count := len(others - selected - unnamed)) and not selected.isdisjoint(others):
+    attempts, texts = _number_attempts(tables), _read_tags(tables, name)
+    is_selected = texts.match_rows({normalize_cell(tables[0].options.where[name])}.__contains__)
+    is_unnamed = texts.codes == 0  # `_resolve_empty_cells` decides on these.
+    selected, unnamed, others = (
+        _mark_units(attempts, x) for x in (is_selected, is_unnamed, ~is_selected & ~is_unnamed)
+    )
+    if (other_count := np.count_nonzero(others & ~selected & ~unnamed)) and (
+        selected & others
+    ).any():
         rows = tables[0]
         test_names = [name, *rows.get_column_names(rows.columns.tests)]
         raise InvalidRecordError(
@@ -96,88 +120,76 @@ def _check_same_attempts(tables: Sequence[TableRows], name: str) -> None:
 
 def _is_tag(tables: Sequence[TableRows], name: str) -> bool:
     """Return whether each test has one value in the column `name`, apart from empty cells."""
-    values: dict[str, str] = {}
     for rows in tables:
         if rows.columns.tags[name] in (rows.columns.metric, *rows.columns.scores):
             return False
         if METRIC_KEY_NAME.fullmatch(normalize_column_name(name)) and _has_generic_score(rows):
             return False
-        texts = rows.read_texts(rows.columns.tags[name])
-        for test_id, text in zip(rows.test_ids, texts, strict=True):
-            if text is not None and values.setdefault(test_id, text) != text:
-                return False
-    return not _is_empty_cell_a_value(tables, name, values)
+    test_ids, texts = join_columns(tables, lambda rows: rows.test_ids), _read_tags(tables, name)
+    if (codes := find_group_values(test_ids, texts)) is None:
+        return False
+    is_selected = {normalize_cell(tables[0].options.where[name])}.__contains__
+    is_in_slice = Column(codes, texts.values).match_rows(is_selected)[test_ids.codes]
+    return not _is_empty_cell_a_value(tables, name, is_in_slice & (texts.codes == 0))
 
 
-def _is_empty_cell_a_value(tables: Sequence[TableRows], name: str, values: dict[str, str]) -> bool:
+def _is_empty_cell_a_value(tables: Sequence[TableRows], name: str, is_empty: Array) -> bool:
     """Return whether an empty cell names another setting, such as the run without an adapter."""
     options = tables[0].options
-    scored_rows = [
-        (rows, index)
-        for rows in tables
-        if not (rows.header.is_export or name in options.tag_columns)
-        for index, text in enumerate(rows.read_texts(rows.columns.tags[name]))
-        if text is None and values.get(rows.test_ids[index]) == normalize_cell(options.where[name])
-        if not is_missing_score(
-            rows.table.read_column(rows.columns.scores[0])[index], options.score_values
-        )
-    ]
-    if not scored_rows:
+    if tables[0].header.is_export or name in options.tag_columns or not is_empty.any():
         return False
-    keys = [key for rows in tables for key in zip(rows.list_attempts(), rows.metrics, strict=True)]
-    if name in options.repeat_columns or len(set(keys)) < len(keys):
+    scores = _read_scores(tables).take_rows(is_empty)
+    is_empty[is_empty] = ~scores.match_rows(lambda x: is_missing_score(x, options.score_values))
+    if (row := find_first_row(is_empty)) is None:
+        return False
+    keys = join_keys(tables, lambda rows: [*rows.list_attempt_columns(), rows.metrics])
+    if name in options.repeat_columns or count_keys(*keys) < len(is_empty):
         return True
-    rows, index = scored_rows[0]
+    rows, index = locate_row(tables, row)
     raise InvalidRecordError(
-        f"{rows.table.file_name}: {rows.table.positions[index]}: column {name!r} is empty, and is "
-        f"{options.where[name]!r} in another row of the test. Pass "
+        f"{rows.table.file_name}: {rows.table.get_position(index)}: column {name!r} is empty, "
+        f"and is {options.where[name]!r} in another row of the test. Pass "
         f"{format_options('--tag-column', [name])} if this row has that value too, or "
         f"{format_options('--repeat-column', [name])} if it is of another run",
         field=name,
     )
 
 
-def _list_expected_units(tables: Sequence[TableRows], name: str) -> Sequence[Sequence[Hashable]]:
+def _list_expected_units(tables: Sequence[TableRows], name: str) -> Array:
     """Return each row's attempt, or its test if each value of `name` has attempts of its own."""
-    attempts = [rows.list_attempts() for rows in tables]
-    pairs = {
-        pair
-        for rows, keys in zip(tables, attempts, strict=True)
-        for pair in zip(keys, rows.read_texts(rows.columns.tags[name]), strict=True)
-    }
-    has_own_attempts = len(dict(pairs)) == len(pairs) and (
+    attempts = _number_attempts(tables)
+    has_own_attempts = (
         name in tables[0].options.repeat_columns
         or SETTING_NAME.fullmatch(normalize_column_name(name))
-    )
-    return [rows.test_ids for rows in tables] if has_own_attempts else attempts
+    ) and count_keys(attempts) == count_keys(attempts, _read_tags(tables, name).codes)
+    return join_columns(tables, lambda rows: rows.test_ids).codes if has_own_attempts else attempts
 
 
 def _select_scores(
-    tables: Sequence[TableRows],
-    name: str,
-    units: Sequence[Sequence[Hashable]],
-    on_notice: DiagnosticHandler,
+    tables: Sequence[TableRows], name: str, units: Array, on_notice: DiagnosticHandler
 ) -> list[TableRows]:
     """Return the matching rows, and one row without a score for each unit that has none."""
-    value = tables[0].options.where[name]
+    value, metric = tables[0].options.where[name], None
     matches = [_match_rows(rows.table, name, value) for rows in tables]
-    present_units, metric = set[Hashable](), None
-    for rows, keys, flags in zip(tables, units, matches, strict=True):
-        present_units.update(compress(keys, flags))
-        metric = next(compress(rows.metrics, flags), metric)
-    if not present_units:
-        return [TableRows(rows.table.take_rows([]), rows.options) for rows in tables]
+    for rows, flags in zip(tables, matches, strict=True):
+        metric = rows.metrics[flags.argmax()] if flags.any() else metric
+    if not (is_present := _mark_units(units, np.concatenate(matches))).any():
+        return [TableRows(rows.table.take_rows(slice(0)), rows.options) for rows in tables]
     selected_tables, missing_count = [], 0
-    for rows, keys, flags in zip(tables, units, matches, strict=True):
-        indexes = list(compress(range(len(flags)), flags))
-        missing = {key: index for index, key in enumerate(keys) if key not in present_units}
-        present_units.update(missing)
-        missing_count += len(missing)
-        table, columns = rows.table.take_rows([*indexes, *missing.values()]), rows.columns
+    for rows, flags in zip(tables, matches, strict=True):
+        keys, units, columns = units[: len(flags)], units[len(flags) :], rows.columns
+        missing = np.flatnonzero(~is_present[keys])
+        groups, first_rows = group_rows(keys[missing])
+        last_rows, indexes = np.empty_like(first_rows), np.flatnonzero(flags)
+        last_rows[groups], is_present[keys] = missing, True
+        missing_count += len(last_rows)
+        table = rows.table.take_rows(np.concatenate([indexes, last_rows]))
         cells = {columns.metric: metric, columns.tags[name]: value} | dict.fromkeys(columns.scores)
-        for column_index, cell in cells.items():
-            if column_index is not None:
-                table.read_column(column_index)[len(indexes) :] = [cell] * len(missing)
+        for index, cell in cells.items() if len(last_rows) else ():
+            if index is not None:
+                kept = rows.table.columns[index].take_rows(indexes)
+                added = Column.from_constant(cell, len(last_rows))
+                table.columns[index] = concatenate_columns([kept, added])
         selected_tables.append(TableRows(table, rows.options))
     if missing_count:
         on_notice(f"{missing_count:,} attempts have no row with {name}={value}, and so no score")
@@ -193,18 +205,13 @@ def _resolve_empty_cells(
     Otherwise they are errors of any run, and so missing scores unless this run has their attempts.
     """
     options = tables[0].options
-    cells = [
-        cell
-        for rows in tables
-        for cell in compress(
-            rows.table.read_column(rows.columns.scores[0]), _match_rows(rows.table, name, None)
-        )
-    ]
-    if not cells:
+    is_empty = np.concatenate([_match_rows(rows.table, name, None) for rows in tables])
+    if not is_empty.any():
         return tables
+    cells = _read_scores(tables).take_rows(is_empty)
     numbers = (
         parse_score(cell, name, options.score_values)
-        for cell in cells
+        for cell in cells.list_cells(group_rows(cells.codes)[1])
         if is_score(cell, options.score_values)
     )
     if any(number > 0 for number in numbers):
@@ -212,11 +219,12 @@ def _resolve_empty_cells(
         return [TableRows(_filter_rows(rows.table, name, value), options) for rows in tables]
     # Test sets may reuse IDs, so they are a part of an attempt's identity.
     other_names = [item for item in options.where if item != name and _may_select_test_set(item)]
-    attempts = []
-    for rows in tables:
+
+    def list_key_columns(rows: TableRows) -> list[Column]:
         indexes = [rows.columns.worker, *map(rows.columns.tags.__getitem__, other_names)]
-        columns = rows.test_ids, rows.repeat_names, *map(rows.read_texts, indexes)
-        attempts.append(list(zip(*columns, strict=True)))
+        return [rows.test_ids, rows.repeat_names, *map(rows.read_texts, indexes)]
+
+    attempts, _ = group_rows(*join_keys(tables, list_key_columns))
     return _select_scores(tables, name, attempts, on_notice)
 
 
@@ -248,4 +256,4 @@ def select_rows(
 
 def has_match(table: Table, options: ImportOptions, name: str) -> bool:
     """Return whether a row of `table` matches `options.where` in the column `name`."""
-    return any(_match_rows(table, name, options.where[name]))
+    return bool(_match_rows(table, name, options.where[name]).any())

@@ -1,24 +1,33 @@
 """What each row of one table is: its test, worker, repeat and metric."""
 
-import functools
-import itertools
 import json
 import re
-from collections import defaultdict
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property
-from types import NoneType
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
+
+import numpy as np
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import shorten_name
-from forkline.importers.tables.cells import Table, UnreadableCell, format_cell, normalize_cell
+from forkline.importers.tables.cells import Table, UnreadableCell, format_cell
+from forkline.importers.tables.coded_columns import (
+    Array,
+    Column,
+    combine_columns,
+    concatenate_columns,
+    find_first_row,
+    group_rows,
+    index_within_runs,
+    sort_rows,
+)
 from forkline.importers.tables.columns import ROW_COLUMN, TableHeader, find_columns
 from forkline.importers.tables.scores import is_score
 from forkline.records.validation import build_field_error, prefix_error
 
+T = TypeVar("T")
 NUMBERED_ID = re.compile(r"(\D*)(\d+)")
 _ROUNDED_NUMBER = re.compile(r"-?\d([.,]\d+)?[eE]\+\d\d")  # a long integer that became a float
 _MAX_EXACT_FLOAT = 2**53
@@ -47,17 +56,17 @@ def _parse_lineage(cells: Sequence[object]) -> tuple[str, ...]:
 
 
 class TableRows:
-    """The rows of one file. Each list has one item for each row."""
+    """The rows of one file. Each column has one cell for each row."""
 
     def __init__(self, table: Table, options: ImportOptions) -> None:
         self.table, self.options, self.header = table, options, TableHeader(table.header)
-        self.read_texts = functools.cache(self._format_column)
+        self._texts: dict[int | None, Column] = {None: Column.from_constant(None, len(table))}
         with name_file_in_errors(table.file_name):
             self.columns = columns = find_columns(table, options)
             self._check_quotes()
-            keys = zip(*map(self._require_texts, columns.tests), strict=True)
-            self.test_ids = [shorten_name("/".join(cells)) for cells in keys]
-            self.metrics: Sequence[str | None] = self.read_texts(None)
+            keys = list(map(self._require_texts, columns.tests))
+            self.test_ids = combine_columns(keys, lambda *cells: shorten_name("/".join(cells)))
+            self.metrics = self.read_texts(None)
             if columns.metric is not None:
                 self.metrics = self._require_texts(columns.metric)
             self.workers = self._read_worker_keys()
@@ -65,23 +74,23 @@ class TableRows:
             self._number_rows()
 
     @cached_property
-    def repeat_names(self) -> list[str]:
+    def repeat_names(self) -> Column:
         """The cells of the repeat columns, as in "seed=7,trial=2". Empty without such a column."""
         names = self.header.normalized_names
         indexes = sorted(self.columns.repeats, key=names.__getitem__)
 
-        @functools.cache
-        def format_cells(cells: tuple[str | None, ...]) -> str:
+        def format_cells(*cells: str | None) -> str:
             pairs = zip(indexes, cells, strict=True)
             return ",".join(f"{names[index]}={cell}" for index, cell in pairs if cell is not None)
 
-        rows = zip(*map(self.read_texts, indexes), strict=True)
-        return list(map(format_cells, rows)) if indexes else [""] * len(self.test_ids)
+        if not indexes:
+            return Column.from_constant("", len(self.table))
+        return combine_columns(list(map(self.read_texts, indexes)), format_cells)
 
     @cached_property
     def counter_prefix(self) -> str | None:
         """The text before the number, if every test ID is that text and a number."""
-        matches = map(NUMBERED_ID.fullmatch, set(self.test_ids))
+        matches = map(NUMBERED_ID.fullmatch, self.test_ids.iterate_values())
         prefixes = {match and match[1] for match in matches}
         return prefixes.pop() if len(prefixes) == 1 else None
 
@@ -96,10 +105,20 @@ class TableRows:
             for index in (*self.columns.tags.values(), *self.columns.others)
         }
 
-    def list_attempts(self) -> list[Hashable]:
+    def read_texts(self, index: int | None) -> Column:
+        """Return the text of each cell. If `index` is None, all cells are empty."""
+        if index is not None and index not in self._texts:
+            # The IDs of an export are text, and must match those of its run.
+            self._texts[index] = (
+                self.table.columns[index].format_values(format_cell)
+                if self.header.is_export
+                else self.table.read_texts(index)
+            )
+        return self._texts[index]
+
+    def list_attempt_columns(self) -> list[Column]:
         """Return what identifies each row's attempt. The rows of its metrics have it in common."""
-        retries = self.read_texts(self.columns.retry)
-        return list(zip(self.test_ids, self.workers, self.repeat_names, retries, strict=True))
+        return [self.test_ids, self.workers, self.repeat_names, self.read_texts(self.columns.retry)]
 
     def get_column_names(self, indexes: Sequence[int]) -> list[str]:
         """Return the names that the header has at `indexes`."""
@@ -113,47 +132,41 @@ class TableRows:
         indexes |= {
             index
             for index in map(columns.tags.__getitem__, self.options.where)
-            if None not in self.read_texts(index)
+            if self.read_texts(index).codes.all()
         }
-        counters: dict[Hashable, Iterator[int]] = defaultdict(itertools.count)
         key_columns = self.test_ids, self.workers, self.metrics, *map(self.read_texts, indexes)
-        numbers = [next(counters[key]) for key in zip(*key_columns, strict=True)]
-        self.read_texts(row_column)[:] = map(str, numbers)
-
-    def _build_error(self, row_index: int, problem: str) -> InvalidRecordError:
-        return InvalidRecordError(f"{self.table.positions[row_index]}: {problem}")
-
-    def _format_column(self, index: int | None) -> list[str | None]:
-        """Return the text of each cell. If `index` is None, all cells are empty."""
-        if index is None:
-            return [None] * len(self.table.positions)
-        # The IDs of an export are text, and must match those of its run.
-        format_ = format_cell if self.header.is_export else normalize_cell
-        return list(map(format_, self.table.read_column(index)))
+        groups, _ = group_rows(*(column.codes for column in key_columns))
+        counts, numbers = np.bincount(groups), np.empty_like(groups)
+        numbers[sort_rows(groups)] = index_within_runs(counts) + 1
+        self._texts[row_column] = Column(numbers, [None, *map(str, range(counts.max(initial=0)))])
 
     def check_readable(self, index: int) -> None:
-        if any(isinstance(cell, UnreadableCell) for cell in self.table.read_column(index)[:1]):
+        if len(self.table) and isinstance(self.table.columns[index][0], UnreadableCell):
             raise InvalidRecordError(f"column {self.header.names[index]!r} has an unreadable type")
 
-    def _require_texts(self, index: int) -> list[str]:
+    def _require_texts(self, index: int) -> Column:
         """Return the cells of a column that identifies a test, a worker or a metric."""
         self.check_readable(index)
-        name, cells, texts = self.header.names[index], self.table.read_column(index), []
-        for row_index, text in enumerate(self.read_texts(index)):
-            if text is None:
-                raise self._build_error(row_index, f"column {name!r} is empty")
-            if text == name and index in self.columns.tests:
-                problem = f"{name!r} is also a cell of its column, so the table may lack a header"
-                raise self._build_error(row_index, problem)
-            is_large_float = (
-                isinstance(cell := cells[row_index], float) and abs(cell) >= _MAX_EXACT_FLOAT
+        name, cells = self.header.names[index], self.table.columns[index]
+        self._texts[index] = texts = self.read_texts(index).map_values(str)  # formats numbers once
+        header_cell = name if index in self.columns.tests else None
+        is_invalid = texts.match_rows({None, header_cell}.__contains__)
+        if not self.header.is_export:
+            is_invalid |= texts.match_rows(
+                lambda x: x and "+" in x and _ROUNDED_NUMBER.fullmatch(x)
             )
-            is_rounded = is_large_float or ("+" in text and _ROUNDED_NUMBER.fullmatch(text))
-            if is_rounded and not self.header.is_export:
-                problem = f"{name} {text!r} was rounded by a spreadsheet; save the column as text"
-                raise self._build_error(row_index, problem)
-            texts.append(text)
-        return texts
+            is_invalid |= cells.match_rows(
+                lambda x: type(x) is float and abs(x) >= _MAX_EXACT_FLOAT
+            )
+        if (row := find_first_row(is_invalid)) is None:
+            return texts
+        if (text := texts[row]) is None:
+            problem = f"column {name!r} is empty"
+        elif text == header_cell:
+            problem = f"{name!r} is also a cell of its column, so the table may lack a header"
+        else:
+            problem = f"{name} {text!r} was rounded by a spreadsheet; save the column as text"
+        raise InvalidRecordError(f"{self.table.get_position(row)}: {problem}")
 
     def _check_quotes(self) -> None:
         """Refuse a quoted cell whose lines would be rows in a file that does not quote cells."""
@@ -165,34 +178,49 @@ class TableRows:
                     "save the table with quoted cells, or as Parquet"
                 )
 
-    def _read_worker_keys(self) -> list[WorkerKey]:
-        columns, empty = self.columns, self.read_texts(None)
-        worker_ids: Sequence[str | None] = [self.options.worker_id] * len(empty)
+    def _read_worker_keys(self) -> Column:
+        """Return the `WorkerKey` of each row. The values are in the order of their first rows."""
+        columns, header = self.columns, self.header
+        worker_ids = Column.from_constant(self.options.worker_id, len(self.table))
         if columns.worker is not None:
             worker_ids = self._require_texts(columns.worker)
         for index in (*columns.lineage, *columns.tags.values()):
             self.check_readable(index)
         # A single column may hold lists.
-        lineage_columns: list[Sequence[object]] = [
-            self.read_texts(index) if len(columns.lineage) > 1 else self.table.read_column(index)
-            for index in columns.lineage
-        ]
-        model_columns = list(map(self.read_texts, columns.models))
-        header = self.header
-        executions = self.read_texts(header.names.index("execution")) if header.is_export else empty
-        keys: list[WorkerKey] = []
-        key_columns = [worker_ids, executions, *model_columns, *lineage_columns]
-        previous_cells = None
-        for index, row_cells in enumerate(zip(*key_columns, strict=True)):
-            # A worker's rows are usually adjacent. Equal cells of other types can differ as text.
-            if row_cells == previous_cells:
-                keys.append(keys[-1])
-                continue
-            previous_cells = row_cells if {str, NoneType}.issuperset(map(type, row_cells)) else None
-            try:
-                lineage = _parse_lineage([cells[index] for cells in lineage_columns])
-            except InvalidRecordError as error:
-                raise prefix_error(error, self.table.positions[index]) from None
-            model = "@".join(filter(None, (texts[index] for texts in model_columns)))
-            keys.append(WorkerKey(worker_ids[index], lineage, model or None, executions[index]))
-        return keys
+        read_level = self.read_texts if columns.lineage[1:] else self.table.columns.__getitem__
+        levels = list(map(read_level, columns.lineage)) or [self.read_texts(None)]
+        try:
+            lineages = combine_columns(levels, lambda *cells: _parse_lineage(cells))
+        except InvalidRecordError:
+            for row in group_rows(levels[0].codes)[1]:
+                try:
+                    _parse_lineage([levels[0][row]])
+                except InvalidRecordError as error:
+                    raise prefix_error(error, self.table.get_position(row)) from None
+            raise
+        executions = self.read_texts(header.names.index("execution") if header.is_export else None)
+
+        def build_key(worker_id: str, lineage: tuple[str], execution: str, *models: str) -> object:
+            return WorkerKey(worker_id, lineage, "@".join(filter(None, models)) or None, execution)
+
+        models = map(self.read_texts, columns.models)
+        return combine_columns([worker_ids, lineages, executions, *models], build_key)
+
+
+def join_columns(tables: Sequence[T], read_column: Callable[[T], Column]) -> Column:
+    """Return one column of the rows of all `tables`."""
+    return concatenate_columns(map(read_column, tables))
+
+
+def join_keys(tables: Sequence[T], read_columns: Callable[[T], Sequence[Column]]) -> list[Array]:
+    """Return the codes of several columns of the rows of all `tables`."""
+    return [concatenate_columns(x).codes for x in zip(*map(read_columns, tables), strict=True)]
+
+
+def locate_row(tables: Sequence[TableRows], row: int) -> tuple[TableRows, int]:
+    """Return the table of a row of `join_columns`, and its index there."""
+    for rows in tables:
+        if row < len(rows.table):
+            break
+        row -= len(rows.table)
+    return rows, row

@@ -2,12 +2,22 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
 
 from forkline.importers.imported_log import TableIdentities, TagFields
 from forkline.importers.tables.cells import normalize_cell, normalize_column_name
+from forkline.importers.tables.coded_columns import (
+    Array,
+    Column,
+    concatenate_columns,
+    find_group_values,
+    find_smallest_values,
+    group_rows,
+)
 from forkline.importers.tables.columns import FILE_COLUMN, TEST_SET_NAME
-from forkline.importers.tables.row_scores import RowScores
-from forkline.importers.tables.table_rows import TableRows
+from forkline.importers.tables.table_rows import TableRows, join_columns
 from forkline.records.record_limits import MAX_TAG_NAMES_PER_RECORD
 
 
@@ -18,10 +28,10 @@ def _list_group_names(tables: Sequence[TableRows]) -> list[str]:
         return []
 
     def get_rank(position: int) -> tuple[bool, int, int]:
-        cells = {text for rows in tables for text in rows.read_texts(rows.columns.tests[position])}
+        cells = join_columns(tables, lambda rows: rows.read_texts(rows.columns.tests[position]))
         name = normalize_column_name(names[position])
         is_group = name == FILE_COLUMN or (TEST_SET_NAME.fullmatch(name) and "task" not in name)
-        return not is_group, len(cells), position
+        return not is_group, cells.count_keys(), position
 
     id_name = names[max(range(len(names)), key=get_rank)]
     return [name for name in names if name not in (id_name, FILE_COLUMN)]
@@ -40,30 +50,38 @@ def _list_tag_columns(rows: TableRows, group_names: list[str]) -> dict[str, int]
     return automatic | dict(groups) | columns.tags
 
 
-def read_tag_fields(tables: Sequence[RowScores]) -> TagFields:
+def _index_cells(test_ids: Column, texts: Column, codes: Array) -> dict[str, str | None]:
+    """Return the text of each test whose element of `codes` is not 0."""
+    tests = np.flatnonzero(codes)
+    cells = Column(codes[tests], texts.values).take_rows(slice(None)).map_values(str)
+    names = map(test_ids.values.__getitem__, tests.tolist())
+    return dict(zip(names, cells.list_cells(slice(None)), strict=True))
+
+
+def read_tag_fields(all_rows: Sequence[TableRows], unscored_tests: Sequence[str]) -> TagFields:
     """Return the columns that have one value for each test, in all of its rows that have any."""
-    all_rows = [table.rows for table in tables]
     options, group_names = all_rows[0].options, _list_group_names(all_rows)
-    pairs_by_name: dict[str, set[tuple[str, str | None]]] = defaultdict(set)
+    pairs_by_name: dict[str, list[tuple[Column, Column]]] = defaultdict(list)
     other_names = set[str]()
     for rows in all_rows:
         for name, index in _list_tag_columns(rows, group_names).items():
-            cells = zip(rows.test_ids, rows.read_texts(index), strict=True)
-            pairs_by_name[name].update(pair for pair in cells if pair[1])
+            pairs_by_name[name].append((rows.test_ids, rows.read_texts(index)))
         # Another submission may have one of these as a tag, whose slices would omit these tests.
         columns, header = rows.columns, rows.header
         indexes = [*columns.others, *columns.repeats, *(columns.tests if group_names else ())]
         for index in () if header.is_export else indexes:
-            if any(rows.read_texts(index)):
+            if rows.read_texts(index).has_cells:
                 other_names.update((header.names[index], header.normalized_names[index]))
-    fields: dict[str, dict[str, object]] = {key: {} for rows in all_rows for key in rows.test_ids}
+    fields: dict[str, dict[str, Any]] = {}
     for name, pairs in pairs_by_name.items():
+        test_ids, texts = map(concatenate_columns, zip(*pairs, strict=True))
         # The rows of different metrics may differ in a column, such as a unit.
-        if len(dict(pairs)) == len(pairs) or name in options.required_tags:
-            value = options.where.get(name)
-            expected = normalize_cell(value)
-            for test_id, text in sorted(pairs, reverse=True):
-                fields[test_id][name] = value if text == expected else text
+        if (codes := find_group_values(test_ids, texts)) is None and name in options.required_tags:
+            codes = find_smallest_values(test_ids, texts)
+        if codes is not None:
+            fields[name] = cells = _index_cells(test_ids, texts, codes)
+            if (value := options.where.get(name)) != (expected := normalize_cell(value)):
+                cells.update({key: value for key, text in cells.items() if text == expected})
     required_names = {*options.required_tags, *group_names}
     if all_rows[0].header.is_export:  # It has the tags of its run, and no others.
         required_names.update(
@@ -73,18 +91,17 @@ def read_tag_fields(tables: Sequence[RowScores]) -> TagFields:
         )
     elif options.where:
         # A test that errored before it got any value may belong to the slice.
-        for test_id in fields.keys() - _find_scored_tests(tables):
-            fields[test_id] = {**options.where, **fields[test_id]}
-    return TagFields(fields, required_names, other_names=other_names)
+        for name, value in options.where.items():
+            fields[name] = dict.fromkeys(unscored_tests, value) | fields.get(name, {})
+    texts_by_name = {name: cells for name, cells in fields.items() if cells}
+    return TagFields({}, required_names, other_names=other_names, texts_by_name=texts_by_name)
 
 
-def _find_scored_tests(tables: Sequence[RowScores]) -> set[str]:
-    return {
-        test_id
-        for table in tables
-        for test_id, scores in zip(table.rows.test_ids, table.scores, strict=True)
-        if any(score is not None for score in scores.get(table.metric, ()))
-    }
+def _list_pairs(test_ids: Column, texts: Column, rows: Array) -> dict[str, str | None]:
+    """Return the last cell of each test among `rows`, in the order of the tests' first rows."""
+    groups, first_rows = group_rows(test_ids.codes[rows])
+    first_rows[groups] = rows
+    return dict(zip(test_ids.list_cells(first_rows), texts.list_cells(first_rows), strict=True))
 
 
 def read_identities(rows: TableRows) -> TableIdentities:
@@ -92,9 +109,11 @@ def read_identities(rows: TableRows) -> TableIdentities:
     aliases, test_sets = {}, {}
     for name, index in () if rows.header.is_export else rows.free_columns.items():
         if index in rows.columns.aliases:
-            aliases[name] = dict(zip(rows.test_ids, rows.read_texts(index), strict=True))
+            aliases[name] = _list_pairs(
+                rows.test_ids, rows.read_texts(index), np.arange(len(rows.table))
+            )
         if TEST_SET_NAME.fullmatch(name) and rows.counter_prefix is not None:
-            cells = zip(rows.test_ids, rows.read_texts(index), strict=True)
-            test_sets[name] = dict(pair for pair in cells if pair[1] is not None)
+            texts = rows.read_texts(index)
+            test_sets[name] = _list_pairs(rows.test_ids, texts, np.flatnonzero(texts.codes))
     names = rows.get_column_names(rows.columns.tests)
     return TableIdentities(rows.table.file_name, names, aliases, test_sets)

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from forkline.records import column_records
 from forkline.records.export import render_ndjson
 from forkline.records.formats.batch import pack_batch, pack_coded_batch, unpack_batches
 from forkline.records.formats.batch_outline import outline_batches
@@ -31,3 +32,4 @@ def load_kernels() -> None:
     SpanDecoder().decode(SpanEncoder().encode(batch, np.array([[0, 8]])))
     outline_batches(pack_coded_batch(records))
     expand_columns(b"", 0)
+    column_records.load_kernels()

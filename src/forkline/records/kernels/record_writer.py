@@ -89,7 +89,7 @@ from forkline.records.score_summary import NULL_SUMMARY, compute_precision
 
 compile_helper(compute_precision)
 
-_KIND_COUNTS = np.array([mask.bit_count() for mask in range(ALL_KINDS_MASK + 1)])
+KIND_COUNTS = np.array([mask.bit_count() for mask in range(ALL_KINDS_MASK + 1)])
 # What an export can add to twice the submitted text: for each score, and to the other fields.
 _MAX_SCORE_GROWTH, _MAX_FIELD_GROWTH = 40, 8 * record_limits.MAX_METADATA_SIZE
 # `convert_records` returns after this many stored bytes, or at this much space between records.
@@ -117,7 +117,7 @@ def sum_exactly(values: Any) -> float:
 
 
 @compile_helper
-def _derive_header(workspace: Workspace, key_count: int) -> None:
+def derive_header(workspace: Workspace, key_count: int) -> None:
     """Fill the absent values of `workspace.header` as `scores.summarize_columns` does.
 
     It overwrites `workspace.column`.
@@ -223,6 +223,38 @@ def _gather_column(workspace: Workspace, key_count: int, label: int) -> tuple[in
     return value_count, largest_count
 
 
+@compile_inline_helper
+def write_column(workspace: Workspace, name: Bytes, counts: Any, output: Bytes, offset: int) -> int:
+    """Write `workspace.counts` and `column` as the metric `name`. Return the new offset."""
+    key_count, test_count, value_count, repeat_count = counts
+    values = workspace.column[:value_count]
+    is_binary = True
+    for index in range(value_count):
+        is_binary &= (values[index] == 0) | (values[index] == 1)
+    if repeat_count * test_count != value_count:
+        repeat_count = 0
+    store_uint32(output, offset, value_count)
+    store_uint16(output, offset + 4, repeat_count)
+    store_uint16(output, offset + 6, len(name))
+    store_byte(output, offset + 8, PASS_FAIL_BITS if is_binary else FLOAT_BITS)
+    offset += COLUMN_HEADER_SIZE
+    offset = copy_text(name, 0, output, offset, len(name))
+    for index in range(0 if repeat_count else key_count):
+        store_uint16(output, offset, workspace.counts[index])
+        offset += 2
+    if is_binary:
+        bits = 0
+        for index in range(value_count):
+            bits = (bits if index & 7 else 0) | to_int(values[index]) << (index & 7)
+            store_byte(output, offset + (index >> 3), bits)
+        offset += value_count + 7 >> 3
+    else:
+        for index in range(value_count):
+            store_float(output, offset + 8 * index, values[index])
+        offset += 8 * value_count
+    return to_int(offset)
+
+
 @compile_helper
 def _write_columns(
     workspace: Workspace, key_count: int, test_count: int, output: Bytes, offset: int
@@ -236,33 +268,11 @@ def _write_columns(
             default_label = label
     for label in order:
         value_count, repeat_count = _gather_column(workspace, key_count, label)
-        values = workspace.column[:value_count]
-        is_binary = True
-        for index in range(value_count):
-            is_binary &= (values[index] == 0) | (values[index] == 1)
-        if repeat_count * test_count != value_count:
-            repeat_count = 0
-        store_uint32(output, offset, value_count)
-        store_uint16(output, offset + 4, repeat_count)
-        store_uint16(output, offset + 6, labels[label, SIZE])
-        store_byte(output, offset + 8, PASS_FAIL_BITS if is_binary else FLOAT_BITS)
-        offset += COLUMN_HEADER_SIZE
-        offset = copy_text(data, labels[label, OFFSET], output, offset, labels[label, SIZE])
-        for index in range(0 if repeat_count else key_count):
-            store_uint16(output, offset, workspace.counts[index])
-            offset += 2
-        if is_binary:
-            bits = 0
-            for index in range(value_count):
-                bits = (bits if index & 7 else 0) | to_int(values[index]) << (index & 7)
-                store_byte(output, offset + (index >> 3), bits)
-            offset += value_count + 7 >> 3
-        else:
-            for index in range(value_count):
-                store_float(output, offset + 8 * index, values[index])
-            offset += 8 * value_count
+        name = data[labels[label, OFFSET] : labels[label, OFFSET] + labels[label, SIZE]]
+        counts = key_count, test_count, value_count, repeat_count
+        offset = write_column(workspace, name, counts, output, offset)
         if label == default_label:
-            _derive_header(workspace, key_count)
+            derive_header(workspace, key_count)
     return offset
 
 
@@ -311,7 +321,7 @@ def _write_keys(workspace: Workspace, key_count: int, output: Bytes) -> int:
         copy_key(workspace.keys, index * KEY_SIZE, output, KEYS_OFFSET + position * KEY_SIZE)
         store_byte(output, KEYS_OFFSET + key_count * KEY_SIZE + position, mask)
         test_count += mask & TEST_CASE_MASK
-        id_count += _KIND_COUNTS[np.uint64(mask)]
+        id_count += KIND_COUNTS[np.uint64(mask)]
     return test_count if id_count <= record_limits.MAX_IDS_PER_RECORD else DECLINED
 
 
@@ -338,6 +348,30 @@ def _write_header(workspace: Workspace, output: Bytes) -> bool:
     store_float(output, PRECISION_OFFSET, precision)
     store_word(output, SAMPLE_COUNT_OFFSET, to_int(count))
     return True
+
+
+@compile_inline_helper
+def write_envelope(
+    workspace: Workspace,
+    key_count: int,
+    offsets: Any,
+    metadata_size: int,
+    version: int,
+    output: Bytes,
+) -> int:
+    """Write the header and the padding around a record's sections; return its size or DECLINED."""
+    path_offset, tail_offset, metadata_offset = offsets
+    size = metadata_offset + metadata_size + ALIGNMENT - 1 & -ALIGNMENT
+    if size > record_limits.MAX_RECORD_SIZE or not _write_header(workspace, output):
+        return DECLINED
+    store_word(output, metadata_offset + metadata_size, 0)
+    store_uint32(output, STORED_SIZE_OFFSET, size)
+    store_uint32(output, METADATA_SIZE_OFFSET, metadata_size)
+    store_uint32(output, EVIDENCE_COUNT_OFFSET, key_count)
+    store_uint32(output, PATH_SIZE_OFFSET, tail_offset - path_offset)
+    store_uint32(output, TAIL_SIZE_OFFSET, metadata_offset - tail_offset)
+    store_uint32(output, VERSION_OFFSET, version)
+    return int(size)
 
 
 @compile_helper
@@ -376,22 +410,13 @@ def _write_record(workspace: Workspace, text_size: int, output: Bytes) -> int:
         store_uint32(output, tail_offset + 4, offset - tags_offset)
         offset = _write_columns(workspace, key_count, test_count, output, offset)
     metadata_size = workspace.metadata[SIZE]
-    size = offset + metadata_size + ALIGNMENT - 1 & -ALIGNMENT
-    if size > record_limits.MAX_RECORD_SIZE or not _write_header(workspace, output):
-        return DECLINED
     copy_bytes(data, workspace.metadata[OFFSET], output, offset, metadata_size)
-    store_word(output, offset + metadata_size, 0)
-    store_uint32(output, STORED_SIZE_OFFSET, size)
-    store_uint32(output, METADATA_SIZE_OFFSET, metadata_size)
-    store_uint32(output, EVIDENCE_COUNT_OFFSET, key_count)
-    store_uint32(output, PATH_SIZE_OFFSET, tail_offset - path_offset)
-    store_uint32(output, TAIL_SIZE_OFFSET, offset - tail_offset)
     has_null = False
     for index in range(score_count):
         has_null |= math.isnan(workspace.values[np.uint64(index)])
     version = NULLABLE_VERSION if has_null else SCORED_VERSION if is_scored else UNSCORED_VERSION
-    store_uint32(output, VERSION_OFFSET, version + DECLARED_FLAG * is_declared)
-    return int(size)
+    offsets, version = (path_offset, tail_offset, offset), version + DECLARED_FLAG * is_declared
+    return write_envelope(workspace, key_count, offsets, metadata_size, version, output)
 
 
 @compile_helper

@@ -1,0 +1,104 @@
+"""The reader of Parquet files, and of data frames and other tables with an Arrow interface."""
+
+import contextlib
+from collections.abc import Iterator
+from typing import IO, Any
+
+import numpy as np
+from arro3 import compute, core
+from arro3.io import read_parquet
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.tables.cells import Table, UnreadableCell, strip_cell
+from forkline.importers.tables.coded_columns import Array, Column, NumberValues, concatenate_columns
+
+_BATCH_ROW_COUNT = 2**16
+_Type = core.DataType
+
+
+@contextlib.contextmanager
+def _convert_arrow_errors(subject: str) -> Iterator[None]:
+    try:
+        yield
+    except (KeyboardInterrupt, MemoryError):
+        raise
+    except BaseException as error:  # The library raises plain exceptions, and panics.
+        raise InvalidRecordError(f"not a readable {subject}: {error!s:.500}") from error
+
+
+def _encode_array(array: Any) -> tuple[Array, Any]:
+    """Return the distinct values of a flat array, after each element's index in them plus 1."""
+    value_type = array.type.value_type if _Type.is_dictionary(array.type) else array.type
+    value_type = _Type.uint8() if _Type.is_boolean(value_type) else value_type
+    coded = array.cast(_Type.dictionary(_Type.int32(), value_type))
+    indexes, values = core.dictionary_indices(coded), core.dictionary_dictionary(coded)
+    codes = np.zeros(len(array), np.min_scalar_type(len(values)))
+    if indexes.null_count:
+        mask = compute.is_not_null(indexes)
+        codes[np.asarray(mask)] = np.asarray(compute.filter(indexes, mask)) + 1
+    else:
+        codes[:] = np.asarray(indexes) + 1
+    return codes, values
+
+
+class _ColumnReader:
+    """Codes the batches of one column. Only the distinct cells of a flat type become objects."""
+
+    def __init__(self, data_type: Any) -> None:
+        self._type = data_type.value_type if _Type.is_dictionary(data_type) else data_type
+        self._is_flat = not (_Type.is_nested(self._type) or _Type.is_null(self._type))
+        self._batches: list[Any] = []
+        # The library panics on an interval, at any depth, and Rust prints the panic.
+        self._is_readable = "Interval(" not in str(data_type)
+
+    def add_batch(self, array: Any) -> None:
+        was_readable, self._is_readable = self._is_readable, False
+        with contextlib.suppress(InvalidRecordError), _convert_arrow_errors("column"):
+            if was_readable:
+                self._batches.append(
+                    _encode_array(array) if self._is_flat else Column.from_cells(array.to_pylist())
+                )
+                self._is_readable = True
+
+    def build_column(self, row_count: int) -> Column:
+        with contextlib.suppress(InvalidRecordError), _convert_arrow_errors("column"):
+            if self._is_readable or not row_count:
+                is_coded = self._is_flat and row_count
+                return self._merge_batches() if is_coded else concatenate_columns(self._batches)
+        numbers = np.arange(-1, row_count)
+        return Column(numbers[1:] + 1, NumberValues(numbers, UnreadableCell))
+
+    def _merge_batches(self) -> Column:
+        dictionaries = core.ChunkedArray([values for _, values in self._batches])
+        new_codes, values = _encode_array(dictionaries.combine_chunks())
+        parts, start = [], 0
+        for codes, old_values in self._batches:
+            parts.append(np.insert(new_codes[start : start + len(old_values)], 0, 0).take(codes))
+            start += len(old_values)
+        self._batches.clear()
+        if _Type.is_integer(self._type) or _Type.is_floating(self._type):
+            numbers = np.insert(np.asarray(values), 0, 0)
+            column = Column(np.concatenate(parts), NumberValues(numbers))
+        else:
+            column = Column(np.concatenate(parts), [None, *values.to_pylist()])
+            column = column.map_values(bool if _Type.is_boolean(self._type) else strip_cell)
+        return column.take_rows(slice(None))  # A given dictionary may have unused values.
+
+
+def read_arrow_table(source: Any, subject: str = "table") -> Table:
+    """Return the table of an object with the method `__arrow_c_stream__`."""
+    with _convert_arrow_errors(subject):
+        batches, row_count = core.RecordBatchReader.from_arrow(source), 0
+        names, readers = batches.schema.names, list(map(_ColumnReader, batches.schema.types))
+        for batch in batches:
+            row_count += batch.num_rows
+            for reader, array in zip(readers, batch.columns, strict=True):
+                reader.add_batch(array)
+    columns = [reader.build_column(row_count) for reader in readers]
+    return Table(names, columns, np.arange(1, row_count + 1, dtype=np.int32))
+
+
+def read_parquet_table(file: IO[bytes]) -> Table:
+    with _convert_arrow_errors("Parquet file"):
+        batches = read_parquet(file, batch_size=_BATCH_ROW_COUNT)
+    return read_arrow_table(batches, "Parquet file")

@@ -1,0 +1,67 @@
+"""A table in memory has the result of the same table in a file."""
+
+import duckdb
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import forkline
+from forkline.errors import InvalidRecordError
+from forkline.importers import ImportOptions
+
+FRAME = pd.DataFrame(
+    {
+        "task_id": [f"t{index // 2}" for index in range(40)],
+        "trial": [0, 1] * 20,
+        "reward": [None if index == 7 else float(index % 3 > 0) for index in range(40)],
+        "repo": [f"r{index // 8}" for index in range(40)],
+    }
+)
+TABLE = pa.Table.from_pandas(FRAME)
+CATEGORIES = pd.CategoricalDtype(["unused", *FRAME["task_id"].unique()[::-1]])
+
+
+@pytest.mark.parametrize(
+    "build_table",
+    [
+        lambda: FRAME,
+        lambda: FRAME.convert_dtypes().astype({"task_id": CATEGORIES, "reward": "boolean"}),
+        lambda: FRAME.set_index("task_id"),
+        lambda: FRAME.sample(frac=1, random_state=0),
+        lambda: duckdb.from_df(FRAME),
+        lambda: TABLE.to_reader(max_chunksize=7),
+        lambda: TABLE.set_column(0, "task_id", TABLE["task_id"].cast(pa.string_view())),
+    ],
+)
+def test_table_gives_the_result_of_its_file(build_table, tmp_path):
+    FRAME.to_csv(path := tmp_path / "scores.csv", index=False)
+    records = forkline.read_records(path, ImportOptions(cluster_by="repo"), print)
+    expected = forkline.pool(records, cluster_by="repo")
+    assert forkline.pool(build_table(), cluster_by="repo") == expected
+    assert expected.missing_scores.count == 1
+
+
+def test_comparison_and_gates_take_tables():
+    baseline = FRAME.assign(reward=0.0)
+    difference = forkline.compare(FRAME, baseline).difference
+    assert difference == pytest.approx(FRAME.groupby("task_id")["reward"].mean().mean())
+    assert forkline.evaluate_gate(FRAME, baseline, at_least=0).decision == "pass"
+
+
+def test_where_selects_a_model_and_metric_a_column():
+    frame = pd.concat([FRAME.assign(model="a", f1=0.25), FRAME.assign(model="b", f1=0.75)])
+    assert forkline.pool(frame, where={"model": "b"}, metric="f1").estimate == 0.75
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        (FRAME.drop(columns="trial"), "<table>: row 1 and row 2 have the same test 't0'"),
+        (FRAME[:0], "<table>: no row has a score"),
+        (FRAME.assign(repo=["a", 1] * 20), "<table>: not a readable table"),
+        (FRAME["reward"], "<table>: not a readable table"),
+    ],
+)
+def test_invalid_table_is_refused(table, message):
+    with pytest.raises(InvalidRecordError, match=message):
+        forkline.pool(table)
