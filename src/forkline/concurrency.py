@@ -3,9 +3,17 @@
 import asyncio
 import logging
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable, Iterable
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Hashable,
+    Iterable,
+    Iterator,
+)
 from contextlib import asynccontextmanager
-from typing import Any, Generic, NoReturn, TypeVar
+from typing import Any, Generic, NoReturn, Self, TypeVar
 
 from forkline.errors import ForklineError, UnavailableError
 
@@ -129,6 +137,29 @@ class Coalescer(Generic[K, T]):
             running.remove(task)
             if not running:
                 del self._running[key]
+
+
+class HedgedCalls(dict["asyncio.Future[T]", K]):
+    """The attempts in progress of one request, with their targets. The exit cancels them.
+
+    The caller decides when to start a further attempt, and which errors end the request.
+    """
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        for call in self:
+            call.cancel()
+        if self:
+            await asyncio.gather(*self, return_exceptions=True)
+
+    async def iterate_finished(
+        self, timeout_seconds: float | None
+    ) -> Iterator[tuple["asyncio.Future[T]", K]]:
+        """Wait for an attempt to finish. Then yield and remove the finished ones, oldest first."""
+        await asyncio.wait(self, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
+        return ((call, self.pop(call)) for call in [call for call in self if call.done()])
 
 
 class Jobs(Generic[K]):

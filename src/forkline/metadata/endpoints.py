@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import aiohttp
 import msgspec
 
-from forkline.concurrency import discard_outcome
+from forkline.concurrency import HedgedCalls, discard_outcome
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata import authentication, etcd_messages
 from forkline.metadata.etcd_messages import EtcdResponse
@@ -100,18 +100,23 @@ class Endpoints:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + self._timeout_seconds
         first_index = self.urls.index(self.preferred_url)
-        attempts: dict[asyncio.Task[EtcdResponse], str] = {}
         errors: dict[str, EndpointError] = {}
-        try:
+        async with HedgedCalls[EtcdResponse, str]() as attempts:
             for attempt_index in itertools.count():
                 round_index, offset = divmod(attempt_index, len(self.urls))
                 # Later rounds try the first member last: an election may have replaced it by now.
                 url = self.urls[(first_index + offset + bool(round_index)) % len(self.urls)]
                 attempts[asyncio.create_task(self.send_once(url, path, request))] = url
                 next_time = min(deadline, loop.time() + HEDGE_DELAY_SECONDS * 2**round_index)
-                response = await self._wait_for_response(attempts, errors, next_time)
-                if response is not None:
-                    return response
+                # Oldest first: a repeated txn fails its comparison against the applied one.
+                for attempt, url in await attempts.iterate_finished(next_time - loop.time()):
+                    try:
+                        response = attempt.result()
+                    except EndpointError as error:
+                        errors[url] = error
+                    else:
+                        self.preferred_url = url
+                        return response
                 if self._have_all_failed(errors, (EndpointDownError, MetadataAccessError)):
                     break
                 if self._is_store_replaced(errors):
@@ -122,10 +127,6 @@ class Endpoints:
                     await asyncio.sleep(min(HEDGE_DELAY_SECONDS / 2, next_time - loop.time()))
                 if loop.time() >= deadline:
                     break
-        finally:
-            for attempt in attempts:
-                attempt.cancel()
-            await asyncio.gather(*attempts, return_exceptions=True)
         causes = "; ".join(str(errors.get(url, f"{url}: no reply")) for url in self.urls)
         if self._have_all_failed(errors, (MetadataAccessError,)):
             raise MetadataAccessError(f"the metadata store refuses this node ({causes})")
@@ -142,30 +143,6 @@ class Endpoints:
         self, errors: dict[str, EndpointError], error_classes: tuple[type[EndpointError], ...]
     ) -> bool:
         return all(isinstance(errors.get(url), error_classes) for url in self.urls)
-
-    async def _wait_for_response(
-        self,
-        attempts: dict[asyncio.Task[EtcdResponse], str],
-        errors: dict[str, EndpointError],
-        deadline: float,
-    ) -> EtcdResponse | None:
-        """Wait until `deadline` for one of `attempts` to finish; move failures to `errors`."""
-        finished, _ = await asyncio.wait(
-            attempts,
-            timeout=deadline - asyncio.get_running_loop().time(),
-            return_when=asyncio.FIRST_COMPLETED,
-        )
-        # Oldest first: a repeated txn fails its comparison against the attempt that was applied.
-        for attempt in [attempt for attempt in attempts if attempt in finished]:
-            url = attempts.pop(attempt)
-            try:
-                response = attempt.result()
-            except EndpointError as error:
-                errors[url] = error
-            else:
-                self.preferred_url = url
-                return response
-        return None
 
     async def send_once(
         self, url: str, path: str, request: msgspec.Struct, timeout_seconds: float | None = None

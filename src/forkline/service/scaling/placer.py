@@ -11,6 +11,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
+from forkline.concurrency import HedgedCalls
 from forkline.context import NodeContext
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Names
@@ -53,29 +54,25 @@ async def request_replicas(context: NodeContext, new_run_id: str | None) -> Name
     ]
     names = list(dict.fromkeys((*names, settings.name)))
     loop = asyncio.get_running_loop()
-    pending: dict[asyncio.Future[Names], str] = {}  # with their nodes
     is_next_due = True
-    while True:
-        if names and is_next_due:
-            endpoint, hedge_at = Endpoint(names.pop(0)), loop.time() + MAX_HEDGE_DELAY_SECONDS
-            hedged_node = min(pending.values(), default=None)
-            request = PlaceStream(new_run_id, context.directory.revision, hedged_node)
-            call = context.transport.call(
-                endpoint, request, Names, settings.request_timeout_seconds
-            )
-            pending[call] = endpoint.node
-        done, _ = await asyncio.wait(
-            pending,
-            timeout=PROBE_DELAY_SECONDS if names else None,
-            return_when=asyncio.FIRST_COMPLETED,
-        )
-        for call in [call for call in pending if call in done]:
-            del pending[call]
-            if not (isinstance(call.exception(), UnavailableError) and (names or pending)):
-                return call.result()
-        is_silent = liveness.get_silence_seconds(endpoint) >= PROBE_DELAY_SECONDS
-        is_next_due = bool(done) or is_silent or loop.time() > hedge_at
-        liveness.probe_endpoint(endpoint)
+    async with HedgedCalls[Names, str]() as pending:
+        while True:
+            if names and is_next_due:
+                endpoint, hedge_at = Endpoint(names.pop(0)), loop.time() + MAX_HEDGE_DELAY_SECONDS
+                hedged_node = min(pending.values(), default=None)
+                request = PlaceStream(new_run_id, context.directory.revision, hedged_node)
+                call = context.transport.call(
+                    endpoint, request, Names, settings.request_timeout_seconds
+                )
+                pending[call] = endpoint.node
+            has_failed = False
+            for call, _ in await pending.iterate_finished(PROBE_DELAY_SECONDS if names else None):
+                has_failed = True
+                if not (isinstance(call.exception(), UnavailableError) and (names or pending)):
+                    return call.result()
+            is_silent = liveness.get_silence_seconds(endpoint) >= PROBE_DELAY_SECONDS
+            is_next_due = has_failed or is_silent or loop.time() > hedge_at
+            liveness.probe_endpoint(endpoint)
 
 
 class Placer:
