@@ -88,7 +88,7 @@ Failures and wrong guesses:
 
 ## A warm standby
 
-`experiments/warm_standby.patch` has the second reducer of each run index it too, so that a takeover rebuilds nothing. One trial on each of B and C at 15,000 a second, over the first five faults:
+A [standby](serving-reads.md#a-warm-standby) for every run has its second reducer index it too, so that a takeover rebuilds nothing. One trial on each of B and C at 15,000 a second, over the first five faults:
 
 | | Without | With |
 |---|---|---|

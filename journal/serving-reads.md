@@ -59,7 +59,7 @@ The price is a heap for each reducer: a node of the default workload peaked at 2
 
 ## A warm standby
 
-`experiments/warm_standby.patch` has a run's second reducer index it and keep its sums too. We sent one `realistic` run at 4,000 records a second, without reads,
+The first version had every run's second reducer index it and keep its sums too. We sent one `realistic` run at 4,000 records a second, without reads,
 killed its root's node after the last acknowledgement, and sealed.
 
 | | Rebuild | Standby |
@@ -68,7 +68,17 @@ killed its root's node after the last acknowledgement, and sealed.
 | CPU seconds of all reducers before the failure | 4.7 | 8.6 |
 | Resident size of the reducers with the run | 1.3 GiB | 2.3 GiB |
 
-Only the standby meets 2 s for a run whose root dies in its last seconds. It nearly doubles the cost of every run, and CPU time is what the main job lacks, so the rebuild stays.
+Only the standby meets 2 s for a run whose root dies in its last seconds. It nearly doubles the cost of every run, and CPU time is what the main job lacks, so we first kept the rebuild.
+
+Once the method's cold path was cheaper, a standby needed no sums. Three rules then removed most of its cost: it exists only for runs whose rebuild is long, it uses only spare CPU time and memory, and it stops while a node is down,
+because the run could not be sealed after a second failure. The same trial, twice each:
+
+| | Rebuild | Standby without sums |
+|---|--:|--:|
+| Seal | 2.8 and 3.1 s | 0.83 and 0.89 s |
+| CPU seconds of all reducers before the failure | 3.9 and 4.2 | 6.0 and 6.3 |
+
+The node that assigns the roots can be the one that fails. Its successor then takes the offset from its own tailer's cache, or a new offset would pass over the standby.
 
 ## Why six seconds of CPU time took 46
 

@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.reduce import dispatch
@@ -248,6 +249,39 @@ def test_next_replica_indexes_the_open_runs_of_a_dead_reducer(tmp_path, records)
                     replica.open_streams = [item]
                 await asyncio.sleep(0.1)
             assert cluster.replicas[THIRD_NODE].located_batch_count == 0
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("has_third_node", [True, False])
+def test_standby_indexes_a_scored_run_only_if_it_could_take_over(tmp_path, has_third_node):
+    cluster = ReduceCluster(tmp_path, generate_records(score_type="pass-fail"))
+    selection = cluster.select()
+    root, standby = (cluster.replicas[node] for node in (ROOT_NODE, SECOND_NODE))
+    standby_item = OpenStream(STREAM, selection.config, selection.batches, 2000, 1)
+    standby_item = replace(standby_item, size_bytes=tailer.MIN_STANDBY_BYTES)
+
+    async def run():
+        async with cluster.start() as client, asyncio.timeout(30):
+            if not has_third_node:
+                cluster.send_signal(THIRD_NODE, "reducer-0", signal.SIGKILL)
+                standby.open_streams = [
+                    replace(standby_item, size_bytes=tailer.MIN_STANDBY_BYTES - 1)
+                ]
+                await asyncio.sleep(1)
+            root.open_streams = standby.open_streams = [
+                replace(standby_item, record_count=4000, version=2)
+            ]
+            await wait_until(lambda: (standby if has_third_node else root).located_batch_count)
+            await asyncio.sleep(0.5)
+            located_count = standby.located_batch_count
+            if not has_third_node:
+                assert located_count == 0
+                return
+            cluster.send_signal(ROOT_NODE, "reducer-0", signal.SIGKILL)
+            result = json.loads(await client.compute_result(selection, "provisional"))
+            assert result["estimate"] == json.loads(cluster.pool_offline(selection))["estimate"]
+            assert standby.located_batch_count == located_count
 
     asyncio.run(run())
 

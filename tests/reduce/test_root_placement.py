@@ -28,7 +28,11 @@ class AssignerNetwork:
     def __init__(self):
         self.live_nodes, self.record_count = set(NODES), 0
         contexts = {name: self._build_context(name) for name in NODES}
-        self._assigners = {name: RootAssigner(x, Dispatcher(x)) for name, x in contexts.items()}
+        self.locators = {name: RootLocator(Dispatcher(x)) for name, x in contexts.items()}
+        self._assigners = {
+            name: RootAssigner(x, Dispatcher(x), self.locators[name])
+            for name, x in contexts.items()
+        }
         self.dispatcher = Dispatcher(self._build_context("c"))
 
     def _build_context(self, name):
@@ -92,6 +96,18 @@ def test_next_assigner_adopts_the_cached_offsets(monkeypatch):
         assert [await first.get_offset(stream, 40_000) for stream in STREAMS] == offsets
         await asyncio.sleep(0.3)  # for the refreshes
         assert [await second.get_offset(x, 40_000) for x in STREAMS[::-1]] == offsets[::-1]
+
+    asyncio.run(run())
+
+
+def test_next_assigner_adopts_the_offsets_that_its_own_process_has_cached():
+    network = AssignerNetwork()
+
+    async def run():
+        offsets = [await network.locators["b"].get_offset(stream, 40_000) for stream in STREAMS]
+        network.live_nodes.remove("a")
+        locator = RootLocator(network.dispatcher)
+        assert [await locator.get_offset(stream, 40_000) for stream in STREAMS] == offsets
 
     asyncio.run(run())
 

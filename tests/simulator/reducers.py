@@ -18,7 +18,7 @@ from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.reduce import reducer_messages
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage, StreamFiles
-from forkline.reduce.partitions.root_placement import RootAssigner
+from forkline.reduce.partitions.root_placement import RootAssigner, RootLocator
 from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import Handlers
@@ -92,7 +92,7 @@ class SimulatedReducer:
         self._rng = context.rng
         self._name = context.settings.name
         self._dispatcher = Dispatcher(context)
-        self._assigner = RootAssigner(context, self._dispatcher)
+        self._assigner = RootAssigner(context, self._dispatcher, RootLocator(self._dispatcher))
         self._disk = disk
         self._file_system = file_system
         self._storage = LocalStorage(context, self._read_archive_digest)

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Callable, Iterable
 
+from forkline.concurrency import HedgedCalls
 from forkline.context import NodeContext
 from forkline.errors import (
     ConflictError,
@@ -16,6 +18,7 @@ from forkline.errors import (
     UnavailableError,
 )
 from forkline.metadata.model import Node, Stream
+from forkline.reduce.memo import Memo
 from forkline.reduce.partitions.partition_placement import choose_slot, list_candidate_nodes
 from forkline.reduce.reducer_messages import AnswerRound
 from forkline.replication.replica_messages import CountRecords, CountReducedRecords
@@ -43,6 +46,7 @@ class Dispatcher:
         self._context = context
         self._monitor = context.liveness
         self._hedge_winners: dict[tuple[str, Endpoint], Endpoint] = {}  # by stream ID, preferred
+        self._record_counts: Memo[int] = Memo(expiry_seconds=1, max_value_count=1024)
         self._next_ping_at: dict[Endpoint, float] = {}
         self._silent_at: dict[Endpoint, float] = {}
 
@@ -83,16 +87,31 @@ class Dispatcher:
         if (endpoint := next((item for item in endpoints if item.node == name), None)) is None:
             return None
         predecessors = endpoints[: endpoints.index(endpoint)]
+        return None if await self._list_responsive(stream, predecessors, endpoints) else endpoint
+
+    async def find_local_standby(self, stream: Stream, partition: int) -> Endpoint | None:
+        """Return the second responsive reducer for `partition`, if it is on this node.
+
+        There is none if the stream would lose its majority with the node of the first.
+        """
+        endpoints = await self.list_reducers(stream, partition)
+        live = await self._list_responsive(stream, endpoints, endpoints)
+        is_local = len(live) > stream.majority and live[1].node == self._context.settings.name
+        return live[1] if is_local else None
+
+    async def _list_responsive(
+        self, stream: Stream, candidates: list[Endpoint], endpoints: list[Endpoint]
+    ) -> list[Endpoint]:
+        """Return those of `candidates` that were not silent in the last `TAKEOVER_SECONDS`."""
         now = asyncio.get_running_loop().time()
-        for predecessor in predecessors:
-            if now >= self._next_ping_at.get(predecessor, now):
-                self._next_ping_at[predecessor] = now + STANDBY_PING_INTERVAL_SECONDS
-                self._monitor.probe_endpoint(predecessor)
-            if predecessor in await self._find_silent(stream, endpoints):
-                self._silent_at[predecessor] = now
-            if now - self._silent_at.get(predecessor, -math.inf) > TAKEOVER_SECONDS:
-                return None
-        return endpoint
+        for candidate in candidates:
+            if now >= self._next_ping_at.get(candidate, now):
+                self._next_ping_at[candidate] = now + STANDBY_PING_INTERVAL_SECONDS
+                self._monitor.probe_endpoint(candidate)
+        if candidates:
+            self._silent_at |= dict.fromkeys(await self._find_silent(stream, endpoints), now)
+        min_time = now - TAKEOVER_SECONDS
+        return [item for item in candidates if self._silent_at.get(item, -math.inf) < min_time]
 
     async def list_endpoints(
         self, names: Iterable[str], choose_role: Callable[[Node], str]
@@ -119,27 +138,23 @@ class Dispatcher:
         `StorageFullError` if a majority lacks disk space, because an immediate retry cannot help.
         """
         untried, failures, full_count = list(endpoints), [], 0
-        calls: dict[asyncio.Future[R], Endpoint] = {}
+        calls = HedgedCalls[R, Endpoint]()
 
         def start_call(endpoint: Endpoint) -> None:
             attempt = request
             if isinstance(request, AnswerRound) and len(untried) < len(endpoints):
                 attempt = request.flatten_subtrees()
             untried.remove(endpoint)
-            call = self._start_call(endpoint, attempt, reply_type)
-            calls[call] = endpoint
-            stack.callback(call.cancel)
+            calls[self._start_call(endpoint, attempt, reply_type)] = endpoint
 
-        with contextlib.ExitStack() as stack:
+        async with calls:
             while untried or calls:
-                silent = await self._find_silent(stream, endpoints)
-                if untried and silent.issuperset(calls.values()):
-                    start_call(min(untried, key=silent.__contains__))
-                await asyncio.wait(
-                    calls, timeout=PING_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
-                )
-                for call in [call for call in calls if call.done()]:
-                    endpoint = calls.pop(call)
+                silences = map(self._monitor.get_silence_seconds, calls.values())
+                if untried and min(silences, default=math.inf) > MIN_HEDGE_DELAY_SECONDS:
+                    silent = await self._find_silent(stream, endpoints)
+                    if silent.issuperset(calls.values()):
+                        start_call(min(untried, key=silent.__contains__))
+                for call, endpoint in await calls.iterate_finished(PING_INTERVAL_SECONDS):
                     try:
                         return endpoint, call.result()
                     except (InvalidRequestError, InvalidRecordError, ConflictError):
@@ -190,7 +205,8 @@ class Dispatcher:
         silences = {endpoint: self._monitor.get_silence_seconds(endpoint) for endpoint in endpoints}
         delay_seconds = MIN_HEDGE_DELAY_SECONDS
         if any(delay_seconds < seconds < MAX_HEDGE_DELAY_SECONDS for seconds in silences.values()):
-            record_count = await self._count_records(stream, endpoints)
+            count = functools.partial(self._count_records, stream, endpoints)
+            record_count = await self._record_counts.get(stream.stream_id, count)
             delay_seconds += record_count * HEDGE_DELAY_SECONDS_PER_RECORD
         delay_seconds = min(delay_seconds, MAX_HEDGE_DELAY_SECONDS)
         return {endpoint for endpoint, seconds in silences.items() if seconds > delay_seconds}

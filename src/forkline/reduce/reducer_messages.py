@@ -206,6 +206,7 @@ class ExtendIndex(PeerRequest, frozen=True):
 
     reduction: Reduction
     partition: int
+    is_standby: bool = False  # the callee becomes the root only if the current one fails
 
 
 class SetOpenStreams(PeerRequest, frozen=True):

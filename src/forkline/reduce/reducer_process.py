@@ -81,7 +81,7 @@ async def run_reducer(
 
     handlers: Handlers = {
         Ping: storage.answer_ping,
-        reducer_messages.AssignRoots: RootAssigner(context, dispatcher).assign_roots,
+        reducer_messages.AssignRoots: RootAssigner(context, dispatcher, roots).assign_roots,
         reducer_messages.ExtendIndex: root.extend_index,
         reducer_messages.SetOpenStreams: set_open_streams,
         reducer_messages.ChoosePartitionCount: root.choose_partition_count,

@@ -25,7 +25,7 @@ from forkline.rpc.waiting_callers import IS_CALLER_WAITING, SharedCallers, requi
 
 P = ParamSpec("P")
 T = TypeVar("T")
-Purpose = Literal["poll", "seal", "comparison", "survey", "progress", "tail", "advance"]
+Purpose = Literal["poll", "seal", "comparison", "survey", "progress", "tail", "advance", "standby"]
 # The cost of a reduce: milliseconds, tenths of a second, seconds to rebuild an index, or more.
 CostClass = Literal["small", "indexed", "unindexed", "partitioned"]
 Lane = tuple[Purpose | None, CostClass]
@@ -39,6 +39,7 @@ MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
     "survey": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
     "progress": {"small": 16, "indexed": 4, "unindexed": 1, "partitioned": 1},
     "tail": {"indexed": 2},
+    "standby": {"indexed": 1},
     "advance": {"small": 2, "indexed": 2, "unindexed": 1, "partitioned": 1},
 }
 # The operations of one purpose and cost class form a *lane*. Its deadline is this long after the
@@ -57,6 +58,7 @@ SLACK_SECONDS: dict[Lane, float] = {
     ("seal", "unindexed"): 0.05,
     ("progress", "indexed"): 0.3,
     ("tail", "indexed"): 0.3,
+    ("standby", "indexed"): 1.0,
 }
 # A progress count takes a few milliseconds, so for this long after its admission it precedes even
 # the operations whose deadlines have passed.
@@ -109,7 +111,7 @@ class _Operation:
         is_long = is_method or self.cost_class in ("unindexed", "partitioned")
         if self.purpose == "poll" and is_long:
             return SMALL_READ_NICENESS if self.cost_class == "small" else LARGE_READ_NICENESS
-        return BACKGROUND_NICENESS
+        return LARGE_READ_NICENESS if self.purpose == "standby" else BACKGROUND_NICENESS
 
     def get_yield_seconds(self) -> float:
         decisions = [item.cost_class for item in self.running if item.is_large_decision]

@@ -56,6 +56,7 @@ class ChangeFeed:
                 base_version + store.version,
                 [other for other in run.record_streams if other is not stream],
                 get_roster(run) if run.config.planned_entry_count else None,
+                store.get_size(stream.stream_id),
             )
             for run in filter(None, map(self._poller.active_runs.get, run_ids))
             if run.state == "open" and self._replica.name in (stream := run.primary_stream).replicas

@@ -329,6 +329,7 @@ class OpenStream(msgspec.Struct, frozen=True):
     version: int  # increases with every change on this replica, also across its restarts
     others: list[Stream] = []  # the run's other record streams; such a run is in every reply
     roster: Stream | None = None  # if it has placeholders, which the reducers index too
+    size_bytes: int = 0  # of its batches
 
 
 class ReportCorruption(PeerRequest, frozen=True):

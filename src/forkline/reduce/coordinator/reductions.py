@@ -227,14 +227,18 @@ class Reductions:
         def run_if_scored(columns: list[RecordColumns]) -> Rounds[tuple[T, ...]]:
             return () if needs_union(*columns) else ((yield from method(columns)),)
 
-        part = max(reduction.selections[0].parts, key=lambda part: bool(part.batches))
-        first_batch = next(split_batches(part.batches, 1))
-        may_have_scores = self._cache.has_scores(reduction) or await self._reader.read_stream(
-            part, first_batch, _starts_with_scores
-        )
+        may_have_scores = await self.may_have_scores(reduction)
         if may_have_scores and (values := await self.run_method(reduction, run_if_scored)):
             return values[0]
         return await self.run_method(replace(reduction, is_joint=True), method)
+
+    async def may_have_scores(self, reduction: Reduction) -> bool:
+        """Return whether the index or the first record of the first selection has scores."""
+        part = max(reduction.selections[0].parts, key=lambda part: bool(part.batches))
+        first_batch = next(split_batches(part.batches, 1))
+        return self._cache.has_scores(reduction) or await self._reader.read_stream(
+            part, first_batch, _starts_with_scores
+        )
 
     async def _run_tree_rounds(
         self, reduction: Reduction, rounds: Rounds[T], mapped_files: dict[bytes, Endpoint]

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.concurrency import BackgroundTasks, discard_outcome
+from forkline.concurrency import discard_outcome
 from forkline.errors import CorruptDataError, StorageFullError
 from forkline.gates.refusals import check_metric_of_means
 from forkline.gates.repeated_looks import add_sequential_interval
@@ -97,7 +97,7 @@ class Root:
         self.gates = RunGates(self._pool_selections, reductions)
         self._polls = PollMerger()
         self._queues = queues
-        self._advance_reduces = BackgroundTasks()
+        self._advance_reduces: dict[str, asyncio.Task[None]] = {}  # by stream ID
         self._prepared_selections: dict[str, Selection] = {}  # by stream ID
 
     async def choose_partition_count(self, request: ChoosePartitionCount) -> int:
@@ -109,17 +109,28 @@ class Root:
         """The run is also reduced now and then, unless reads keep its sums current."""
         [selection] = request.reduction.selections
         stream_id = selection.stream.stream_id
+        if request.is_standby:
+            async with self._queues.admit("standby", "indexed", stream_id):
+                # An index of means is rebuilt in about 0.3 s.
+                if await self._reductions.may_have_scores(request.reduction):
+                    await self._cache.extend_index(request.reduction, 0, is_standby=True)
+            return
         async with self._queues.admit("tail", "indexed", stream_id):
             await self._cache.extend_index(request.reduction, request.partition)
-        if self._cache.needs_advance_reduce(request.reduction):
-            self._cache.mark_sums_current(request.reduction)  # so that no second one starts
-            task = self._advance_reduces.start(self._reduce_in_advance(selection))
+        if stream_id not in self._advance_reduces and self._cache.needs_advance_reduce(
+            request.reduction
+        ):
+            task = asyncio.create_task(self._reduce_in_advance(selection))
+            self._advance_reduces[stream_id] = task
             task.add_done_callback(discard_outcome)
 
     async def _reduce_in_advance(self, selection: Selection) -> None:
         """The tailer's selection may not be durable, so it must never answer a poll."""
         IS_CALLER_WAITING.set(lambda: True)
-        await self._get_result(selection, selection.config.get_pooling_options(), "advance")
+        try:
+            await self._get_result(selection, selection.config.get_pooling_options(), "advance")
+        finally:
+            del self._advance_reduces[selection.stream.stream_id]
 
     async def count_selection(self, request: CountSelection) -> RecordCounts:
         return await self._verify_counts(request.selection, self._get_counts(request.selection))

@@ -311,7 +311,9 @@ class IndexCache:
         entry = self.indexes.get(_list_keys(reduction, 0)[0][0])
         return bool(entry and entry.index.has_scores)
 
-    async def extend_index(self, reduction: Reduction, partition: int) -> None:
+    async def extend_index(
+        self, reduction: Reduction, partition: int, *, is_standby: bool = False
+    ) -> None:
         """Index a run's batches ahead of a reduce, if the index is likely to be kept."""
         [(key, [selection])] = _list_keys(reduction, partition)
         if key not in self.indexes and (
@@ -321,7 +323,9 @@ class IndexCache:
             > self._get_available_bytes(UsageKind.ACTIVE_INDEXES, MAX_EAGER_BUDGET_FRACTION)
         ):
             return
+        is_standby &= key not in self.indexes or self.indexes[key].is_standby
         entry = self._get_entry(key, selection.stream)
+        entry.is_standby = is_standby
         has_failed = entry.has_overflowed or entry.required_disk_bytes
         # An addition reads the mapped files, and only a reduce verifies them first.
         if not (has_failed or entry.array_files or entry.is_spilled or entry in self._spills):
@@ -481,6 +485,7 @@ class IndexCache:
         max_size_bytes = MAX_SPILLED_BUDGET_FRACTION * self.budget_bytes
         return (
             entry.is_stream_open
+            and not entry.is_standby
             and MIN_SPILLED_BYTES <= entry.size_bytes <= max_size_bytes
             and spilling_bytes < MAX_SPILLING_BUDGET_FRACTION * self.budget_bytes
         )
@@ -586,7 +591,7 @@ class IndexCache:
             limit_bytes = self._get_limit_bytes(stream, key.partition_count)
             entry = StreamIndex(*key[1:4], limit_bytes, self._space, has_placeholders)
             self.indexes[key] = entry
-        entry.used_at = time.monotonic()
+        entry.used_at, entry.is_standby = time.monotonic(), False
         return entry
 
     def _get_limit_bytes(self, stream: Stream, partition_count: int) -> int:
@@ -709,7 +714,8 @@ def _list_keys(
 
 
 def _is_idle(entry: StreamIndex, now: float) -> bool:
-    return entry.is_archived or not entry.is_stream_open or now - entry.used_at > IDLE_SECONDS
+    is_active = entry.is_stream_open and not (entry.is_archived or entry.is_standby)
+    return not is_active or now - entry.used_at > IDLE_SECONDS
 
 
 def _rank_idle_index(entry: StreamIndex, now: float) -> int:
@@ -726,6 +732,8 @@ def _get_expiry_seconds(entry: StreamIndex) -> float:
     if entry.is_stream_open and not entry.is_archived:
         return OPEN_STREAM_EXPIRY_SECONDS
     is_large = entry.index.has_scores and entry.index.row_count >= SMALL_RECORD_COUNT
+    if entry.is_standby:
+        return CLOSED_STREAM_EXPIRY_SECONDS + archiving_seconds
     if is_large and not (entry.array_files or entry.spill_file):  # those also take disk space
         return LARGE_SCORED_RUN_EXPIRY_SECONDS
     if is_large or entry.is_archived:

@@ -81,6 +81,10 @@ class RootLocator:
             self._queries.call(query).add_done_callback(discard_outcome)
         return cached.offset or 0
 
+    def find_cached_offset(self, stream_id: str) -> int | None:
+        cached = self._placements.get(stream_id)
+        return cached.offset if cached else None
+
     async def _send_queries(self, queries: Sequence[RootQuery]) -> list[int | None]:
         stream, offsets = queries[0].stream, [query.cached_offset for query in queries]
         assigners = [Endpoint(name, FIRST_REDUCER_ROLE) for name in sorted(stream.replicas)]
@@ -96,7 +100,8 @@ class RootLocator:
 class RootAssigner:
     """Answers `AssignRoots`. An offset stays while its run is in use, since a move is a rebuild."""
 
-    def __init__(self, context: NodeContext, dispatcher: Dispatcher) -> None:
+    def __init__(self, context: NodeContext, dispatcher: Dispatcher, roots: RootLocator) -> None:
+        self._roots = roots
         self._context = context
         self._dispatcher = dispatcher
         self._placements = _Placements()
@@ -106,11 +111,16 @@ class RootAssigner:
         placements, new_queries = self._placements, []
         placements.discard_expired(ASSIGNMENT_EXPIRY_SECONDS)
         for query in request.queries:
+            # After an assigner has failed or restarted, the caller may know the offset, and so
+            # may the tailer of this process. With another offset, no standby would be the root.
+            offset = query.cached_offset
+            if offset is None:
+                offset = self._roots.find_cached_offset(query.stream.stream_id)
             if known := placements.get(query.stream.stream_id):
                 is_open = known.stream.state == "open"
                 placements.store(query.stream if is_open else known.stream, known.offset)
-            elif query.cached_offset is not None:  # from an assigner that has failed or restarted
-                placements.store(query.stream, query.cached_offset)
+            elif offset is not None:
+                placements.store(query.stream, offset)
             else:
                 new_queries.append(query)
         if streams := await self._select_large_streams(new_queries):

@@ -118,6 +118,7 @@ class StreamIndex:
         self.is_stream_open = True
         self.is_archived = False
         self.sealed_at = -math.inf
+        self.is_standby = False  # only another reducer has needed the run
         self.is_baseline = False  # the second run of a comparison
         self.size_bytes = 0
         self._streams: defaultdict[str, _StreamCopies] = defaultdict(_StreamCopies)

@@ -42,6 +42,8 @@ NEARLY_COMPLETE_FRACTION = 0.95
 # A full listing has every change since the last one, and shows which runs are no longer open.
 FULL_LISTING_INTERVAL_SECONDS = 5
 MIN_INDEXED_RECORD_COUNT = 32  # a read indexes fewer in little more than the fixed cost
+# A second reducer indexes a run that has stored this much. Less is indexed in under a second.
+MIN_STANDBY_BYTES = 96 * 2**20
 REMOTE_INTERVAL_SECONDS = 0.1
 IDLE_REMOTE_INTERVAL_SECONDS = 0.5
 
@@ -146,16 +148,22 @@ class Tailer:
         partition_count = plan_partition_count(item.config, stream, item.record_count)
         offset = await self._roots.get_offset(stream, item.config.expected_workers)
         if partition_count > 1:
-            request = ChoosePartitionCount(item.config, stream, item.record_count)
-            partition_count = await self._dispatcher.call_reducer(stream, offset, request, int)
+            query = ChoosePartitionCount(item.config, stream, item.record_count)
+            partition_count = await self._dispatcher.call_reducer(stream, offset, query, int)
         reduction = Reduction((selection,), item.config.fixed_kinds, partition_count)
+        timeout_seconds = self._context.settings.reduce_timeout_seconds
         for partition in range(partition_count):
             if reducer := await self._dispatcher.find_local_reducer(stream, partition + offset):
                 has_partition = True
-                timeout_seconds = self._context.settings.reduce_timeout_seconds
                 await self._context.transport.call(
                     reducer, ExtendIndex(reduction, partition), type(None), timeout_seconds
                 )
+        if 2 * item.size_bytes >= MIN_STANDBY_BYTES and partition_count == 1 and not has_partition:
+            # The first calls only start the pings that show which nodes are up.
+            reducer = await self._dispatcher.find_local_standby(stream, offset)
+            if reducer and item.size_bytes >= MIN_STANDBY_BYTES:
+                request = ExtendIndex(reduction, 0, is_standby=True)
+                await self._context.transport.call(reducer, request, type(None), timeout_seconds)
         self._visited_record_counts[stream.stream_id] = item.record_count
         if has_partition:
             self._own_stream_ids.add(stream.stream_id)
