@@ -155,6 +155,9 @@ class PoolingOptions(MethodOptions, frozen=True, kw_only=True):
     # The page of a comparison's `a_higher_tests` and `b_higher_tests`.
     changed_test_offset: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
     changed_test_limit: Annotated[int, Meta(ge=1, le=1000)] = 20
+    # A comparison omits the other metrics, the slices and the changed tests. Its runs are pooled at
+    # DEFAULT_CONFIDENCE, so that their summaries serve every `confidence`.
+    headline_only: bool = False
     # If set, each side of a comparison takes its SIDE_OPTION_NAMES from its own element.
     sides: tuple[MethodOptions, ...] = ()
 
@@ -163,6 +166,17 @@ class PoolingOptions(MethodOptions, frozen=True, kw_only=True):
         own = self.sides[side] if self.sides else self
         return msgspec.structs.replace(
             self, sides=(), **{name: getattr(own, name) for name in SIDE_OPTION_NAMES}
+        )
+
+    def select_summary(self, side: int) -> "PoolingOptions":
+        """Return `select_side` without what only a comparison by test reads."""
+        default = PoolingOptions()
+        return msgspec.structs.replace(
+            self.select_side(side),
+            confidence=default.confidence if self.headline_only else self.confidence,
+            changed_test_offset=default.changed_test_offset,
+            changed_test_limit=default.changed_test_limit,
+            headline_only=False,
         )
 
 

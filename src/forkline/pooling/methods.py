@@ -14,6 +14,8 @@ from forkline.pooling.means.explanation import explain_means
 from forkline.pooling.means.imputation import ReportedMeans
 from forkline.pooling.means.mean_comparison import compare_means
 from forkline.pooling.means.mean_run import MeanRun, pool_means
+from forkline.pooling.paired.run_summary import RunSummary, summarize_run
+from forkline.pooling.paired.score_comparison import compare_scores, pair_runs, rank_tied_records
 from forkline.pooling.queries import (
     RecordColumns,
     Rounds,
@@ -22,12 +24,12 @@ from forkline.pooling.queries import (
     route_queries,
 )
 from forkline.pooling.reference_intervals import compute_reference_intervals
-from forkline.pooling.scores.score_comparison import compare_scores, pair_runs
 from forkline.pooling.scores.score_explanation import explain_scores
 from forkline.pooling.scores.score_scale import choose_scale
 from forkline.pooling.scores.scored_run import (
     PooledRun,
     ScoredRun,
+    build_run_key,
     design_run,
     pool_metrics,
     pool_scores,
@@ -47,6 +49,8 @@ from forkline.results import (
     ResultWarning,
 )
 from forkline.schema import PoolingOptions
+
+_SUMMARY_WEIGHT = 64  # in a `RoundsCache`; its matrices' sources have arrays by record
 
 
 def compute_result(columns: RecordColumns, options: PoolingOptions) -> Rounds[Result]:
@@ -162,7 +166,7 @@ def _compare_by_test(
 ) -> Rounds[Comparison]:
     metric = _choose_metric(options, a, b)
     runs = yield from gather_rounds(
-        route_queries(side, design_run(columns, options.select_side(side), metric))
+        route_queries(side, design_run(columns, options.select_summary(side), metric))
         for side, columns in enumerate((a, b))
     )
     for side, run in enumerate(runs):
@@ -171,7 +175,18 @@ def _compare_by_test(
             check_metric(result, f"side {'AB'[side]} of the comparison: ")
     sides = map(_pool_by_test, pair_runs(*runs), (a, b))
     pooled = yield from gather_rounds(map(route_queries, (0, 1), sides))
-    return (yield from compare_scores(pooled[0], pooled[1], options))
+    ranked, summaries = [], []
+    for side, columns in enumerate((a, b)):
+        ranked.append((yield from rank_tied_records(pooled[side], pooled[1 - side], side)))
+        cache = columns.cache if ranked[side] is pooled[side] else RoundsCache()
+        summaries.append(route_queries(side, _get_summary(ranked[side], cache)))
+    summary_a, summary_b = yield from gather_rounds(summaries)
+    return (yield from compare_scores(summary_a, summary_b, options, ranked))
+
+
+def _get_summary(pooled: PooledRun, cache: RoundsCache) -> Rounds[RunSummary]:
+    key = "summary", build_run_key(pooled.run), pooled.result.warnings
+    return cache.get_or_run(key, summarize_run(pooled), _SUMMARY_WEIGHT)
 
 
 def _design_scored_run(

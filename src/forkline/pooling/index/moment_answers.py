@@ -10,10 +10,15 @@ from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.attempts import sum_pass_rates
 from forkline.pooling.index.grouped_scores import get_table
 from forkline.pooling.index.part_sums import sum_influences
-from forkline.pooling.index.sample_cells import SampleCells
+from forkline.pooling.index.sample_cells import SampleCells, SampleTests
 from forkline.pooling.queries import KeyedSums
 from forkline.pooling.scores import moment_queries as queries
-from forkline.pooling.scores.score_queries import Sample
+from forkline.pooling.scores.score_queries import (
+    MAX_SLICED_TAG_COUNT,
+    Sample,
+    SliceSumsQuery,
+    TagSizesQuery,
+)
 
 _EXPONENT_COUNT = 2048
 
@@ -23,12 +28,6 @@ def answer_sample_query(subset: SampleCells, query: queries.SampleQuery) -> Any:
     match query:
         case queries.TotalsQuery():
             return _compute_totals(subset, query.sample.cluster_tags)
-        case queries.WeightSurveyQuery():
-            return _survey_weights(subset, query.sample)
-        case queries.TestMomentsQuery():
-            return _sum_tests(subset, query)
-        case queries.TagSumsQuery():
-            return _sum_tag_values(subset, query)
         case queries.BranchMomentsQuery():
             return _sum_branches(subset, query)
         case queries.FactorNoiseQuery():
@@ -37,30 +36,53 @@ def answer_sample_query(subset: SampleCells, query: queries.SampleQuery) -> Any:
             return sum_influences(subset, query)
         case queries.PassRatesQuery():
             return sum_pass_rates(subset, query)
-        case queries.JointWeightsQuery():
+        case queries.JointWeightsQuery(rows=None):
             return _sum_joint_weights(subset, query)
         case queries.RecordSharesQuery():
             shares, keys = np.zeros(subset.scores.key_count, np.int64), subset.list_keys()
             shares[keys] = np.int64(queries.TEST_SHARE_SCALE) // subset.table.worker_counts[keys]
             return subset.table.sum_by_record(shares)
-        case queries.BranchPairsQuery():
-            return _count_branch_pairs(subset)
+    return answer_test_query(subset, query)
+
+
+def answer_test_query(subset: SampleTests, query: object) -> Any:
+    """Answer a query that reads no cell."""
+    match query:
+        case queries.WeightSurveyQuery():
+            return _survey_weights(subset, query.sample)
+        case queries.TestMomentsQuery():
+            return _sum_tests(subset, query)
+        case queries.TagSumsQuery():
+            return _sum_tag_values(subset, query)
+        case queries.JointWeightsQuery():
+            return _sum_tag_pairs(subset, query)
+        case TagSizesQuery():
+            return subset.count_tag_values(query.tag)
+        case SliceSumsQuery():
+            return _sum_slices(subset, query)
     raise TypeError(f"query must be a query about a sample, got {type(query).__name__}")
 
 
+def sum_values(subset: SampleTests, values: Array) -> tuple[Any, KeyedSums, float, float]:
+    """Return the four counts of `Totals`, and the exact sum and the range of `values`."""
+    limits, bins = np.array([math.inf, -math.inf]), np.zeros((_EXPONENT_COUNT, 2), np.int64)
+    counts = kernels.sum_tests(subset.is_selected, values, subset.worker_counts, bins, limits)
+    exponents = (bins[:, 0] | bins[:, 1] != 0).nonzero()[0]
+    return counts, KeyedSums(exponents, bins[exponents]), float(limits[0]), float(limits[1])
+
+
 def _compute_totals(subset: SampleCells, cluster_tags: list[str]) -> queries.Totals:
-    is_selected, worker_counts = subset.is_selected, subset.worker_counts
-    limits, bins = np.array([math.inf, -math.inf]), np.zeros((2, _EXPONENT_COUNT, 2), np.int64)
-    counts = kernels.sum_tests(is_selected, subset.values, worker_counts, bins[0], limits)
-    if subset.other_table:
-        kernels.sum_tests(is_selected, subset.means, worker_counts, bins[1], limits.copy())
+    counts, mantissa_sums, lowest, highest = sum_values(subset, subset.values)
     cell_counts, lowest_cell, highest_cell = subset.cell_extent
+    test_count, shared_count, worker_test_count, max_worker_count = counts
     return queries.Totals(
-        *counts,
-        _list_used_bins(bins[0]),
-        _list_used_bins(bins[1, : _EXPONENT_COUNT * bool(subset.other_table)]),
-        float(limits[0]),
-        float(limits[1]),
+        test_count,
+        shared_count,
+        worker_test_count,
+        max_worker_count,
+        mantissa_sums,
+        lowest,
+        highest,
         lowest_cell,
         highest_cell,
         *subset.entry_extent,
@@ -69,7 +91,7 @@ def _compute_totals(subset: SampleCells, cluster_tags: list[str]) -> queries.Tot
     )
 
 
-def _survey_weights(subset: SampleCells, sample: Sample) -> queries.WeightSurvey:
+def _survey_weights(subset: SampleTests, sample: Sample) -> queries.WeightSurvey:
     assert sample.weights
     strata, untagged_counts = {}, [0, 0]
     invalid_values, weights = list[str](), np.ones(1)
@@ -95,7 +117,7 @@ def _get_kernel_arguments(centering: queries.Centering) -> tuple[float, ...]:
     return tuple(map(float, values))
 
 
-def _sum_tests(subset: SampleCells, query: queries.TestMomentsQuery) -> queries.TestMoments:
+def _sum_tests(subset: SampleTests, query: queries.TestMomentsQuery) -> queries.TestMoments:
     values, weights = subset.weigh_tests(query.sample, query.centering)
     sums, is_selected = np.zeros(queries.TEST_SUM_COUNT, np.int64), subset.is_selected
     columns = values, weights, subset.worker_counts
@@ -109,7 +131,7 @@ def _sum_tests(subset: SampleCells, query: queries.TestMomentsQuery) -> queries.
     return queries.TestMoments(sums, max_weight, KeyedSums(points, counts[points, None]))
 
 
-def _sum_tag_values(subset: SampleCells, query: queries.TagSumsQuery) -> Array:
+def _sum_tag_values(subset: SampleTests, query: queries.TagSumsQuery) -> Array:
     values, weights = subset.weigh_tests(query.sample, query.centering)
     columns = values, weights, subset.means, *subset.label_codes(query.tag)
     sums = np.zeros((queries.TAG_SUM_COUNT, len(query.tag.hashes) + 2), np.int64)
@@ -152,12 +174,6 @@ def _sum_joint_weights(subset: SampleCells, query: queries.JointWeightsQuery) ->
     if query.sample.weights:
         _, weights = subset.weigh_tests(query.sample, query.centering)
     labels, scale = subset.label_keys(query.columns), float(query.centering.scale)
-    if query.rows:
-        row_labels = subset.label_keys(query.rows).astype(np.int64)
-        keys = np.flatnonzero(np.minimum(labels, row_labels) >= 0)
-        pairs = row_labels[keys] * len(query.columns.hashes) + labels[keys]
-        sums = KeyedSums.from_rows(pairs, (weights[keys] * scale).astype(np.int64)[:, None])
-        return query.merge_answers([sums])
     rows = np.empty((query.max_count, 2), np.int64)
 
     def sum_weights(weights: Array, scale: float) -> int:
@@ -172,15 +188,23 @@ def _sum_joint_weights(subset: SampleCells, query: queries.JointWeightsQuery) ->
     return KeyedSums.from_rows(rows[:count, 0], rows[:count, 1:])
 
 
-def _count_branch_pairs(subset: SampleCells) -> KeyedSums:
-    table, other, keys = subset.table, subset.other_table, subset.list_keys()
-    assert other
-    (_, counts, groups, _), (_, other_counts, other_groups, _) = table.averages, other.averages
-    other_keys = subset.scores.other_keys[keys]
-    pairs = groups[keys].astype(np.int64) * other.request.label_count + other_groups[other_keys]
-    return KeyedSums.count_keys(pairs[(counts[keys] == 1) & (other_counts[other_keys] == 1)])
+def _sum_tag_pairs(subset: SampleTests, query: queries.JointWeightsQuery) -> KeyedSums | None:
+    assert query.rows
+    weights = subset.weigh_tests(query.sample, query.centering)[1] * query.centering.scale
+    rows, columns = subset.label_keys(query.rows), subset.label_keys(query.columns)
+    keys = np.flatnonzero(np.minimum(rows, columns) >= 0)
+    pairs = rows[keys].astype(np.int64) * len(query.columns.hashes) + columns[keys]
+    return query.merge_answers([KeyedSums.from_rows(pairs, weights[keys, None].astype(np.int64))])
 
 
-def _list_used_bins(bins: Array) -> KeyedSums:
-    exponents = (bins[:, 0] | bins[:, 1] != 0).nonzero()[0]
-    return KeyedSums(exponents, bins[exponents])
+def _sum_slices(subset: SampleTests, query: SliceSumsQuery) -> dict[str, dict[str, list[int]]]:
+    if not (names := sorted(subset.tag_names)[:MAX_SLICED_TAG_COUNT]):
+        return {}
+    values, sums = (subset.values[subset.is_selected] * query.scale).astype(np.int64), {}
+    for name in names:
+        column, counts = subset.get_tag(name), subset.count_tag_codes(name)
+        totals = np.zeros_like(counts)
+        np.add.at(totals, subset.take_rows(column.codes)[subset.is_selected], values)
+        listed = column.decode_values(counts[:-1] > 0, query.max_value_count + 1)
+        sums[name] = {value: [int(counts[n]), int(totals[n])] for value, n in listed.items()}
+    return sums

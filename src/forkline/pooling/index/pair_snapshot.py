@@ -5,6 +5,8 @@ from typing import Any
 
 from forkline.pooling.index.run_index import RunSnapshot
 from forkline.pooling.index.score_snapshot import ScoreSnapshot
+from forkline.pooling.paired.matrix_pair import MatrixPair
+from forkline.pooling.paired.score_matrix import MatrixBuilder
 from forkline.pooling.queries import Query, SideQuery
 
 
@@ -18,9 +20,11 @@ class PairSnapshot:
             )
             for run, other in ((a, b), (b, a))
         ]
+        self._matrices = MatrixPair([MatrixBuilder(run.scores.selection) for run in self._sides])
         self._sides += [union] if union else []
 
     def answer_query(self, query: Query) -> Any:
-        """Return this partition's answer to a `SideQuery`. Thread-safe."""
-        assert isinstance(query, SideQuery)
+        """Return this partition's answer to a `SideQuery` or a `PairedQuery`. Thread-safe."""
+        if not isinstance(query, SideQuery):
+            return self._matrices.answer_query(query)
         return self._sides[query.side].answer_query(query.query)

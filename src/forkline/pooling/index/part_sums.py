@@ -58,12 +58,9 @@ def sum_parts(subsets: Sequence[SampleCells], query: PartSumsQuery) -> list[Arra
         remaining = [index for index in remaining if index not in indexes]
         centerings = [query.centerings[index] for index in indexes]
         inverse_units = np.array([1 / item.unit for item in centerings])
-        for row in (1, 2) if subsets[0].other_table else (1,):
-            if row == 2:
-                offsets = np.array([float(item.own_mean) for item in centerings]).take(labels)
-            columns = np.zeros_like(weights), offsets, labels, inverse_units
-            sums = _sum_entries(table, order, weights, columns, row_parts, starts[-1])
-            answer[indexes, 0], answer[indexes, row:] = sums[::2], sums[1::2, None]
+        columns = np.zeros_like(weights), offsets, labels, inverse_units
+        sums = _sum_entries(table, order, weights, columns, row_parts, starts[-1])
+        answer[indexes, 0], answer[indexes, 1:] = sums[::2], sums[1::2, None]
     return np.split(answer if len(originals) == len(sources) else answer[sources], starts[1:-1], 2)
 
 

@@ -1,5 +1,6 @@
 """The tests of a `Sample` in one partition, and their cells. Its interval depends on no others."""
 
+import abc
 from collections.abc import Callable, Hashable
 from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NamedTuple
@@ -8,7 +9,7 @@ import numpy as np
 
 from forkline.pooling.index import moment_kernels
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE, CellReader
+from forkline.pooling.index.cell_access import CellReader
 from forkline.pooling.index.cell_table import CellSlices
 from forkline.pooling.index.grouped_scores import Averages, GroupedScores, average_cells
 from forkline.pooling.index.selected_scores import SelectedScores
@@ -30,17 +31,88 @@ class KeySlice(NamedTuple):
     name: Hashable  # of all the sets
 
 
-class SampleCells:
+class SampleTests(abc.ABC):
+    """Tests with one value each. The arrays also have elements for keys that are not selected."""
+
+    is_selected: Array
+    values: Any
+    worker_counts: Any
+
+    @property
+    @abc.abstractmethod
+    def means(self) -> Array:
+        """The scores of the run, or of the first run if `values` are differences."""
+
+    @property
+    @abc.abstractmethod
+    def tag_names(self) -> set[str]:
+        """The tags that the tests may have."""
+
+    @abc.abstractmethod
+    def get_tag(self, name: str) -> TagColumn:
+        """Return every key's value of a tag."""
+
+    @abc.abstractmethod
+    def take_rows(self, column: Array) -> Array:
+        """Return the elements of these tests from an array with one for every key."""
+
+    @cache_attribute
+    def weights(self) -> Array:
+        return self.is_selected.astype(float)
+
+    def weigh_tests(self, sample: Sample, centering: Centering) -> tuple[Array, Array]:
+        """Return each key's value without its stratum's offset, and its weight."""
+        if not sample.weights:
+            return self.values, self.weights
+        factors, means = centering.stratum_factors, centering.stratum_means
+        strata = np.zeros(len(self.values), np.int32)
+        if name := sample.weights.stratify_by:
+            strata = self.label_keys(TagValues(name, centering.stratum_hashes))
+        weights = factors.take(strata, mode="clip") * self.is_selected
+        if name := sample.weights.weight_by:
+            column = self.get_tag(name)
+            numbers = np.nan_to_num(column.numbers).clip(0, MAX_TEST_WEIGHT)
+            weights *= np.append(numbers, 0)[self.take_rows(column.codes)]
+        return self.values - (means - centering.mean).take(strata, mode="clip"), weights
+
+    def count_tag_codes(self, name: str) -> Array:
+        """Return the number of selected keys that have each code of a tag."""
+        column = self.get_tag(name)
+        counts = np.zeros(len(column.hashes) + 1, np.int64)
+        moment_kernels.count_codes(self.is_selected, self.take_rows(column.codes), counts)
+        return counts
+
+    def count_tag_values(self, name: str) -> KeyedSums:
+        """Return the answer to a `TagSizesQuery`."""
+        counts = self.count_tag_codes(name)[:-1]
+        return KeyedSums(self.get_tag(name).hashes[counts > 0], counts[counts > 0, None])
+
+    def label_codes(self, tag: TagValues) -> tuple[Array, Array]:
+        """Return each key's code, and the index in `tag.hashes` of each code, or -1."""
+        if not len(tag.hashes):
+            return np.zeros(len(self.is_selected), np.int32), np.full(1, -1, np.int32)
+        column = self.get_tag(tag.name)
+        labels = np.empty(len(column.hashes) + 1, np.int32)
+        labels[:-1], labels[-1] = tag.hashes.searchsorted(column.hashes), -1
+        return self.take_rows(column.codes), labels
+
+    def label_keys(self, tag: TagValues) -> Array:
+        """Return the label of each selected key, or else -1."""
+        codes, labels = self.label_codes(tag)
+        return np.where(self.is_selected, labels.take(codes), np.int32(-1))
+
+
+class SampleCells(SampleTests):
     """Its arrays have an element for each key of `key_slice`, or without one for every key."""
 
     def __init__(
         self,
         scores: SelectedScores,
-        tables: tuple[GroupedScores, GroupedScores | None],
+        table: GroupedScores,
         key_slice: KeySlice | None,
         is_selected: Array,
     ) -> None:
-        self.scores, (self.table, self.other_table) = scores, tables
+        self.scores, self.table = scores, table
         self.key_slice, self.is_selected = key_slice, is_selected
 
     @property
@@ -48,7 +120,6 @@ class SampleCells:
         return _BYTES_PER_KEY * len(self.is_selected) + self.table.entries.nbytes
 
     def take_rows(self, column: Array) -> Array:
-        """Return the elements of `key_slice` from an array with one for every key."""
         return column.take(self.key_slice.keys) if self.key_slice else column
 
     def put_rows(self, column: Array, values: Any) -> None:
@@ -62,10 +133,6 @@ class SampleCells:
         """Return the selected keys, as the whole partition numbers them."""
         indexes = self.is_selected.nonzero()[0]
         return self.key_slice.keys[indexes] if self.key_slice else indexes
-
-    @cache_attribute
-    def weights(self) -> Array:
-        return self.is_selected.astype(float)
 
     @cache_attribute
     def worker_counts(self) -> Array:
@@ -84,19 +151,11 @@ class SampleCells:
 
     @property
     def means(self) -> Array:
-        """This run's scores."""
         return self._averages.means
 
     @cache_attribute
     def values(self) -> Array:
-        """The means, or their differences to the other run."""
-        if not self.other_table:
-            return self.means
-        if not len(other_means := self.other_table.averages.means):
-            return self.means
-        other_means = other_means.take(self.take_rows(self.scores.other_keys), mode="clip")
-        values: Array = self.means - other_means
-        return np.where(np.abs(values) <= EQUALITY_TOLERANCE * np.abs(other_means), 0.0, values)
+        return self.means
 
     @cache_attribute
     def cell_extent(self) -> tuple[Array, float, float]:
@@ -133,47 +192,9 @@ class SampleCells:
             entries = entries._replace(imputation=imputation)
         return nullcontext(slices.get_reader(entries, key_slice.set_index, len(key_slice.keys)))
 
-    def weigh_tests(self, sample: Sample, centering: Centering) -> tuple[Array, Array]:
-        """Return each key's value without its stratum's offset, and its weight."""
-        if not sample.weights:
-            return self.values, self.weights
-        factors, means = centering.stratum_factors, centering.stratum_means
-        strata = np.zeros(len(self.values), np.int32)
-        if name := sample.weights.stratify_by:
-            strata = self.label_keys(TagValues(name, centering.stratum_hashes))
-        weights = factors.take(strata, mode="clip") * self.is_selected
-        if name := sample.weights.weight_by:
-            column = self.get_tag(name)
-            numbers = np.nan_to_num(column.numbers).clip(0, MAX_TEST_WEIGHT)
-            weights *= np.append(numbers, 0)[self.take_rows(column.codes)]
-        return self.values - (means - centering.mean).take(strata, mode="clip"), weights
+    @property
+    def tag_names(self) -> set[str]:
+        return self.scores.tags.names if len(self.scores.log.first_tags) else set()
 
     def get_tag(self, name: str) -> TagColumn:
-        """Return every key's value of a tag, in either run of a comparison."""
-        return self.scores.get_tag(name, is_united=bool(self.other_table))
-
-    def count_tag_codes(self, name: str) -> Array:
-        """Return the number of selected keys that have each code of a tag."""
-        column = self.get_tag(name)
-        counts = np.zeros(len(column.hashes) + 1, np.int64)
-        moment_kernels.count_codes(self.is_selected, self.take_rows(column.codes), counts)
-        return counts
-
-    def count_tag_values(self, name: str) -> KeyedSums:
-        """Return the answer to a `TagSizesQuery`."""
-        counts = self.count_tag_codes(name)[:-1]
-        return KeyedSums(self.get_tag(name).hashes[counts > 0], counts[counts > 0, None])
-
-    def label_codes(self, tag: TagValues) -> tuple[Array, Array]:
-        """Return each key's code, and the index in `tag.hashes` of each code, or -1."""
-        if not len(tag.hashes):
-            return np.zeros(len(self.is_selected), np.int32), np.full(1, -1, np.int32)
-        column = self.get_tag(tag.name)
-        labels = np.empty(len(column.hashes) + 1, np.int32)
-        labels[:-1], labels[-1] = tag.hashes.searchsorted(column.hashes), -1
-        return self.take_rows(column.codes), labels
-
-    def label_keys(self, tag: TagValues) -> Array:
-        """Return the label of each selected key, or else -1."""
-        codes, labels = self.label_codes(tag)
-        return np.where(self.is_selected, labels.take(codes), np.int32(-1))
+        return self.scores.tags.get_column(name)

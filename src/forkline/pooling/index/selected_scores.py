@@ -29,7 +29,7 @@ from forkline.pooling.index.slots import (
     arrange_executions,
 )
 from forkline.pooling.index.table_cache import TableCache, cache_attribute
-from forkline.pooling.index.tag_table import TagColumn, TagTable
+from forkline.pooling.index.tag_table import TagTable
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.score_queries import Executions, Grouping, ScoreSelection
 
@@ -68,7 +68,6 @@ class SelectedScores:
         self.log, self.rows, self.row_positions = log, rows, row_positions
         self.key_count, self.record_count = len(log.test_ids), len(rows)
         self.other: SelectedScores | None = None  # the same partition of the compared run
-        self._united_tags: dict[str, TagColumn] = {}
         segment_bytes = log.segments.nbytes + log.summaries.nbytes
         log_bytes = min(segment_bytes, _MAX_SEGMENT_BYTES_PER_RECORD * len(rows))
         log_bytes += sum(x.nbytes for x in (log.keys, log.passes, log.values, log.id_words))
@@ -85,7 +84,7 @@ class SelectedScores:
     def pair_with(self, other: "SelectedScores") -> "SelectedScores":
         """Return these scores as one side of a comparison. The copy shares the caches."""
         paired = copy.copy(self)
-        paired.other, paired._united_tags = other, {}
+        paired.other = other
         return paired
 
     @cache_attribute
@@ -111,16 +110,6 @@ class SelectedScores:
     def join_column(self, other_column: Array, missing: float) -> Array:
         """Return the other run's value for each key of this run."""
         return np.append(other_column, other_column.dtype.type(missing)).take(self.other_keys)
-
-    def get_tag(self, name: str, is_united: bool) -> TagColumn:
-        """Return each key's value of a tag in this run, or if `is_united` in either run."""
-        if not is_united:
-            return self.tags.get_column(name)
-        if name not in self._united_tags:
-            assert self.other
-            own, other = self.tags.get_column(name), self.other.tags.get_column(name)
-            self._united_tags[name] = own.unite(other, self.other_keys)
-        return self._united_tags[name]
 
     def get_executions(self, executions: Executions) -> ExecutionRows:
         """Return `executions` by row."""

@@ -53,8 +53,7 @@ class TagColumn:
         text_codes = np.full(len(spans), len(hashes), np.int32)
         value_spans = np.empty((len(hashes), 2), np.int64)
         text_codes[chosen], value_spans[codes] = codes, spans[chosen]
-        values = np.zeros(1 + np.diff(value_spans).sum(), np.uint8)
-        _move_values(data, value_spans, values)
+        values = pack_values(data, value_spans)
         conflict_count = int(np.count_nonzero(has_conflict))
         return cls(hashes, values, value_spans, text_codes.take(texts), conflict_count)
 
@@ -101,12 +100,24 @@ class TagColumn:
         values = [str(data[start:end], "utf-8") for start, end in self.spans[codes].tolist()]
         return dict(zip(values, codes.tolist(), strict=True))
 
-    def unite(self, other: "TagColumn", other_keys: Array) -> "TagColumn":
-        """Return the smaller of each key's value and that of its key in `other`, if it has one."""
-        other_codes = np.append(other.codes, np.int32(len(other.hashes))).take(other_keys)
+    @property
+    def nbytes(self) -> int:
+        return self.codes.nbytes + self.data.nbytes + self.spans.nbytes
+
+    def select_keys(self, keys: Array) -> "TagColumn":
+        """Return the column of `keys`."""
+        return TagColumn(self.hashes, self.data, self.spans, self.codes.take(keys))
+
+    def match_value(self, value: str, is_unscored: Array) -> Array:
+        """An attempt that fails may report no tags, so an unscored test without it matches too."""
+        is_untagged = self.codes == len(self.hashes)
+        return np.asarray((self.codes == self.find_code(value)) | (is_unscored & is_untagged))
+
+    def unite(self, other: "TagColumn") -> "TagColumn":
+        """Return the smaller of each key's value in this column and in `other`."""
         own_hashes, other_hashes = np.append(self.hashes, -1), np.append(other.hashes, -1)
-        keys = np.flatnonzero(own_hashes[self.codes] != other_hashes[other_codes])
-        rows = np.column_stack([np.zeros_like(keys), keys, other_codes[keys] + len(own_hashes)])
+        keys = np.flatnonzero(own_hashes[self.codes] != other_hashes[other.codes])
+        rows = np.column_stack([np.zeros_like(keys), keys, other.codes[keys] + len(own_hashes)])
         spans = np.vstack([self.spans, [0, 0], other.spans + len(self.data), [0, 0]])
         variants = rows, np.zeros(1, np.int32)
         return TagColumn.from_spans(np.r_[self.data, other.data], spans, self.codes, variants)
@@ -123,7 +134,7 @@ class TagTable:
         has_first_tags = np.zeros(len(log.test_ids), np.bool_)
         segments = np.flatnonzero(log.subjects == TAGS)
         segments = segments[row_positions[log.rows[segments]] >= 0]
-        _mark_keys(log.segments, log.keys, segments, has_first_tags)
+        mark_keys(log.segments, log.keys, segments, has_first_tags)
         self._log, self._row_positions = log, row_positions
         self._first_texts = np.full(len(has_first_tags), -1, np.int32)
         if len(log.first_tags):
@@ -161,6 +172,13 @@ class TagTable:
         return TagColumn.from_spans(log.text_bytes, spans, self._first_texts, variants)
 
 
+def pack_values(data: Array, spans: Array) -> Array:
+    """Return a copy of the `spans` of `data`, from offset 1, and update them."""
+    values = np.zeros(1 + np.diff(spans).sum(), np.uint8)
+    _move_values(data, spans, values)
+    return values
+
+
 def _hash_values(data: Array, spans: Array) -> Array:
     hashes = np.empty(len(spans), np.int64)
     _hash_spans(data, spans, hashes)
@@ -178,7 +196,6 @@ def _hash_spans(data: Any, spans: Any, hashes: Any) -> None:
 
 @compile_kernel
 def _move_values(data: Any, spans: Any, values: Any) -> None:
-    """Copy each of `spans` from `data` to `values`, from offset 1, and update it."""
     offset = 1
     for index in range(len(spans)):
         size = spans[index, 1] - spans[index, 0]
@@ -242,7 +259,7 @@ def _choose_smallest(data: Any, spans: Any, variants: Any, texts: Any, has_confl
 
 
 @compile_kernel
-def _mark_keys(all_segments: Any, keys: Any, segments: Any, is_marked: Any) -> None:
+def mark_keys(all_segments: Any, keys: Any, segments: Any, is_marked: Any) -> None:
     """Mark the keys of `segments`. Equal lists of common keys have the same start."""
     marked_start = -1
     for index in range(len(segments)):

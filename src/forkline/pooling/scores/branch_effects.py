@@ -107,19 +107,19 @@ def has_outlying_branch(fit: ScoreFit, effects: BranchEffects) -> bool:
 def has_informative_branch_size(fit: ScoreFit) -> bool:
     """Return whether the size of a fork, at any depth, predicts its score in one run's `fit`."""
     margin = fit.compute_min_margin(fit.interval)
-    return has_informative_lineages(fit, 0, margin) or has_informative_branches(fit, margin)
+    return _has_informative_lineages(fit, margin) or _has_informative_branches(fit, margin)
 
 
-def has_informative_lineages(fit: ScoreFit, side: int, margin: float) -> bool:
-    """Return whether siblings' sizes predict the scores of run `side`, and bias their estimate."""
-    terms, sums, factors = fit.details.terms, fit.details.sums, fit.details.sums.runs[side].factors
-    if 4 * abs(terms.own_shifts[side]) <= margin / fit.details.unit:
+def _has_informative_lineages(fit: ScoreFit, margin: float) -> bool:
+    """Return whether siblings' sizes predict the scores, and bias their estimate."""
+    terms, sums, factors = fit.details.terms, fit.details.sums, fit.details.sums.runs[0].factors
+    if 4 * abs(fit.details.weightings[-1].shift) <= margin / fit.details.unit:
         return False
     parents, parts = factors[0].records.columns.node_parents, factors[0].split_groups(factors[-1])
-    rows = terms.convert_sums(sums.parts[side, len(factors) - 1])
+    rows = terms.convert_sums(sums.parts[len(factors) - 1])
     nodes = factors[-1].labels[parts.groups[active := np.flatnonzero(rows[queries.WEIGHT] > 0)]]
     nodes, groups = number_labels(parents[nodes] if factors[-1].is_flat else nodes)
-    residuals = rows[queries.OWN_RESIDUAL_SUM if len(sums.runs) > 1 else queries.RESIDUAL_SUM]
+    residuals = rows[queries.RESIDUAL_SUM]
     weights, totals = (
         sum_by_group(groups, row[active]) for row in (rows[queries.WEIGHT], residuals)
     )
@@ -127,7 +127,7 @@ def has_informative_lineages(fit: ScoreFit, side: int, margin: float) -> bool:
     return all(siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, x) for x in (False, True))
 
 
-def has_informative_branches(fit: ScoreFit, margin: float) -> bool:
+def _has_informative_branches(fit: ScoreFit, margin: float) -> bool:
     """Apply `is_size_informative` to the branches. `fit` is that of one run."""
     sums = fit.details.sums
     if sums.runs[0].factors[0].kind != "branches" or not has_branch_term(fit.totals):

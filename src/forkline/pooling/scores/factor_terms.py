@@ -1,9 +1,10 @@
 """Turns the sums of a sample into the terms of `margins.py`."""
 
+import abc
 import math
 import operator
 from itertools import accumulate
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -14,7 +15,7 @@ from forkline.pooling.numerics.arithmetic import (
 from forkline.pooling.queries import Floats, Integers
 from forkline.pooling.scores import group_spread
 from forkline.pooling.scores import moment_queries as queries
-from forkline.pooling.scores.factors import Factor, FactorParts
+from forkline.pooling.scores.factors import Factor, FactorKind, FactorParts
 from forkline.pooling.scores.group_spread import (
     compute_relevance,
 )
@@ -34,7 +35,18 @@ class Weighting(NamedTuple):
     test_weight_ratio: float = 1.0
 
 
-class TermBuilder:
+class TermFactor(Protocol):
+    """The fields of a `Factor` that its term needs."""
+
+    @property
+    def kind(self) -> FactorKind: ...
+    @property
+    def labels(self) -> Integers: ...
+    @property
+    def relevance(self) -> float: ...
+
+
+class TermBuilder(abc.ABC):
     """Builds the terms of `sums`. Weights sum to 1, and lengths are in the unit of the sums."""
 
     def __init__(self, sums: SampleSums) -> None:
@@ -46,10 +58,9 @@ class TermBuilder:
         capacity += sum(answer.shape[1] for answer in sums.tags.values())
         # The lineages add a second term for the branches.
         capacity += sum(
-            len(self._get_factor(key).labels) * (1 if key[1] else 2) for key in sums.groups
+            len(self.get_factor(key).labels) * (1 if key[1] else 2) for key in sums.groups
         )
         self.groups = np.empty((group_spread.GROUP_ROW_COUNT, capacity))
-        self.own_shifts = [0.0, 0.0]  # by side; `list_weightings` sets them
         self.test_term, self.factor_terms = self._build_test_term(), self._build_factor_terms()
 
     def get_test_sum(self, index: int, power: int) -> float:
@@ -94,19 +105,28 @@ class TermBuilder:
         for key, term in ordered:
             covered_share = 0.0
             for coarse_key, coarse in result.items():
-                nested_share = self._sum_joint_squares(key, coarse_key) / term.square_sum
-                share = (min(1.0, nested_share) - coarse.square_sum) / (1 - coarse.square_sum)
+                share = self._compute_nested_share(key, term, coarse_key, coarse)
                 covered_share = max(covered_share, share * coarse.relevance * coarse.relevance)
             result[key] = term._replace(uncovered_share=1 - covered_share)
         return result
 
+    @abc.abstractmethod
     def list_weightings(self) -> list[Weighting]:
         """Return the estimate's own terms, and those with equal weights for each run's siblings."""
-        weightings = [Weighting(list(self.factor_terms.values()))]
-        for side, index in self._sums.parts:
-            if self._get_factor((side, index)).kind == "lineages":
-                weightings += self._equalize_siblings(side, index)
-        return weightings
+
+    @abc.abstractmethod
+    def get_factor(self, key: tuple[int, int]) -> TermFactor:
+        """Return the factor of records that `key` identifies."""
+
+    @abc.abstractmethod
+    def _sum_record_squares(self, key: tuple[int, int], other: tuple[int, int]) -> float:
+        """Return `_sum_joint_squares` of two factors of records."""
+
+    def _get_group_sums(self, key: tuple[int, int]) -> tuple[Floats, float, float]:
+        """Return the first three rows of a factor's `GroupMoments`, and the next two fields."""
+        moments = self._sums.groups[key]
+        sums = self.convert_sums(moments.sums[: queries.TAG_SUM_COUNT])
+        return sums, float(moments.cell_squares), float(moments.noise_squares)
 
     def _rank_term(self, key: FactorKey, term: FactorTerm) -> tuple[float, ...]:
         """Scores break ties only in a comparison, in which the order of the runs must not."""
@@ -115,12 +135,6 @@ class TermBuilder:
             return (group_count,)
         rest = () if isinstance(key, str) else (key[1], self._sums.centerings[key[0]].own_mean)
         return group_count, -float(np.float32(term.variance)), *rest
-
-    def _get_factor(self, key: tuple[int, int]) -> Factor:
-        return self._sums.runs[key[0]].factors[key[1]]
-
-    def _get_parts(self, key: tuple[int, int]) -> FactorParts:
-        return self._get_factor((key[0], 0)).split_groups(self._get_factor(key))
 
     def _build_histogram(self) -> int:
         histogram, bounds = self._sums.tests.histogram, self._sums.runs[0].scale.bounds
@@ -149,24 +163,14 @@ class TermBuilder:
         )
 
     def _build_record_term(
-        self, key: tuple[int, int], sums: Floats | None = None
+        self, key: tuple[int, int], equal_sums: Floats | None = None
     ) -> FactorTerm | None:
-        """`sums` replace those of the branches."""
-        factor, moments = self._get_factor(key), self._sums.groups[key]
+        """`equal_sums` replace the sums of the branches."""
+        factor, moments = self.get_factor(key), self._sums.groups[key]
         if not (key[1] or has_branch_term(self._sums.totals[key[0]])):
             return None
-        cell_squares, noise_squares = float(moments.cell_squares), float(moments.noise_squares)
-        if key[1]:
-            groups, sums = self._get_parts(key).groups, self.convert_sums(self._sums.parts[key])
-            sums = np.array([sum_by_group(groups, row) for row in sums])
-            # The noise was measured with the weights of `FactorNoiseQuery`.
-            measured, actual = (
-                sum_ordered(np.square(row)) for row in (self.convert_sums(moments.sums), sums[0])
-            )
-            cell_squares *= actual / measured
-            noise_squares += (actual - measured) * self._test_sums[queries.SQUARES]
-        elif sums is None:
-            sums = self.convert_sums(moments.sums[: queries.TAG_SUM_COUNT])
+        sums, cell_squares, noise_squares = self._get_group_sums(key)
+        sums = sums if equal_sums is None else equal_sums
         # The records in no fork or set have no effect, but show that of the others.
         exposures = sums[queries.WEIGHT] * (factor.labels > 0 if key[1] else 1)
         if factor.kind == "fork" and np.count_nonzero(exposures) > 1:
@@ -196,8 +200,6 @@ class TermBuilder:
         """`sums` and `noise` are as in `GroupMoments`. The last column is `count` groups."""
         (offsets, retained_share), start = self._project_on_strata(key, sums[0]), self._column_count
         side, is_paired = 0 if isinstance(key, str) else key[0], len(self._sums.runs) > 1
-        if side:
-            sums = sums * [[1], [-1], [1]]
         # Pairing cancels most of a cluster's effect, so the noise of its tests dominates.
         is_noise = is_paired and kind == TermKind.clusters
         end, group_count, freedom, square_sum, max_weight, variance, own, other = (
@@ -267,41 +269,73 @@ class TermBuilder:
         )
         return offsets, min(1.0, (square_sum - absorbed) / max(1e-100, square_sum - cube_sum))
 
+    def _compute_nested_share(
+        self, key: FactorKey, term: FactorTerm, coarse_key: FactorKey, coarse: FactorTerm
+    ) -> float:
+        """Return 1 if `term` is nested in `coarse`, and at most 0 if they cross."""
+        share = min(1.0, self._sum_joint_squares(key, coarse_key) / term.square_sum)
+        return (share - coarse.square_sum) / (1 - coarse.square_sum)
+
     def _sum_joint_squares(self, key: FactorKey, other: FactorKey) -> float:
         """Return the sum of the squared weights of the intersections of two factors' groups.
 
         It is 0 where they are not measured, so that such factors count as crossed.
         """
         if isinstance(key, str) or isinstance(other, str):
-            rows, tag = (key, other) if (key, other) in self._sums.joint_weights else (other, key)
+            is_swapped = isinstance(key, str) and (key, other) not in self._sums.joint_weights
+            rows, tag = (other, key) if is_swapped else (key, other)
             assert isinstance(tag, str)
             joint = self._list_joint_weights(rows, tag, self._sums.tags[tag].shape[1] - 2)
             return sum_ordered(np.square(joint[2])) if joint else 0.0
-        if key[0] != other[0]:
-            if key[1] or other[1] or not (pairs := self._sums.branch_pairs):
-                return 0.0
-            return sum_ordered(np.square(pairs.sums[:, 0] / self._sums.totals[0].test_count))
-        other, key = sorted((key, other))
-        weights = self.convert_sums(self._sums.parts[key][queries.WEIGHT])
-        if other[1]:  # A part's weight is split among its records by their test counts.
-            parts, factor = self._get_parts(key).record_parts, self._get_factor(other)
-            sizes = np.maximum(1.0, factor.records.test_counts)
-            weights = sizes * (weights / sum_by_group(parts, sizes))[parts]
-            weights = sum_by_group(self._get_factor(key).split_groups(factor).record_parts, weights)
-        return sum_ordered(np.square(weights))
+        return self._sum_record_squares(key, other)
 
-    def _equalize_siblings(self, side: int, index: int) -> list[Weighting]:
-        sums = self.convert_sums(self._sums.parts[side, index])
-        parts = self._get_parts((side, index))
-        assert parts.siblings
-        if not (equal := parts.siblings.equalize_siblings(sums, parts.branches)):
-            return []
-        sums, shift, own_shift, ratio = equal
-        self.own_shifts[side] = own_shift if len(self._sums.runs) > 1 else shift
+    def _reweigh_branches(self, side: int, sums: Floats, shift: float, ratio: float) -> Weighting:
+        """Return the weighting in which the branches of the run `side` have `sums`."""
         terms = []
         for key, term in self.factor_terms.items():
             if key == (side, 0) and (equal_term := self._build_record_term((side, 0), sums)):
                 terms.append(equal_term._replace(uncovered_share=term.uncovered_share))
             else:
                 terms.append(term._replace(weight_ratio=term.weight_ratio * ratio))
-        return [Weighting(terms, -shift if side else shift, ratio)]
+        return Weighting(terms, shift, ratio)
+
+
+class RunTermBuilder(TermBuilder):
+    """The terms of one run, whose further factors are summed by part."""
+
+    def list_weightings(self) -> list[Weighting]:
+        weightings = [Weighting(list(self.factor_terms.values()))]
+        for index, sums in self._sums.parts.items():
+            tree, branches = (parts := self._get_parts(index)).siblings, parts.branches
+            if equal := tree and tree.equalize_siblings(self.convert_sums(sums), branches):
+                weightings.append(self._reweigh_branches(0, *equal[:3]))
+        return weightings
+
+    def get_factor(self, key: tuple[int, int]) -> Factor:
+        return self._sums.runs[0].factors[key[1]]
+
+    def _get_parts(self, index: int) -> FactorParts:
+        return self.get_factor((0, 0)).split_groups(self.get_factor((0, index)))
+
+    def _get_group_sums(self, key: tuple[int, int]) -> tuple[Floats, float, float]:
+        if not key[1]:
+            return super()._get_group_sums(key)
+        groups, moments = self._get_parts(key[1]).groups, self._sums.groups[key]
+        sums = self.convert_sums(self._sums.parts[key[1]])
+        sums = np.array([sum_by_group(groups, row) for row in sums])
+        # The noise was measured with the weights of `FactorNoiseQuery`.
+        measured, actual = (
+            sum_ordered(np.square(row)) for row in (self.convert_sums(moments.sums), sums[0])
+        )
+        excess = (actual - measured) * self._test_sums[queries.SQUARES]
+        return sums, moments.cell_squares * (actual / measured), moments.noise_squares + excess
+
+    def _sum_record_squares(self, key: tuple[int, int], other: tuple[int, int]) -> float:
+        other, key = sorted((key, other))
+        weights = self.convert_sums(self._sums.parts[key[1]][queries.WEIGHT])
+        if other[1]:  # A part's weight is split among its records by their test counts.
+            parts, factor = self._get_parts(key[1]).record_parts, self.get_factor(other)
+            sizes = np.maximum(1.0, factor.records.test_counts)
+            weights = sizes * (weights / sum_by_group(parts, sizes))[parts]
+            weights = sum_by_group(self.get_factor(key).split_groups(factor).record_parts, weights)
+        return sum_ordered(np.square(weights))

@@ -163,7 +163,9 @@ class Factor:
             branches, groups = (x.astype(np.int32) for x in np.divmod(keys, len(factor.labels)))
             siblings = None
             if factor.kind == "lineages":
-                siblings = SiblingTree(self.records.columns, self.labels, factor.labels[groups])
+                siblings = SiblingTree.from_nodes(
+                    self.records.columns, self.labels, factor.labels[groups]
+                )
             parts = FactorParts(grouping, record_parts, branches, groups, siblings)
             factor._parts[self.grouping.digest] = parts
         return factor._parts[self.grouping.digest]
@@ -207,7 +209,10 @@ def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fa
     labels = np.maximum(parents[workers], branches.labels[branches.record_groups])
     sizes = sum_by_group(labels[rows], records.test_counts[rows].astype(np.float64))
     nodes = np.flatnonzero(sizes > 0)
-    siblings, sums = SiblingTree(columns, branches.labels, nodes), np.array([sizes[nodes]] * 3)
+    siblings, sums = (
+        SiblingTree.from_nodes(columns, branches.labels, nodes),
+        np.array([sizes[nodes]] * 3),
+    )
     if not siblings.equalize_siblings(sums, np.zeros(len(nodes), np.int32)):
         return []
     return [records.build_factor("lineages", labels)]

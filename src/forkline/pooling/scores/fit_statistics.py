@@ -97,23 +97,6 @@ def is_widened_by_workers(fit: ScoreFit) -> bool:
     return fit.width > max_width and _compute_width(details, details.weightings) > max_width
 
 
-def estimate_correlation(a: ScoreFit, b: ScoreFit, difference: ScoreFit) -> float:
-    """Return the correlation that the common tests give to the estimates of two runs."""
-    unit = max(fit.details.unit for fit in (a, b, difference))
-    stddev_a, stddev_b, stddev = (
-        math.sqrt(fit.details.terms.test_term.variance * fit.test_count) * (fit.details.unit / unit)
-        for fit in (a, b, difference)
-    )
-    if not stddev_a * stddev_b:
-        return 0.0
-    squares = stddev_a * stddev_a + stddev_b * stddev_b - stddev * stddev
-    correlation = min(1.0, max(-1.0, squares / (2 * stddev_a * stddev_b)))
-    for fit in (a, b):
-        correlation *= math.sqrt(difference.test_count / fit.test_count)
-        correlation *= (fit.floor_interval.upper - fit.floor_interval.lower) / fit.width
-    return correlation
-
-
 def describe_private_tests(fit: ScoreFit) -> tuple[float, float, float]:
     """Return the private tests' share, their mean less the estimate, and its standard error.
 

@@ -6,7 +6,7 @@ from enum import IntEnum
 
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
 from forkline.pooling.queries import Rounds, gather_rounds
-from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
+from forkline.pooling.scores.factor_terms import RunTermBuilder, TermBuilder, Weighting
 from forkline.pooling.scores.margins import (
     Bound,
     Position,
@@ -37,29 +37,33 @@ class Detail(IntEnum):
 
 def fit_samples(
     samples: Sequence[Sample],
-    runs: list[FittedRun],
+    run: FittedRun,
     confidence: float,
     detail: Detail,
 ) -> Rounds[list[ScoreFit | None]]:
-    """Fit samples of one run, or of run A minus run B, whose queries are routed to both sides.
-
-    A sample gives None if it has no test, or one without a valid weight.
-    """
-    size_bytes = _ROUND_BYTES_PER_RECORD * sum(len(run.factors[0].record_groups) for run in runs)
+    """Fit `samples`. One gives None if it has no test, or a test without a valid weight."""
+    size_bytes = _ROUND_BYTES_PER_RECORD * len(run.factors[0].record_groups)
     max_answer_bytes = min(max(size_bytes, _MIN_ROUND_BYTES), _MAX_ROUND_BYTES)
-    tasks = (_fit_sample(sample, runs, confidence, detail) for sample in samples)
+    tasks = (_fit_sample(sample, run, confidence, detail) for sample in samples)
     return batch_part_queries(gather_rounds(tasks, max_answer_bytes))
 
 
 def _fit_sample(
     sample: Sample,
-    runs: list[FittedRun],
+    run: FittedRun,
     confidence: float,
     detail: Detail,
 ) -> Rounds[ScoreFit | None]:
-    if not (sums := (yield from sum_sample(sample, runs, detail == Detail.BRANCH_EFFECTS))):
+    if not (sums := (yield from sum_sample(sample, run, detail == Detail.BRANCH_EFFECTS))):
         return None
-    builder, scale = TermBuilder(sums), sums.runs[0].scale
+    return build_fit(sums, RunTermBuilder(sums), confidence, detail)
+
+
+def build_fit(
+    sums: SampleSums, builder: TermBuilder, confidence: float, detail: Detail
+) -> ScoreFit:
+    """Return the fit of one run or of a difference, given the terms of its `sums`."""
+    scale = sums.runs[0].scale
     if len(sums.runs) > 1:
         scale = scale.subtract(sums.runs[1].scale, *(item.own_mean for item in sums.centerings))
     tests, weightings = builder.test_term, builder.list_weightings()

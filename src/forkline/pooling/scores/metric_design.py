@@ -99,14 +99,14 @@ class MetricDesign:
         """The tests that match the options."""
         if self.imputed_score is not None:
             return self.planned_sample.reselect(imputed_score=self.imputed_score)
-        sample = self._apply_options(self.scores.build_sample(self.selected.records))
+        sample = apply_options(self.scores.build_sample(self.selected.records), self.options)
         return sample.limit_repeats(self.selected.repeat_limit)
 
     @property
     def planned_sample(self) -> Sample:
         """Those tests with their missing scores, once an `imputed_score` is selected."""
         scores = structs.replace(self.scores, selection=self.selected.planned_selection)
-        return self._apply_options(scores.build_sample(self.selected.planned_records))
+        return apply_options(scores.build_sample(self.selected.planned_records), self.options)
 
     def limit_repeats(self, samples: list[Sample]) -> Rounds[list[Sample]]:
         """Let each of the slices `samples` count the repeats that its own tests have."""
@@ -131,13 +131,15 @@ class MetricDesign:
         selection = structs.replace(own, other=others)
         return replace(self, selected=structs.replace(self.selected, planned_selection=selection))
 
-    def _apply_options(self, sample: Sample) -> Sample:
-        options, weights = self.options, None
-        if options.stratify_by or options.weight_by:
-            weights = WeightOptions(options.stratify_by, options.stratum_weights, options.weight_by)
-        return structs.replace(
-            sample, where=options.where, cluster_by=options.cluster_by, weights=weights
-        )
+
+def apply_options(sample: Sample, options: PoolingOptions) -> Sample:
+    """Return `sample` with the tests, the clusters and the weights that `options` declare."""
+    weights = None
+    if options.stratify_by or options.weight_by:
+        weights = WeightOptions(options.stratify_by, options.stratum_weights, options.weight_by)
+    return structs.replace(
+        sample, where=options.where, cluster_by=options.cluster_by, weights=weights
+    )
 
 
 def find_design(

@@ -68,10 +68,10 @@ class MetricScores(Struct, frozen=True):
         return MetricColumn(positions, test_counts, rows.T, np.arange(len(positions)), self.traits)
 
 
-def compute_sum_scale(*runs: MetricScores) -> float:
+def compute_sum_scale(*runs: ScoreTraits) -> float:
     """Return a factor with which the tests' scores, or their differences, add in int64."""
-    magnitude = sum(max(map(abs, scores.traits.observed_range)) for scores in runs) or 1.0
-    test_count = max(scores.traits.scored_test_count for scores in runs)
+    magnitude = sum(max(map(abs, traits.observed_range)) for traits in runs) or 1.0
+    test_count = max(traits.scored_test_count for traits in runs)
     return min(get_fixed_point_scale(test_count) / magnitude, sys.float_info.max)
 
 

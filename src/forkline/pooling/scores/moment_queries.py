@@ -17,7 +17,7 @@ from forkline.pooling.queries import (
     MergedQuery,
     QueryPart,
 )
-from forkline.pooling.scores.score_queries import Grouping, KeyedSumsQuery, Sample
+from forkline.pooling.scores.score_queries import Grouping, Sample
 
 TEST_SHARE_SCALE = 2**40
 MAX_STRATUM_COUNT = 1024
@@ -76,7 +76,7 @@ def _merge_field(name: str, values: Sequence[Any]) -> Any:
     return sum(values[1:], values[0])
 
 
-class _FieldsQuery(SampleQuery, frozen=True):
+class FieldsQuery(SampleQuery, frozen=True):
     """A query whose answers merge field by field."""
 
     def merge_answers(self, answers: Sequence[Any]) -> Any:
@@ -95,8 +95,6 @@ class Totals(QueryPart, frozen=True):
     max_worker_count: int
     # The exact sum of the values: the two halves of their signed mantissas, by exponent field.
     mantissa_sums: KeyedSums
-    # The same of this run's scores, if the values are differences.
-    own_mantissa_sums: KeyedSums
     lowest: float  # of the values
     highest: float
     lowest_cell: float
@@ -108,15 +106,18 @@ class Totals(QueryPart, frozen=True):
     # For each of `Sample.cluster_tags`: the number of tests by the hash of their value.
     cluster_sizes: list[KeyedSums]
 
-    def compute_mean(self, is_own: bool = False) -> float:
-        """Return the correctly rounded mean of the values, or of `own_mantissa_sums`."""
-        sums = self.own_mantissa_sums if is_own else self.mantissa_sums
-        rows = zip(sums.keys.tolist(), sums.sums.tolist(), strict=True)
-        total = sum(((high << MANTISSA_SPLIT_BITS) + low) << shift for shift, (high, low) in rows)
-        return float(total / (self.test_count << _EXPONENT_BIAS))
+    def compute_mean(self) -> float:
+        return compute_exact_mean(self.mantissa_sums, self.test_count)
 
 
-class TotalsQuery(_FieldsQuery, frozen=True):
+def compute_exact_mean(mantissa_sums: KeyedSums, count: int) -> float:
+    """Return the correctly rounded mean of `count` values; see `Totals.mantissa_sums`."""
+    rows = zip(mantissa_sums.keys.tolist(), mantissa_sums.sums.tolist(), strict=True)
+    total = sum(((high << MANTISSA_SPLIT_BITS) + low) << shift for shift, (high, low) in rows)
+    return float(total / (count << _EXPONENT_BIAS))
+
+
+class TotalsQuery(FieldsQuery, frozen=True):
     """The first round of a fit."""
 
 
@@ -170,7 +171,7 @@ class TestMoments(QueryPart, frozen=True):
     histogram: KeyedSums
 
 
-class TestMomentsQuery(_FieldsQuery, frozen=True):
+class TestMomentsQuery(FieldsQuery, frozen=True):
     """Sums over all tests. The histogram is empty without `score_range`."""
 
     __test__ = False
@@ -221,7 +222,7 @@ class GroupMoments(QueryPart, frozen=True):
     max_cell_weight: float  # of w s
 
 
-class BranchMomentsQuery(_FieldsQuery, frozen=True):
+class BranchMomentsQuery(FieldsQuery, frozen=True):
     """Sums with a column for each group of `sample.grouping`, whose cells have equal shares.
 
     A score that at most `max_copy_counts` groups have alike is private to each, because any of them
@@ -235,7 +236,7 @@ class BranchMomentsQuery(_FieldsQuery, frozen=True):
         return 8 * GROUP_SUM_COUNT * self.sample.grouping.group_count
 
 
-class FactorNoiseQuery(_FieldsQuery, frozen=True):
+class FactorNoiseQuery(FieldsQuery, frozen=True):
     """The weight of each group of `groups`, and the other fields of `GroupMoments`.
 
     A test's weight is divided among the groups by their slots. That is the division of the estimate
@@ -288,9 +289,12 @@ class JointWeightsQuery(SampleQuery, frozen=True):
     columns: TagValues
 
     @property
+    def row_count(self) -> int:
+        return len(self.rows.hashes) if self.rows else self.sample.grouping.group_count
+
+    @property
     def max_count(self) -> int:
-        row_count = len(self.rows.hashes) if self.rows else self.sample.grouping.group_count
-        return 2 * (row_count + len(self.columns.hashes)) + _MIN_JOINT_WEIGHT_COUNT
+        return 2 * (self.row_count + len(self.columns.hashes)) + _MIN_JOINT_WEIGHT_COUNT
 
     def bound_answer_bytes(self) -> int:
         return 16 * self.max_count
@@ -319,7 +323,3 @@ class PassRatesQuery(SampleQuery, frozen=True):
 
 class RecordSharesQuery(SampleQuery, frozen=True):
     """For each record, the sum of TEST_SHARE_SCALE // workers over its tests in `sample`."""
-
-
-class BranchPairsQuery(KeyedSumsQuery, SampleQuery, frozen=True):
-    """The tests that only branches g and h of two runs hold, by g * other group count + h."""

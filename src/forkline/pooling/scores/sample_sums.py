@@ -1,7 +1,7 @@
 """Asks for the sums of one sample: two or three rounds, and two more for weights."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import combinations
 from typing import Any
@@ -16,9 +16,7 @@ from forkline.pooling.queries import (
     KeyedSums,
     Query,
     Rounds,
-    SideQuery,
     T,
-    route_queries,
 )
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factors import Factor
@@ -44,10 +42,7 @@ class FittedRun:
 
 
 class SampleSums(Struct, frozen=True):
-    """The answers for one sample. The lists have an element for each run.
-
-    The sums of the second run of a comparison are those of B minus A.
-    """
+    """The answers for one sample. The lists have an element for each run of a comparison."""
 
     sample: Sample
     runs: Sequence[FittedRun]
@@ -57,10 +52,9 @@ class SampleSums(Struct, frozen=True):
     tests: queries.TestMoments
     tags: dict[str, Integers]  # the cluster tags that divide the tests
     groups: dict[tuple[int, int], GroupMoments]  # of the factors that have a term
-    parts: dict[tuple[int, int], Integers]  # of every factor but the branches
     # Of a factor's groups and a tag's values. None if they cross.
     joint_weights: dict[tuple[FactorKey, str], KeyedSums | None]
-    branch_pairs: KeyedSums | None
+    parts: dict[int, Integers] = {}  # of one run: by the index of each factor but the branches
     branch_effects: list[Any] = []  # the cache of `estimate_branch_effects`
 
 
@@ -81,86 +75,69 @@ def compute_sample_mean(sample: Sample) -> Rounds[float]:
 
 
 def sum_sample(
-    sample: Sample, runs: Sequence[FittedRun], describes_branches: bool
+    sample: Sample, run: FittedRun, describes_branches: bool
 ) -> Rounds[SampleSums | None]:
     """Return the sums of `sample`, or None if it has no test or one without a valid weight.
 
     Unless `describes_branches`, it omits the sums of factors that cannot change the interval.
     """
-    sample = sample.regroup(runs[0].factors[0].grouping)
-    samples = [structs.replace(sample, branches=sample.grouping) if sample.sharing else sample]
-    if len(runs) > 1:
-        mirrored = sample.swap_runs().regroup(runs[1].factors[0].grouping)
-        samples = [mirrored.swap_runs(), mirrored]
-    sample, requests = samples[0], _Requests(len(runs) > 1)
-    totals: list[Totals] = yield [
-        requests.route_query(queries.TotalsQuery(x), n) for n, x in enumerate(samples)
-    ]
-    if not totals[0].test_count:
+    sample = sample.regroup(run.factors[0].grouping)
+    sample = structs.replace(sample, branches=sample.grouping) if sample.sharing else sample
+    totals: Totals
+    [totals] = yield [queries.TotalsQuery(sample)]
+    if not totals.test_count:
         return None
-    unit = max(map(_compute_run_unit, runs, totals))
-    mean = totals[0].compute_mean()
-    centering = Centering(
-        mean=mean,
-        own_mean=totals[0].compute_mean(is_own=True) if len(runs) > 1 else mean,
-        unit=unit,
-        scale=get_fixed_point_scale(2 * max(item.worker_test_count for item in totals)),
-    )
-    strata = None
+    mean, scale = totals.compute_mean(), get_fixed_point_scale(2 * totals.worker_test_count)
+    centering, strata = Centering(mean, mean, compute_run_unit(run, totals), scale), None
     if sample.weights:
-        rounds = weigh_strata(sample, centering)
-        if not (strata := (yield from route_queries(0, rounds) if len(runs) > 1 else rounds)):
+        if not (strata := (yield from weigh_strata(sample, centering))):
             return None
         centering = strata.centering
-    centerings = [centering, _mirror_centering(centering)] if len(runs) > 1 else [centering]
+    requests = RoundRequests()
+    _add_factor_queries(requests, sample, run, totals, centering, describes_branches)
+    bounds = None if sample.weights else run.scale.bounds
+    tags = add_test_queries(requests, sample, totals, centering, strata, bounds)
+    answers = yield from requests.send_queries()
+    for key, moments in answers["groups"].items():
+        grouped = sample.regroup(run.factors[key[1]].grouping)
+        for tag in tags if key[1] or has_branch_term(totals) else ():
+            if strata or not are_crossed(moments, answers["tags"][tag.name], centering.scale):
+                query = queries.JointWeightsQuery(grouped, centering, None, tag)
+                requests.add_query("joint", (key, tag.name), query)
+    yield from requests.send_queries()
+    parts = {
+        index: item[0]
+        for indexes, answer in answers["parts"].items()
+        for index, item in zip(indexes, answer, strict=True)
+    }
+    fields = answers["tests"][None], answers["tags"], answers["groups"], answers["joint"]
+    return SampleSums(sample, [run], [totals], [centering], strata, *fields, parts)
+
+
+def add_test_queries(
+    requests: "RoundRequests",
+    sample: Sample,
+    totals: Totals,
+    centering: Centering,
+    strata: Strata | None,
+    histogram_range: Sequence[float] | None = None,
+) -> list[TagValues]:
+    """Add the queries that read no cell. Return the tags of the clusters and the strata."""
     cluster_tags = [
         TagValues(name, sizes.keys)
-        for name, sizes in zip(sample.cluster_tags, totals[0].cluster_sizes, strict=True)
+        for name, sizes in zip(sample.cluster_tags, totals.cluster_sizes, strict=True)
         # What every test has in common is part of the estimand.
-        if 1 < sizes.sums.max(initial=0) < totals[0].test_count
+        if 1 < sizes.sums.max(initial=0) < totals.test_count
     ]
     tags = [*cluster_tags, *([strata.tag] if strata and strata.tag else [])]
-    for side, run in enumerate(runs):
-        arguments = samples[side], run, totals[side], centerings[side]
-        _add_factor_queries(requests, side, *arguments, describes_branches)
-    bounds = runs[0].scale.bounds
-    has_histogram = len(runs) == 1 and not sample.weights
-    score_range = list(bounds) if bounds and has_histogram else None
+    score_range = list(histogram_range) if histogram_range else None
     requests.add_query("tests", None, queries.TestMomentsQuery(sample, centering, score_range))
     for tag in cluster_tags:
         requests.add_query("tags", tag.name, queries.TagSumsQuery(sample, centering, tag))
     for rows, columns in combinations(tags, 2):
         query = queries.JointWeightsQuery(sample, centering, rows, columns)
         requests.add_query("joint", (rows.name, columns.name), query)
-    if len(runs) > 1 and all(map(has_branch_term, totals)):
-        requests.add_query("pairs", None, queries.BranchPairsQuery(sample))
-    answers = yield from requests.send_queries()
-    for (side, index), moments in answers["groups"].items():
-        grouped = samples[side].regroup(runs[side].factors[index].grouping)
-        for tag in tags if index or has_branch_term(totals[side]) else ():
-            if not strata and _are_crossed(moments, answers["tags"][tag.name], centering.scale):
-                answers["joint"][(side, index), tag.name] = None
-            else:
-                query = queries.JointWeightsQuery(grouped, centerings[side], None, tag)
-                requests.add_query("joint", ((side, index), tag.name), query, side)
-    yield from requests.send_queries()
-    return SampleSums(
-        sample,
-        runs,
-        totals,
-        centerings,
-        strata,
-        tests=answers["tests"][None],
-        tags=answers["tags"],
-        groups=answers["groups"],
-        parts={
-            (side, index): item[0]
-            for (side, indexes), answer in answers["parts"].items()
-            for index, item in zip(indexes, answer, strict=True)
-        },
-        joint_weights=answers["joint"],
-        branch_pairs=answers["pairs"].get(None),
-    )
+    return tags
 
 
 def has_branch_term(totals: Totals) -> bool:
@@ -168,7 +145,7 @@ def has_branch_term(totals: Totals) -> bool:
     return bool(np.count_nonzero(totals.cell_counts) > 1 and totals.cell_counts.max() > 1)
 
 
-def _are_crossed(groups: GroupMoments, clusters: Integers, scale: float) -> bool:
+def are_crossed(groups: GroupMoments, clusters: Integers, scale: float) -> bool:
     """Return whether a factor and the clusters of equally weighted tests are far from nested.
 
     By the Cauchy-Schwarz inequality, the squared joint weights sum to at most `cell_squares` times
@@ -181,18 +158,16 @@ def _are_crossed(groups: GroupMoments, clusters: Integers, scale: float) -> bool
     return bool(max_joint_squares <= fine * (coarse + _MAX_IGNORED_NESTING * (1 - coarse)))
 
 
-class _Requests:
+class RoundRequests:
     """Queries and their answers, each under a name and a key."""
 
-    def __init__(self, is_paired: bool) -> None:
-        self._is_paired, self._queries = is_paired, dict[tuple[str, Any], Query]()
+    def __init__(self, convert: Callable[[Query, int], Query] = lambda query, _: query) -> None:
+        self._convert, self._queries = convert, dict[tuple[str, Any], Query]()
         self._answers: dict[str, dict[Any, Any]] = defaultdict(dict)
 
-    def route_query(self, query: Query, side: int) -> Query:
-        return SideQuery(side, query) if self._is_paired else query
-
     def add_query(self, name: str, key: object, query: Query, side: int = 0) -> None:
-        self._queries[name, key] = self.route_query(query, side)
+        """Add what `convert` returns for `query` and `side`."""
+        self._queries[name, key] = self._convert(query, side)
 
     def send_queries(self) -> Rounds[dict[str, dict[Any, Any]]]:
         """Send the added queries, if any, in one round. Return all answers so far."""
@@ -203,7 +178,8 @@ class _Requests:
         return self._answers
 
 
-def _compute_run_unit(run: FittedRun, totals: Totals) -> float:
+def compute_run_unit(run: FittedRun, totals: Totals) -> float:
+    """Return a power of two above every residual of `run`."""
     lowest, highest = run.scale.bounds or (0.0, 0.0)
     return max(
         compute_unit(totals.lowest, totals.highest),
@@ -213,15 +189,8 @@ def _compute_run_unit(run: FittedRun, totals: Totals) -> float:
     )
 
 
-def _mirror_centering(centering: Centering) -> Centering:
-    mean, own_mean = -centering.mean, centering.own_mean - centering.mean
-    means = -centering.stratum_means
-    return structs.replace(centering, mean=mean, own_mean=own_mean, stratum_means=means)
-
-
 def _add_factor_queries(
-    requests: _Requests,
-    side: int,
+    requests: RoundRequests,
     sample: Sample,
     run: FittedRun,
     totals: Totals,
@@ -235,9 +204,7 @@ def _add_factor_queries(
         # A score that most of the groups have moves all of them alike, so it shows no effect.
         limit, counts = min(2**7 - 1, (int(branch_count) + 1) // 2), run.max_copy_counts
         counts = None if counts is None else np.minimum(counts, limit)
-        requests.add_query(
-            "groups", (side, 0), queries.BranchMomentsQuery(sample, centering, counts), side
-        )
+        requests.add_query("groups", (0, 0), queries.BranchMomentsQuery(sample, centering, counts))
     parts = {}
     for index, factor in enumerate(run.factors):
         has_term = factor.kind != "lineages" if index else has_branches
@@ -248,10 +215,10 @@ def _add_factor_queries(
                 parts[index] = grouping
         if index and has_term:
             noise = queries.FactorNoiseQuery(sample, centering, factor.grouping)
-            requests.add_query("groups", (side, index), noise, side)
+            requests.add_query("groups", (0, index), noise)
     if parts:
         query = queries.PartSumsQuery([sample], [centering], [*parts.values()])
-        requests.add_query("parts", (side, tuple(parts)), query, side)
+        requests.add_query("parts", tuple(parts), query)
 
 
 def batch_part_queries(rounds: Rounds[T]) -> Rounds[T]:
@@ -265,19 +232,18 @@ def batch_part_queries(rounds: Rounds[T]) -> Rounds[T]:
             return value
         sent, batches, sources = list[Query](), dict[Any, tuple[int, Any]](), list[Any]()
         for query in pending:
-            side, part = (query.side, query.query) if isinstance(query, SideQuery) else (-1, query)
-            if not isinstance(part, queries.PartSumsQuery):
+            if not isinstance(query, queries.PartSumsQuery):
                 sources.append((len(sent), None))
                 sent.append(query)
                 continue
-            key = side, part.samples[0].grouping.cache_key, *(item.digest for item in part.parts)
+            key = query.samples[0].grouping.cache_key, *(item.digest for item in query.parts)
             if key not in batches:
-                batches[key] = len(sent), (batch := queries.PartSumsQuery([], [], part.parts))
-                sent.append(batch if side < 0 else SideQuery(side, batch))
+                batches[key] = len(sent), (batch := queries.PartSumsQuery([], [], query.parts))
+                sent.append(batch)
             index, batch = batches[key]
             sources.append((index, len(batch.samples)))
-            batch.samples.extend(part.samples)
-            batch.centerings.extend(part.centerings)
+            batch.samples.extend(query.samples)
+            batch.centerings.extend(query.centerings)
         merged = yield sent
         answers = [
             merged[index] if row is None else [sums[row : row + 1] for sums in merged[index]]

@@ -74,7 +74,7 @@ def _count_untagged_tests(design: MetricDesign, scored_count: int) -> Rounds[int
         imputed = design.sample.reselect(null_score=None, imputed_score=score)
         [totals] = yield [TotalsQuery(imputed)]
         max_count = max(0, totals.test_count - scored_count)
-    sample, scale = replace(design.sample, where={}), compute_sum_scale(design.scores)
+    sample, scale = replace(design.sample, where={}), compute_sum_scale(design.scores.traits)
     totals, sums_by_tag = yield [TotalsQuery(sample), SliceSumsQuery(sample, scale)]
     for tag in design.options.where:
         rows = sums_by_tag.get(tag, {}).values()

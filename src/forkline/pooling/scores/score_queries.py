@@ -1,7 +1,7 @@
 """What the per-test method asks of the partitions, and how their answers merge.
 
 A test lies in one partition, which visits its scores in an order that the root chooses. Every sum
-across tests is an integer. Only `ChangedTestsQuery` returns test IDs, and only a few.
+across tests is an integer. No answer has a test ID.
 """
 
 import math
@@ -125,17 +125,21 @@ class Sample(QueryPart, frozen=True):
     grouping: Grouping
     where: dict[str, str]
     cluster_by: str | None
-    slice_tags: dict[str, str] = field(default_factory=dict)  # in either run of a comparison
+    slice_tags: dict[str, str] = field(default_factory=dict)  # one, in either run of a comparison
     sharing: Literal["shared", "private"] | None = None  # among the workers of `branches`
     branches: Grouping | None = None
-    # If set, the value is the difference to the other run, whose branches these are.
-    other_grouping: Grouping | None = None
     other_cluster_tags: list[str] = field(default_factory=list)  # may mark clusters too
     weights: WeightOptions | None = None
 
     @property
     def cluster_tags(self) -> list[str]:
         return [*filter(None, [self.cluster_by]), *self.other_cluster_tags]
+
+    @property
+    def declared_tags(self) -> list[str]:
+        """The tags that `cluster_by` and `weights` name."""
+        names = (self.weights.stratify_by, self.weights.weight_by) if self.weights else ()
+        return [*filter(None, (self.cluster_by, *names))]
 
     def regroup(self, grouping: Grouping) -> "Sample":
         """Return the same tests and scores, in the groups of `grouping`."""
@@ -148,11 +152,6 @@ class Sample(QueryPart, frozen=True):
         """Return this sample with `changes` to the fields of its selection."""
         selection = replace(self.grouping.selection, **changes)
         return replace(self, grouping=replace(self.grouping, selection=selection))
-
-    def swap_runs(self) -> "Sample":
-        """Return the sample of run B minus run A."""
-        assert self.other_grouping
-        return replace(self, grouping=self.other_grouping, other_grouping=self.grouping)
 
     def limit_repeats(self, repeat_limit: int) -> "Sample":
         """Return this sample over each test's first `repeat_limit` repeats."""
@@ -260,18 +259,6 @@ class TagConflictsQuery(MergedQuery, frozen=True):
         return sum(answers)
 
 
-class SliceAgreementQuery(MergedQuery, frozen=True):
-    """Counts the tests of a comparison's `sample` by each run's own value of `tag`.
-
-    The counts are of tests that have `value` in exactly one run, any value in this run, and any
-    value in the other.
-    """
-
-    sample: Sample
-    tag: str
-    value: str
-
-
 class SliceSumsQuery(MergedQuery, frozen=True):
     """For each value of each tag, the test count and the sum of the values times `scale`.
 
@@ -292,25 +279,6 @@ class SliceSumsQuery(MergedQuery, frozen=True):
                     merged[:] = merged[0] + count, merged[1] + total
         rows = sorted(sums.items())[:MAX_SLICED_TAG_COUNT]
         return {tag: dict(sorted(row.items())[: self.max_value_count + 1]) for tag, row in rows}
-
-
-class ChangedTests(QueryPart, frozen=True):
-    """The tests that score higher in this run than in the other."""
-
-    count: int
-    # Rows of (other score minus own score, key, ID, own score, other score), sorted.
-    largest: list[Any]
-
-
-class ChangedTestsQuery(MergedQuery, frozen=True):
-    """Answered by `ChangedTests`, with at most `limit` rows."""
-
-    sample: Sample
-    limit: int
-
-    def merge_answers(self, answers: Sequence[ChangedTests]) -> ChangedTests:
-        rows = sorted(tuple(row) for answer in answers for row in answer.largest)
-        return ChangedTests(sum(answer.count for answer in answers), rows[: self.limit])
 
 
 class HolderSetsQuery(MergedQuery, frozen=True):

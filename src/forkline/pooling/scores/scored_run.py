@@ -151,8 +151,12 @@ def pool_scores(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
     """
     if run.options.where:  # The many slices must not evict the whole run.
         return _pool_run(run, RoundsCache())
-    key = run.columns.needs_worker_layout, *map(_build_key, run.designs.values())
-    return cache.get_or_run(key, _pool_run(run, cache), _POOLED_RUN_WEIGHT)
+    return cache.get_or_run(build_run_key(run), _pool_run(run, cache), _POOLED_RUN_WEIGHT)
+
+
+def build_run_key(run: ScoredRun) -> Hashable:
+    """Identify all options that affect the fits of `run`."""
+    return run.columns.needs_worker_layout, *map(_build_key, run.designs.values())
 
 
 def _build_key(design: MetricDesign) -> Hashable:
@@ -164,8 +168,8 @@ def _build_key(design: MetricDesign) -> Hashable:
 
 
 def _summarize_metric(design: MetricDesign) -> Rounds[tuple[MetricSummary, bool] | None]:
-    tags = yield from find_cluster_tags(design.sample, design.options, design.scores)
-    [covered] = yield from cover_samples([design], [design.sample], ClusterTags(tags.drawn))
+    tags = yield from find_cluster_tags(design.sample, design.scores.traits)
+    [covered] = yield from cover_samples(design, [design.sample], ClusterTags(tags.drawn))
     return (yield from _build_summary(design, covered.fit)) if covered else None
 
 
@@ -210,8 +214,8 @@ def _measure_missing_scores(pooled: PooledMetric) -> Rounds[MissingScores | None
 def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
     options, design, detail = run.options, run.designs[run.metric], Detail.BRANCH_EFFECTS
     metrics = yield from pool_metrics(run, [*run.designs][:-1], cache)
-    tags = yield from find_cluster_tags(design.sample, options, design.scores)
-    [covered] = yield from cover_samples([design], [design.sample], tags, detail)
+    tags = yield from find_cluster_tags(design.sample, design.scores.traits)
+    [covered] = yield from cover_samples(design, [design.sample], tags, detail)
     if not covered:
         raise InvalidRequestError(
             f"where must match the tags of a test that has metric {run.metric!r}, "
@@ -227,7 +231,7 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
         [conflict_count] = yield [TagConflictsQuery(used_tags)]
     designs = headline.impute_range_ends()
     rows = yield from gather_rounds(
-        cover_samples([item], [item.sample], tags, detail, None, [covered]) for item in designs
+        cover_samples(item, [item.sample], tags, detail, [covered]) for item in designs
     )
     imputed_fits = [item for [item] in rows if item]
     rated_runs, missing_share = [(design, covered)], headline.summary.missing_share or 0

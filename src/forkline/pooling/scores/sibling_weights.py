@@ -30,14 +30,22 @@ class EqualSiblings(NamedTuple):
 
     branch_sums: Floats
     shift: float  # from the estimate
-    own_shift: float  # the same of this run's scores, if the values are differences
     weight_ratio: float  # the most that a score weighs in the estimate, over its weight here
+    multipliers: Floats  # of each node's weight
 
 
-class SiblingTree:
-    """The tree nodes `nodes` and their ancestors up to `branch_nodes`, which count as siblings."""
+class SiblingTree(NamedTuple):
+    """Some nodes of the fork tree and their ancestors, numbered without gaps."""
 
-    def __init__(self, columns: RecordColumns, branch_nodes: Integers, nodes: Integers) -> None:
+    parents: Integers
+    nodes: Integers
+    is_worker: Integers
+
+    @classmethod
+    def from_nodes(
+        cls, columns: RecordColumns, branch_nodes: Integers, nodes: Integers
+    ) -> "SiblingTree":
+        """Keep the ancestors of `nodes` up to `branch_nodes`, which count as siblings."""
         parents, level = columns.node_parents.clip(min=0), nodes
         parents[branch_nodes] = 0
         is_used, is_worker = np.zeros((2, len(parents)), np.bool_)
@@ -45,8 +53,7 @@ class SiblingTree:
         while len(level := level[~is_used[level]]):
             is_used[level], level = True, parents[level]
         indexes = np.cumsum(is_used) - 1
-        self._parents, self._nodes = indexes[parents[is_used]], indexes[nodes]
-        self._is_worker = is_worker[is_used].astype(np.int64)
+        return cls(indexes[parents[is_used]], indexes[nodes], is_worker[is_used].astype(np.int64))
 
     def equalize_siblings(self, sums: Floats, branches: Array) -> EqualSiblings | None:
         """Weight `sums` so that siblings are equal, or return None if they are.
@@ -55,14 +62,14 @@ class SiblingTree:
         `branches`. The forks of a parent keep their total weight, and so do its workers.
         """
         weights, full_weight = sums[0], 1.0
-        if self._is_worker.any():
+        if self.is_worker.any():
             full_weight = _MIN_FULL_WORKER_SHARE * compute_median(weights[weights > 0])
-        table, branch_sums = np.zeros((len(self._parents), 6)), np.zeros((3, branches[-1] + 1))
-        _compute_multipliers(
-            self._parents, self._is_worker, self._nodes, weights, full_weight, table
-        )
-        deviation, *fields = _apply_multipliers(table, self._nodes, branches, sums, branch_sums)
-        return EqualSiblings(branch_sums, *fields) if deviation > _MAX_EVEN_DEVIATION else None
+        table, branch_sums = np.zeros((len(self.parents), 6)), np.zeros((3, branches[-1] + 1))
+        _compute_multipliers(self.parents, self.is_worker, self.nodes, weights, full_weight, table)
+        deviation, shift, ratio = _apply_multipliers(table, self.nodes, branches, sums, branch_sums)
+        if deviation <= _MAX_EVEN_DEVIATION:
+            return None
+        return EqualSiblings(branch_sums, shift, ratio, table[self.nodes, _MULTIPLIER])
 
 
 @compile_kernel
@@ -90,14 +97,13 @@ def _compute_multipliers(
 
 @compile_kernel
 def _apply_multipliers(table: Any, nodes: Any, branches: Any, sums: Any, branch_sums: Any) -> Any:
-    """Return how far the weights are from equal ones, and the other fields of `EqualSiblings`."""
-    shift = own_shift = total = moved_weight = max_deviation = count = 0.0
+    """Return how far the weights are from equal ones, the shift, and the weight ratio."""
+    shift = total = moved_weight = max_deviation = count = 0.0
     min_multiplier = math.inf
     for index, node in enumerate(nodes):
         multiplier, weight = table[node, _MULTIPLIER], sums[0, index]
         if weight > 0:
             shift += (multiplier - 1) * sums[1, index]
-            own_shift += (multiplier - 1) * sums[2, index]
             count, total = count + 1, total + weight
             moved_weight += weight * abs(multiplier - 1)
             max_deviation = max(max_deviation, abs(multiplier - 1))
@@ -107,4 +113,4 @@ def _apply_multipliers(table: Any, nodes: Any, branches: Any, sums: Any, branch_
     # The bias is at most a few effects times the weight that moves, and the standard error is at
     # least one effect over the square root of the number of weights.
     deviation = min(max_deviation, moved_weight / total * math.sqrt(count))
-    return deviation, shift, own_shift, 1 / min_multiplier
+    return deviation, shift, 1 / min_multiplier

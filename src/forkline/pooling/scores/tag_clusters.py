@@ -12,14 +12,14 @@ from msgspec import structs
 
 from forkline.pooling.numerics.arithmetic import compute_inflation
 from forkline.pooling.queries import Rounds
-from forkline.pooling.scores.metric_scores import MetricScores, compute_sum_scale
+from forkline.pooling.scores.metric_columns import ScoreTraits
+from forkline.pooling.scores.metric_scores import compute_sum_scale
 from forkline.pooling.scores.score_queries import (
     Sample,
     SliceSumsQuery,
     TagSizesQuery,
 )
 from forkline.results import NO_CLUSTERS
-from forkline.schema import MethodOptions
 
 MIN_EFFECTIVE_VALUE_COUNT = 20  # by Kish's formula
 _MAX_LISTED_VALUE_COUNT = 1024  # whose scores are read to rank a tag
@@ -35,24 +35,30 @@ class ClusterTags:
     fixed: list[str] = field(default_factory=list)
     fixed_value_counts: dict[str, int] = field(default_factory=dict)  # of every fixed tag
 
+    @property
+    def fitted(self) -> list[str]:
+        """The fit of the first drawn tag covers the other drawn ones too."""
+        return self.drawn[:1] + self.fixed
+
+    def list_samples(self, sample: Sample) -> list[Sample]:
+        """Return `sample`, and then that with the clusters of each of `fitted`."""
+        return [sample, *(self.cluster_sample(sample, tag) for tag in self.fitted)]
+
     def cluster_sample(self, sample: Sample, tag: str) -> Sample:
         """Add the clusters of `tag` and of all drawn tags to `sample`. Their variances add."""
         first_tag, *other_tags = dict.fromkeys([*sample.cluster_tags, tag, *self.drawn])
         return structs.replace(sample, cluster_by=first_tag, other_cluster_tags=other_tags)
 
 
-def find_cluster_tags(
-    sample: Sample, options: MethodOptions, *runs: MetricScores
-) -> Rounds[ClusterTags]:
+def find_cluster_tags(sample: Sample, *runs: ScoreTraits) -> Rounds[ClusterTags]:
     """Classify the tags of `sample`, which has the scores of one or two `runs`."""
     if sample.cluster_by == NO_CLUSTERS:
         return ClusterTags()
     [sums] = yield [SliceSumsQuery(sample, compute_sum_scale(*runs), _MAX_LISTED_VALUE_COUNT)]
     tags, rankings = ClusterTags(), dict[tuple[bool, bool], list[tuple[float, float, str]]]()
-    declared_tags = sample.cluster_by, options.stratify_by, options.weight_by
     for tag, values in sums.items():
         sizes = np.array([count for count, _ in values.values()])
-        if len(sizes) < 2 or sizes.max() < 2 or tag in declared_tags:
+        if len(sizes) < 2 or sizes.max() < 2 or tag in sample.declared_tags:
             continue
         if is_truncated := len(sizes) > _MAX_LISTED_VALUE_COUNT:
             [all_sizes] = yield [TagSizesQuery(sample, tag)]

@@ -11,7 +11,7 @@ from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.cell_access import ATTEMPT_COUNT, NULL_WEIGHT, SCORE_WEIGHT, TOTAL
 from forkline.pooling.index.entry_sums import LOWEST_SCORE
 from forkline.pooling.index.grouped_scores import get_table
-from forkline.pooling.index.sample_cells import SampleCells
+from forkline.pooling.index.sample_cells import SampleCells, SampleTests
 from forkline.pooling.index.score_index import KEY_COUNT
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.queries import KeyedSums
@@ -48,19 +48,21 @@ def compare_records(scores: SelectedScores, query: RecordPairsQuery) -> Array:
     return flags
 
 
-def sum_retries(subset: SampleCells, query: RetrySumsQuery) -> KeyedSums:
+def sum_sample_retries(subset: SampleCells, query: RetrySumsQuery) -> KeyedSums:
     """Return this partition's answer to `query`, whose sample is `subset`."""
-    tests, carried = subset.list_keys(), query.carried
-    columns = (
-        subset.means[subset.is_selected],
-        subset.weigh_tests(query.sample, query.centering)[1][subset.is_selected]
-        if query.sample.weights
-        else np.empty(0),
-        subset.table.key_sums,
-        _get_carried_totals(subset.scores, query.sample.metric, carried)
-        if carried
-        else np.empty((0, 2)),
-    )
+    totals = get_carried_totals(subset.scores, query.sample.metric, query.carried)
+    arrays = subset.means[subset.is_selected], subset.table.key_sums, totals
+    return sum_retries(subset, query, subset.list_keys(), arrays)
+
+
+def sum_retries(
+    subset: SampleTests, query: RetrySumsQuery, tests: Array, arrays: tuple[Array, Array, Array]
+) -> KeyedSums:
+    """`arrays` has the means of `tests`, and the key sums and carried totals that they index."""
+    weights = np.empty(0)
+    if query.sample.weights:
+        weights = subset.weigh_tests(query.sample, query.centering)[1][subset.is_selected]
+    columns = arrays[0], weights, *arrays[1:]
     keys = allocate_empty((len(tests),), np.int64)
     rows = allocate_empty((len(tests), queries.CARRIED_SUM + 2), np.int64)
     scale = tuple(map(float, (query.threshold, query.lowest, query.unit, query.centering.scale)))
@@ -81,8 +83,12 @@ def count_own_tests(scores: SelectedScores, query: queries.OwnTestsQuery) -> Arr
     return table.sum_by_record(is_own)
 
 
-def _get_carried_totals(scores: SelectedScores, metric: str, carried: CarriedRecords) -> Array:
+def get_carried_totals(
+    scores: SelectedScores, metric: str, carried: CarriedRecords | None
+) -> Array:
     """Return, by key and side, the total that the records lose if all score as the kept ones."""
+    if not carried:
+        return np.empty((0, 2))
     records = carried.records
 
     def build_totals() -> Array:

@@ -18,7 +18,7 @@ from forkline.pooling.numerics.arithmetic import round_quantile
 from forkline.pooling.numerics.special_functions import betaincinv
 from forkline.pooling.queries import KeyedSums, Rounds
 from forkline.pooling.scores.factors import RecordSet
-from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.metric_columns import MetricColumn, ScoreTraits
 from forkline.pooling.scores.metric_scores import MetricScores
 from forkline.pooling.scores.moment_queries import Centering
 from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
@@ -53,42 +53,49 @@ class RetryBounds:
 
     def compute_shifts(self, sample: Sample) -> Rounds[Shifts]:
         """Return the shifts of this run on the tests of `sample`, which imputes no score."""
-        is_subset = sample.where or sample.slice_tags or sample.sharing or sample.other_grouping
+        is_subset = sample.where or sample.slice_tags or sample.sharing
         if self.run_shifts and not (is_subset or sample.weights):
             return self.run_shifts
-        scores, sample = self.scores, sample.regroup(self.records.branches.grouping)
-        lowest, highest = scores.traits.observed_range
-        unit, scale = (
-            compute_unit(lowest, highest),
-            get_fixed_point_scale(scores.traits.scored_test_count),
+        sample, traits = sample.regroup(self.records.branches.grouping), self.scores.traits
+        return (
+            yield from compute_retry_shifts(sample, traits, self.has_planned_slots, self.carried)
         )
-        centering = Centering(lowest, lowest, unit, scale)
-        if sample.weights:
-            if not (strata := (yield from weigh_strata(sample, centering))):
-                return Shifts()
-            centering = strata.centering
-        # Every threshold between a failure and a pass gives the same sums.
-        query = RetrySumsQuery(
-            sample, self.carried, (lowest + highest) / 2, lowest, unit, centering
-        )
-        answer: KeyedSums
-        [answer] = yield [query]
-        totals = answer.sums.sum(axis=0).tolist()
-        if not (test_count := totals[queries.TEST_COUNT]):
+
+
+def compute_retry_shifts(
+    sample: Sample, traits: ScoreTraits, has_planned_slots: bool, carried: CarriedRecords | None
+) -> Rounds[Shifts]:
+    """Return the shifts on the tests of `sample`. See `RetryBounds` for the other arguments."""
+    lowest, highest = traits.observed_range
+    unit, scale = (
+        compute_unit(lowest, highest),
+        get_fixed_point_scale(traits.scored_test_count),
+    )
+    centering = Centering(lowest, lowest, unit, scale)
+    if sample.weights:
+        if not (strata := (yield from weigh_strata(sample, centering))):
             return Shifts()
-        means = [float(total) / float(totals[queries.WEIGHT_SUM]) for total in totals]
-        mean, attempt_counts, shifts = means[queries.VALUE_SUM], np.empty(len(answer.keys)), []
-        is_uneven = _count_attempts(answer.keys.copy(), self.has_planned_slots, attempt_counts)
-        if is_uneven and (not scores.traits.is_pass_fail or scores.traits.has_repeats):
-            [answer] = yield [structs.replace(query, threshold=lowest + unit * mean)]
-        for side in range(2):
-            shift = max(0.0, means[queries.CARRIED_SUM + side])
-            if is_uneven:
-                shift += _compute_retry_shift(attempt_counts, answer.sums.astype(float, "C"), side)
-            # A deterministic agent pays nothing: no retry hides more than the extreme scores.
-            shifts.append(max(0.0, min(shift, means[queries.EXTREME_SUM + side])) * unit)
-        variance = max(0.0, means[queries.VALUE_SQUARES] - mean * mean)
-        return Shifts(shifts[0], shifts[1], math.sqrt(variance / test_count) * unit)
+        centering = strata.centering
+    # Every threshold between a failure and a pass gives the same sums.
+    query = RetrySumsQuery(sample, carried, (lowest + highest) / 2, lowest, unit, centering)
+    answer: KeyedSums
+    [answer] = yield [query]
+    totals = answer.sums.sum(axis=0).tolist()
+    if not (test_count := totals[queries.TEST_COUNT]):
+        return Shifts()
+    means = [float(total) / float(totals[queries.WEIGHT_SUM]) for total in totals]
+    mean, attempt_counts, shifts = means[queries.VALUE_SUM], np.empty(len(answer.keys)), []
+    is_uneven = _count_attempts(answer.keys.copy(), has_planned_slots, attempt_counts)
+    if is_uneven and (not traits.is_pass_fail or traits.has_repeats):
+        [answer] = yield [structs.replace(query, threshold=lowest + unit * mean)]
+    for side in range(2):
+        shift = max(0.0, means[queries.CARRIED_SUM + side])
+        if is_uneven:
+            shift += _compute_retry_shift(attempt_counts, answer.sums.astype(float, "C"), side)
+        # A deterministic agent pays nothing: no retry hides more than the extreme scores.
+        shifts.append(max(0.0, min(shift, means[queries.EXTREME_SUM + side])) * unit)
+    variance = max(0.0, means[queries.VALUE_SQUARES] - mean * mean)
+    return Shifts(shifts[0], shifts[1], math.sqrt(variance / test_count) * unit)
 
 
 def bound_retries(

@@ -1,0 +1,313 @@
+"""Answers `paired_queries` from one partition's matrices of the runs."""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from msgspec import structs
+
+from forkline.compiled.intrinsics import compile_kernel
+from forkline.pooling.index import moment_answers as answers
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
+from forkline.pooling.index.key_table import KeyTable, find_keys
+from forkline.pooling.index.sample_cells import SampleTests
+from forkline.pooling.index.table_cache import TableCache, cache_attribute
+from forkline.pooling.index.tag_table import TagColumn
+from forkline.pooling.paired import paired_queries as queries
+from forkline.pooling.paired import score_matrix
+from forkline.pooling.paired.score_matrix import MatrixBuilder, MatrixRows, RunMatrices, ScoreMatrix
+from forkline.pooling.queries import KeyedSums, Query
+from forkline.pooling.scores.moment_queries import GroupMoments
+from forkline.pooling.scores.score_queries import Sample
+from forkline.pooling.structure.key_groups import sort_rows
+from forkline.pooling.undeclared.bound_queries import RetrySumsQuery
+from forkline.pooling.undeclared.retry_answers import sum_retries
+
+_BYTES_PER_TEST, _CACHED_BYTES_PER_TEST, _MIN_CACHE_BYTES = 72, 512, 2**22
+
+
+class _CommonRows:
+    """The tests that all `runs` name. `indexes` has their rows in each run."""
+
+    def __init__(self, runs: Sequence[MatrixRows]) -> None:
+        self._tags: dict[str, list[TagColumn]] = {}
+        self.runs, self.indexes = runs, [np.arange(len(runs[0].ids))]
+        for other in runs[1:]:
+            (table := KeyTable()).intern(other.ids)
+            rows = find_keys(table.slots, table.keys.values, runs[0].ids)
+            self.indexes = [np.flatnonzero(rows < len(other.ids)), rows[rows < len(other.ids)]]
+
+    def get_tags(self, name: str) -> list[TagColumn]:
+        """Return a tag in each run, and then the smaller of their values."""
+        if name not in self._tags:
+            sides = zip(self.runs, self.indexes, strict=True)
+            columns = [run.get_tag(name).select_keys(rows) for run, rows in sides]
+            self._tags[name] = [*columns, columns[0].unite(columns[-1])]
+        return list(self._tags[name])
+
+
+class _PairedTests(SampleTests):
+    """The tests at `indexes` in `common`. All have a value in each of `matrices`."""
+
+    def __init__(self, common: _CommonRows, matrices: list[ScoreMatrix], indexes: Array) -> None:
+        self.common, self.matrices, self.indexes = common, matrices, indexes
+        self.rows = [rows.take(indexes) for rows in common.indexes]
+        self.own_means = [x.means.take(rows) for x, rows in zip(matrices, self.rows, strict=True)]
+        self.is_selected = np.ones(len(indexes), np.bool_)
+
+    @property
+    def nbytes(self) -> int:
+        return _BYTES_PER_TEST * len(self.indexes)
+
+    @property
+    def means(self) -> Array:
+        return self.own_means[0]
+
+    @cache_attribute
+    def worker_counts(self) -> Array:
+        return self.matrices[0].worker_counts.take(self.rows[0])
+
+    @cache_attribute
+    def values(self) -> Array:
+        if len(self.matrices) == 1:
+            return self.means
+        values: Array = self.means - self.own_means[1]
+        magnitudes = np.maximum(np.abs(self.means), np.abs(self.own_means[1]))
+        values[np.abs(values) <= EQUALITY_TOLERANCE * magnitudes] = 0.0
+        return values
+
+    @cache_attribute
+    def is_unscored(self) -> Array:
+        masks = [x.is_unscored.take(rows) for x, rows in zip(self.matrices, self.rows, strict=True)]
+        return np.asarray(masks[0] | masks[-1])
+
+    @property
+    def tag_names(self) -> set[str]:
+        return {name for run in self.common.runs for name in run.tags}
+
+    def take_rows(self, column: Array) -> Array:
+        return column.take(self.indexes)
+
+    def get_tag(self, name: str) -> TagColumn:
+        return self.common.get_tags(name)[-1]
+
+
+class MatrixPair:
+    """The matrices of two runs, or of one. No answer depends on an earlier query."""
+
+    def __init__(self, runs: Sequence[RunMatrices | MatrixBuilder]) -> None:
+        self._runs = runs
+        self._common: _CommonRows | None = None
+        self._cache = TableCache(0)
+
+    def answer_query(self, paired: Query) -> Any:
+        """Return this partition's answer to a `PairedQuery`."""
+        assert isinstance(paired, queries.PairedQuery)
+        query: Any = paired.query
+        tests, side = self._get_tests(paired.matrices, query.sample), paired.side
+        match query:
+            case queries.PairedTotalsQuery():
+                return _compute_totals(tests, query.sample)
+            case queries.CellSumsQuery():
+                return _sum_groups(tests, side, query)
+            case queries.CellJointWeightsQuery():
+                return _sum_joint_weights(tests, side, query)
+            case queries.BranchPairsQuery():
+                return _count_branch_pairs(tests)
+            case queries.SliceAgreementQuery():
+                return _count_slice_agreement(tests, query, self._cache)
+            case queries.ChangedTestsQuery():
+                return _find_changed_tests(tests, side, query.limit)
+            case queries.HoldersQuery():
+                builder = self._runs[side]
+                assert isinstance(builder, MatrixBuilder)
+                return builder.count_held_rows(paired.matrices[side], tests.rows[side])
+            case RetrySumsQuery():
+                matrix = tests.matrices[side]
+                columns = tests.own_means[side], matrix.key_sums, matrix.carried_totals
+                return sum_retries(tests, query, tests.rows[side], columns)
+        return answers.answer_test_query(tests, query)
+
+    def _get_tests(self, names: list[queries.MatrixName], sample: Sample) -> _PairedTests:
+        sides = [*zip(self._runs, names, strict=True)]
+        if not (common := self._common):
+            common = _CommonRows([run.get_rows(name) for run, name in sides])
+            max_bytes = _MIN_CACHE_BYTES + _CACHED_BYTES_PER_TEST * len(common.indexes[0])
+            self._common, self._cache = common, TableCache(max_bytes)
+
+        def select_all() -> _PairedTests:
+            matrices = [run.get_matrix(name) for run, name in sides]
+            is_selected = np.ones(len(common.indexes[0]), np.bool_)
+            for side, (matrix, rows) in enumerate(zip(matrices, common.indexes, strict=True)):
+                is_selected &= matrix.worker_counts.take(rows) > 0
+                for name, value in sample.where.items():
+                    column = common.get_tags(name)[side]
+                    is_selected &= column.match_value(value, matrix.is_unscored.take(rows))
+            return _PairedTests(common, matrices, np.flatnonzero(is_selected))
+
+        def select_slice() -> _PairedTests:
+            tests = self._get_tests(names, structs.replace(sample, slice_tags={}))
+            [(name, value)] = sample.slice_tags.items()
+            column = self._cache.get_or_build(
+                (key, name), lambda: tests.get_tag(name).select_keys(tests.indexes)
+            )
+            indexes = tests.indexes[column.match_value(value, tests.is_unscored)]
+            return _PairedTests(common, tests.matrices, indexes)
+
+        key = *(name.token for name in names), *sample.where.items()
+        select = select_slice if sample.slice_tags else select_all
+        return self._cache.get_or_build((key, *sample.slice_tags.items()), select)
+
+
+def _compute_totals(tests: _PairedTests, sample: Sample) -> queries.PairedTotals:
+    _, mantissa_sums, lowest, highest = answers.sum_values(tests, tests.values)
+    sides = [
+        _measure_cells(rows, matrix.means, matrix.worker_counts, matrix.extents, matrix.unit)
+        for matrix, rows in zip(tests.matrices, tests.rows, strict=True)
+    ]
+    counts, lowest_cells, highest_cells, distances = map(list, zip(*sides, strict=True))
+    return queries.PairedTotals(
+        counts,
+        lowest_cells,
+        highest_cells,
+        list(map(tests.count_tag_values, sample.cluster_tags)),
+        len(tests.indexes),
+        mantissa_sums,
+        answers.sum_values(tests, tests.means)[1],
+        lowest,
+        highest,
+        max(distances),
+    )
+
+
+def _sum_groups(tests: _PairedTests, side: int, query: queries.CellSumsQuery) -> GroupMoments:
+    matrix, centering = tests.matrices[side], query.centering
+    cells = matrix.factors[query.factor_index]
+    shares = matrix.sibling_shares if query.has_sibling_shares else cells.shares
+    columns = *tests.weigh_tests(query.sample, centering), tests.own_means[side]
+    own_mean = centering.own_mean - centering.mean if side else centering.own_mean
+    scales = centering.mean, own_mean, 1 / centering.unit, centering.scale, matrix.unit
+    sums = np.zeros((query.group_count, queries.CELL_COUNT + 1), np.int64)
+    arrays, sign = (cells.starts, cells.groups, shares, cells.distances), 1.0 - 2 * side
+    noise = _sum_cells(arrays, tests.rows[side], columns, (*map(float, scales), sign), sums)
+    return GroupMoments(sums.T.copy(), *noise)
+
+
+def _sum_joint_weights(
+    tests: _PairedTests, side: int, query: queries.CellJointWeightsQuery
+) -> KeyedSums | None:
+    cells = tests.matrices[side].factors[query.factor_index]
+    labels = tests.label_keys(query.columns)
+    weights = tests.weigh_tests(query.sample, query.centering)[1] * query.centering.scale
+    order = np.flatnonzero(labels >= 0)
+    columns = sort_rows(order, labels[order]), tests.rows[side], labels, weights
+    output = np.empty((query.max_count, 2), np.int64), np.zeros(query.group_count, np.int64)
+    arrays = cells.starts, cells.groups, cells.shares
+    count = _sum_by_label(arrays, columns, len(query.columns.hashes), output)
+    return KeyedSums.from_rows(output[0][:count, 0], output[0][:count, 1:]) if count >= 0 else None
+
+
+def _count_branch_pairs(tests: _PairedTests) -> KeyedSums:
+    (a, b), (rows_a, rows_b) = (matrix.factors[0] for matrix in tests.matrices), tests.rows
+    starts_a, starts_b = a.starts.take(rows_a), b.starts.take(rows_b)
+    is_pair = a.starts.take(rows_a + 1) - starts_a + b.starts.take(rows_b + 1) - starts_b == 2
+    keys = a.groups[starts_a[is_pair]].astype(np.int64) << 32 | b.groups[starts_b[is_pair]]
+    return KeyedSums.count_keys(keys)
+
+
+def _count_slice_agreement(
+    tests: _PairedTests, query: queries.SliceAgreementQuery, cache: TableCache
+) -> Array:
+    a, b, _ = tests.common.get_tags(query.tag)
+
+    def count_code_pairs() -> Array:
+        pairs = tests.take_rows(a.codes).astype(np.int64) << 32 | tests.take_rows(b.codes)
+        pairs, counts = np.unique(pairs, return_counts=True)
+        return np.array([*np.divmod(pairs, 2**32), counts])
+
+    codes_a, codes_b, counts = cache.get_or_build((tests, query.tag), count_code_pairs)
+    differs = (codes_a == a.find_code(query.value)) != (codes_b == b.find_code(query.value))
+    masks = differs, codes_a < len(a.hashes), codes_b < len(b.hashes)
+    return np.array([counts[mask].sum() for mask in masks])
+
+
+def _find_changed_tests(tests: _PairedTests, side: int, limit: int) -> queries.ChangedTests:
+    differences, run = -tests.values if side else tests.values, tests.common.runs[0]
+    threshold, count = np.nextafter(0, 1), int(np.count_nonzero(differences > 0))
+    if count > limit:
+        threshold = np.sort(differences)[-limit] if limit else np.inf
+    indexes = np.flatnonzero(differences >= threshold)
+    if len(indexes) > limit:  # Among the ties at the threshold, only the lowest IDs can count.
+        prefixes = run.ids[tests.rows[0][indexes], 0].byteswap()
+        prefixes[differences[indexes] > threshold] = 0
+        indexes = indexes[prefixes <= np.sort(prefixes)[limit - 1]]
+    columns = (array[indexes].tolist() for array in (tests.rows[0], differences, *tests.own_means))
+    rows = [
+        (-difference, run.ids[row].tobytes(), run.get_test_id(row), *scores)
+        for row, difference, *scores in zip(*columns, strict=True)
+    ]
+    return queries.ChangedTests(count, sorted(rows)[:limit])
+
+
+@compile_kernel
+def _measure_cells(rows: Any, means: Any, worker_counts: Any, extents: Any, unit: float) -> Any:
+    """Return the (worker, test) pairs, the lowest and the highest cell, and `max_distance`."""
+    count, lowest, highest, distance = 0, math.inf, -math.inf, 0.0
+    for row in rows:
+        count += worker_counts[row]
+        lowest = min(lowest, means[row] + extents[score_matrix.LOWEST_DISTANCE, row] * unit)
+        highest = max(highest, means[row] + extents[score_matrix.HIGHEST_DISTANCE, row] * unit)
+        distance = max(distance, extents[score_matrix.MAX_DISTANCE, row] * unit)
+    return count, lowest, highest, distance
+
+
+@compile_kernel
+def _sum_cells(cells: Any, rows: Any, columns: Any, scales: Any, sums: Any) -> Any:
+    """Fill the transpose of `GroupMoments.sums`, and return its other fields.
+
+    A higher cell of the second run lowers the difference, so its `sign` is -1.
+    """
+    (starts, groups, shares, distances), (values, weights, own_means) = cells, columns
+    mean, own_mean, inverse_unit, scale, distance_unit, sign = scales
+    cell_squares, noise_squares, max_cell_weight = 0, 0, 0.0
+    for index, row in enumerate(rows):
+        residual = (values[index] - mean) * inverse_unit
+        own_residual, squares, noise = (own_means[index] - own_mean) * inverse_unit, 0.0, 0.0
+        for cell in range(np.uint64(starts[row]), np.uint64(starts[row + 1])):
+            group, weight = groups[cell], weights[index] * shares[cell]
+            distance = distances[cell] * distance_unit * inverse_unit
+            sums[group, 0] += int(weight * scale)
+            sums[group, 1] += int(weight * scale * (residual + sign * distance))
+            sums[group, 2] += int(weight * scale * (own_residual + distance))
+            sums[group, queries.CELL_COUNT] += 1
+            squares += weight * weight
+            noise += weight * weight * (residual * residual + distance * distance)
+            max_cell_weight = max(max_cell_weight, weight)
+        cell_squares += int(squares * scale)
+        noise_squares += int(noise * scale)
+    return cell_squares, noise_squares, max_cell_weight
+
+
+@compile_kernel
+def _sum_by_label(cells: Any, columns: Any, label_count: int, output: Any) -> int:
+    """Write a key and a weight to `pairs` for each group of each label, and return their number.
+
+    It returns -1 if they do not fit. `order` sorts the tests by label. `last_pairs` has a zero for
+    each group, and then one more than the index of its last pair.
+    """
+    (starts, groups, shares), (order, rows, labels, weights) = cells, columns
+    (pairs, last_pairs), count, first_pair, label = output, 0, 0, -1
+    for index in order:
+        if labels[index] != label:
+            first_pair, label = count, labels[index]
+        for cell in range(np.uint64(starts[rows[index]]), np.uint64(starts[rows[index] + 1])):
+            group = groups[cell]
+            if last_pairs[group] <= first_pair:
+                if count == len(pairs):
+                    return -1
+                pairs[count, 0], pairs[count, 1] = group * label_count + label, 0
+                last_pairs[group] = count = count + 1
+            pairs[np.uint64(last_pairs[group] - 1), 1] += int(weights[index] * shares[cell])
+    return count

@@ -1,0 +1,171 @@
+"""The interval of one difference, from the sums of two runs' matrices."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+from msgspec import structs
+
+from forkline.pooling.numerics.arithmetic import sum_ordered
+from forkline.pooling.paired import paired_queries as paired
+from forkline.pooling.paired.run_summary import FactorSummary, HypothesisSummary
+from forkline.pooling.queries import Query, Rounds, T, map_queries
+from forkline.pooling.scores import moment_queries as queries
+from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
+from forkline.pooling.scores.fitting import Detail, build_fit
+from forkline.pooling.scores.margins import FactorTerm
+from forkline.pooling.scores.moment_queries import RESIDUAL_SUM, WEIGHT, Centering, Totals
+from forkline.pooling.scores.sample_sums import (
+    FactorKey,
+    FittedRun,
+    RoundRequests,
+    SampleSums,
+    add_test_queries,
+    are_crossed,
+    compute_run_unit,
+)
+from forkline.pooling.scores.score_fit import ScoreFit
+from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
+from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
+from forkline.pooling.scores.strata import weigh_strata
+
+_NO_CELL_COUNTS = np.zeros(0, np.int64)
+
+
+@dataclass(frozen=True)
+class HypothesisPair:
+    """One hypothesis of each run."""
+
+    sides: Sequence[HypothesisSummary]
+    scales: Sequence[ScoreScale]
+
+    def build_query(self, query: Query, side: int = 0) -> paired.PairedQuery:
+        """Return `query` about the difference, or about the scores of the run `side`."""
+        return paired.PairedQuery([item.matrix for item in self.sides], side, query)
+
+    def route_queries(self, rounds: Rounds[T], side: int = 0) -> Rounds[T]:
+        """Run `rounds` with `build_query` applied to its queries."""
+        return map_queries(partial(self.build_query, side=side), rounds)
+
+    def fit_sample(
+        self, sample: Sample, confidence: float, detail: Detail
+    ) -> Rounds[ScoreFit | None]:
+        """Return None if `sample` has no test, or one without a valid weight."""
+        answer: paired.PairedTotals
+        [answer] = yield [self.build_query(paired.PairedTotalsQuery(sample))]
+        if not answer.test_count:
+            return None
+        runs, totals = [FittedRun([], scale) for scale in self.scales], _split_totals(answer)
+        centering = Centering(
+            totals[0].compute_mean(),
+            queries.compute_exact_mean(answer.own_mantissa_sums, answer.test_count),
+            max(compute_unit(0, answer.max_distance), *map(compute_run_unit, runs, totals)),
+            get_fixed_point_scale(2 * max(answer.worker_test_counts)),
+        )
+        strata = None
+        if sample.weights:
+            if not (strata := (yield from self.route_queries(weigh_strata(sample, centering)))):
+                return None
+            centering = strata.centering
+        requests = RoundRequests(self.build_query)
+        tags = add_test_queries(requests, sample, totals[0], centering, strata)
+        self._add_factor_queries(requests, sample, centering)
+        answers = yield from requests.send_queries()
+        for (side, index), moments in answers["groups"].items():
+            for tag in tags:
+                if strata or not are_crossed(moments, answers["tags"][tag.name], centering.scale):
+                    fields = tag, index, moments.sums.shape[1]
+                    query = paired.CellJointWeightsQuery(sample, centering, None, *fields)
+                    requests.add_query("joint", ((side, index), tag.name), query, side)
+        yield from requests.send_queries()
+        for side, hypothesis in enumerate(self.sides):
+            if hypothesis.has_branch_term:
+                counts = answers["groups"][side, 0].sums[paired.CELL_COUNT]
+                totals[side] = structs.replace(totals[side], cell_counts=counts)
+        mirrored = structs.replace(centering, own_mean=centering.own_mean - centering.mean)
+        sums_by_kind = answers["tests"][None], answers["tags"], answers["groups"], answers["joint"]
+        sums = SampleSums(sample, runs, totals, [centering, mirrored], strata, *sums_by_kind)
+        return build_fit(sums, _PairedTermBuilder(sums, self.sides, answers), confidence, detail)
+
+    def _add_factor_queries(
+        self, requests: RoundRequests, sample: Sample, centering: Centering
+    ) -> None:
+        for side, hypothesis in enumerate(self.sides):
+            for index, factor in enumerate(hypothesis.factors):
+                query = paired.CellSumsQuery(sample, centering, index, len(factor.labels))
+                if index or hypothesis.has_branch_term:
+                    requests.add_query("groups", (side, index), query, side)
+                if hypothesis.siblings and not index:
+                    query = structs.replace(query, has_sibling_shares=True)
+                    requests.add_query("siblings", side, query, side)
+        if all(hypothesis.has_branch_term for hypothesis in self.sides):
+            requests.add_query("pairs", None, paired.BranchPairsQuery(sample))
+
+
+def _split_totals(answer: paired.PairedTotals) -> list[Totals]:
+    """Both have the differences as their values. No step of a paired fit reads the zeros."""
+    return [
+        Totals(
+            test_count=answer.test_count,
+            shared_count=0,
+            worker_test_count=answer.worker_test_counts[side],
+            max_worker_count=0,
+            mantissa_sums=answer.mantissa_sums,
+            lowest=answer.lowest,
+            highest=answer.highest,
+            lowest_cell=answer.lowest_cells[side],
+            highest_cell=answer.highest_cells[side],
+            unanimous_count=0,
+            lowest_entry=0.0,
+            highest_entry=0.0,
+            cell_counts=_NO_CELL_COUNTS,
+            cluster_sizes=answer.cluster_sizes,
+        )
+        for side in range(2)
+    ]
+
+
+class _PairedTermBuilder(TermBuilder):
+    """Takes the factors from summaries."""
+
+    def __init__(
+        self, sums: SampleSums, sides: Sequence[HypothesisSummary], answers: dict[Any, Any]
+    ) -> None:
+        self._sides, self._answers = sides, answers
+        super().__init__(sums)
+
+    def list_weightings(self) -> list[Weighting]:
+        weightings = [Weighting(list(self.factor_terms.values()))]
+        for side, hypothesis in enumerate(self._sides):
+            if not (siblings := hypothesis.siblings):
+                continue
+            sums = self.convert_sums(self._answers["siblings"][side].sums[: queries.TAG_SUM_COUNT])
+            if is_uneven := bool(len(siblings.offsets)):
+                offsets = sums[WEIGHT] * siblings.offsets / self._sums.centerings[0].unit
+                sums[1:] += -offsets if side else offsets, offsets
+            branches = np.arange(sums.shape[1], dtype=np.int32)
+            if equal := siblings.tree and siblings.tree.equalize_siblings(sums, branches):
+                sums = equal.branch_sums
+            if equal or is_uneven:
+                sums /= sum_ordered(sums[WEIGHT])
+                shift = sum_ordered(sums[RESIDUAL_SUM])
+                weightings.append(self._reweigh_branches(side, sums, shift, 1.0))
+        return weightings
+
+    def get_factor(self, key: tuple[int, int]) -> FactorSummary:
+        return self._sides[key[0]].factors[key[1]]
+
+    def _compute_nested_share(
+        self, key: FactorKey, term: FactorTerm, coarse_key: FactorKey, coarse: FactorTerm
+    ) -> float:
+        if isinstance(key, str) or isinstance(coarse_key, str) or key[0] != coarse_key[0]:
+            return super()._compute_nested_share(key, term, coarse_key, coarse)
+        return self.get_factor(key).nested_shares[coarse_key[1]]
+
+    def _sum_record_squares(self, key: tuple[int, int], other: tuple[int, int]) -> float:
+        if key[1] or other[1]:
+            return 0.0
+        counts = self._answers["pairs"][None].sums[:, 0]
+        return sum_ordered(np.square(counts / self._sums.totals[0].test_count))

@@ -1,0 +1,163 @@
+"""What a comparison asks of the score matrices in each partition. `matrix_pair.py` answers."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.queries import (
+    Floats,
+    Integers,
+    KeyedSums,
+    MergedQuery,
+    Query,
+    QueryPart,
+    merge_answers,
+)
+from forkline.pooling.scores.moment_queries import (
+    TAG_SUM_COUNT,
+    Centering,
+    FieldsQuery,
+    JointWeightsQuery,
+    SampleQuery,
+)
+from forkline.pooling.scores.score_queries import Grouping, KeyedSumsQuery, Sample
+from forkline.pooling.undeclared.bound_queries import CarriedRecords
+
+CELL_COUNT = TAG_SUM_COUNT  # the last row of the answer to `CellSumsQuery`
+
+
+class FactorSource(QueryPart, frozen=True):
+    """Merges the groups of `grouping` into the columns of one factor."""
+
+    grouping: Grouping
+    columns: Integers  # of each group
+    # Of each group. A test's cells have shares in proportion to their slots times these. Without
+    # them, the groups are the branches, and have equal shares.
+    slot_weights: Floats | None = None
+
+
+class MatrixSource(QueryPart, frozen=True):
+    """Defines a `ScoreMatrix` in terms of an index."""
+
+    sample: Sample
+    unit: float  # at least the distance of any two scores
+    factors: list[FactorSource]  # the branches are first
+    max_copy_counts: Array | None = None  # see `BranchMomentsQuery`
+    # For `ScoreMatrix.sibling_shares`: one for each record of the branches, or none if all are 1.
+    multipliers: Floats | None = None
+    has_retry_bounds: bool = False
+    carried: CarriedRecords | None = None
+
+
+class MatrixName(QueryPart, frozen=True):
+    """Identifies a `ScoreMatrix`. A summary that holds its matrices has no `source`."""
+
+    token: bytes
+    source: MatrixSource | None = None
+
+
+class PairedQuery(MergedQuery, frozen=True):
+    """`query` about the first of `matrices` minus the second, on the tests that both have.
+
+    The metric and the grouping of its sample are unused. A query about one run's scores is about
+    those of `side`. With one matrix, the values are its scores.
+    """
+
+    matrices: list[MatrixName]
+    side: int
+    query: Query
+
+    def merge_answers(self, answers: Sequence[Any]) -> Any:
+        return merge_answers(self.query, answers)
+
+    def bound_answer_bytes(self) -> int:
+        return self.query.bound_answer_bytes() if isinstance(self.query, MergedQuery) else 0
+
+
+class MatricesQuery(MergedQuery, frozen=True):
+    """Answered by the `RunMatrices` of a run that has one partition."""
+
+    matrices: list[MatrixName]
+
+    def merge_answers(self, answers: Sequence[Any]) -> Any:
+        [answer] = answers
+        return answer
+
+
+class PairedTotals(QueryPart, frozen=True):
+    """The fields of `Totals`. The first three lists have an element for each run."""
+
+    worker_test_counts: list[int]
+    lowest_cells: list[float]
+    highest_cells: list[float]
+    cluster_sizes: list[KeyedSums]
+    test_count: int
+    mantissa_sums: KeyedSums
+    own_mantissa_sums: KeyedSums  # of the first run's scores
+    lowest: float
+    highest: float
+    max_distance: float  # of any factor's cell from the mean of its test
+
+
+class PairedTotalsQuery(FieldsQuery, frozen=True):
+    """The first round of a paired fit."""
+
+
+class CellSumsQuery(FieldsQuery, frozen=True):
+    """The `GroupMoments` of one factor: the first three rows, and the number of cells."""
+
+    centering: Centering
+    factor_index: int
+    group_count: int
+    has_sibling_shares: bool = False  # they replace the shares of the branches
+
+    def bound_answer_bytes(self) -> int:
+        return 8 * (CELL_COUNT + 1) * self.group_count
+
+
+class CellJointWeightsQuery(JointWeightsQuery, frozen=True):
+    """The rows are the groups of one factor."""
+
+    factor_index: int
+    group_count: int
+
+    @property
+    def row_count(self) -> int:
+        return self.group_count
+
+
+class BranchPairsQuery(KeyedSumsQuery, SampleQuery, frozen=True):
+    """The tests that only the branches g and h of the two runs hold, by g * 2**32 + h."""
+
+
+class SliceAgreementQuery(SampleQuery, frozen=True):
+    """Counts the tests of `sample` by each run's own value of `tag`.
+
+    The counts are of tests that have `value` in exactly one run, any value in the first run, and
+    any value in the second.
+    """
+
+    tag: str
+    value: str
+
+
+class ChangedTests(QueryPart, frozen=True):
+    """The tests that score higher in one run than in the other."""
+
+    count: int
+    # Rows of (the negated distance, key, ID, score in A, score in B), sorted.
+    largest: list[Any]
+
+
+class ChangedTestsQuery(SampleQuery, frozen=True):
+    """Answered by `ChangedTests`, with at most `limit` rows."""
+
+    limit: int
+
+    def merge_answers(self, answers: Sequence[ChangedTests]) -> ChangedTests:
+        rows = sorted(tuple(row) for answer in answers for row in answer.largest)
+        return ChangedTests(sum(answer.count for answer in answers), rows[: self.limit])
+
+
+class HoldersQuery(SampleQuery, frozen=True):
+    """For each record, the number of its tests in `sample`. Only an index can answer it."""

@@ -1,0 +1,286 @@
+"""What the root needs of one run to compare it with any other, and how it is derived."""
+
+import math
+import os
+from collections.abc import Iterator
+from functools import partial
+
+import numpy as np
+from msgspec import Struct, structs
+
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.numerics.arithmetic import normalize_weights, sum_by_group, sum_ordered
+from forkline.pooling.paired.paired_queries import (
+    CellSumsQuery,
+    FactorSource,
+    MatrixName,
+    MatrixSource,
+    PairedQuery,
+)
+from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
+from forkline.pooling.scores.branch_effects import has_informative_branch_size
+from forkline.pooling.scores.factors import Factor, FactorKind
+from forkline.pooling.scores.fitting import Detail, fit_samples
+from forkline.pooling.scores.metric_columns import ScoreTraits
+from forkline.pooling.scores.metric_design import Hypothesis, MetricDesign
+from forkline.pooling.scores.moment_queries import RESIDUAL_SUM, WEIGHT, Totals, TotalsQuery
+from forkline.pooling.scores.sample_sums import FittedRun, has_branch_term
+from forkline.pooling.scores.score_fit import ScoreFit
+from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
+from forkline.pooling.scores.scored_run import PooledMetric, PooledRun, map_metrics
+from forkline.pooling.scores.sibling_weights import SiblingTree
+from forkline.pooling.structure.key_groups import number_labels
+from forkline.results import Result
+
+# In a run with more scores, a factor's groups are merged into this many of equal size, so that a
+# matrix is much smaller than the index. Merged groups are independent too.
+_MAX_UNMERGED_SCORE_COUNT, _MERGED_GROUP_COUNT = 2**20, 1024
+_MAX_MERGED_SHARE = 4 / _MERGED_GROUP_COUNT  # A heavier group prevents equal sizes.
+
+
+class IndexRequiredError(Exception):
+    """A comparison needs more of a run than its summary. It is then repeated on the indexes."""
+
+
+class FactorSummary(Struct, frozen=True):
+    """The fields of a `Factor` that its term needs."""
+
+    kind: FactorKind
+    relevance: float
+    labels: Array  # 0 for the group of the records in no fork or set, and else 1
+    nested_shares: list[float]  # in each factor of the run: 1 if nested, and 0 if they cross
+
+
+class SiblingSummary(Struct, frozen=True):
+    """What the estimate with equal siblings needs beside `ScoreMatrix.sibling_shares`."""
+
+    tree: SiblingTree | None  # of the branches, unless those shares already make them equal
+    # Of each branch, or empty: what equal weights for the records within its cells add to its mean.
+    offsets: Floats
+
+
+class HypothesisSummary(Struct, frozen=True):
+    """One `Hypothesis` of a metric, with or without imputed scores."""
+
+    matrix: MatrixName
+    factors: list[FactorSummary]
+    has_branch_term: bool
+    has_several_records: Array  # by branch
+    siblings: SiblingSummary | None
+    has_planned_slots: bool | None  # of its `RetryBounds`, if it has any
+    has_known_copies: bool
+    omits_retries: bool
+    has_informative_branch_size: bool
+
+
+class ComparedMetric(Struct, frozen=True):
+    """The summary of one metric."""
+
+    scale: ScoreScale
+    traits: ScoreTraits
+    # The hypotheses of the reported scores, and those of `PooledMetric.impute_range_ends`.
+    variants: list[list[HypothesisSummary]]
+
+
+class RunSummary(Struct, frozen=True):
+    """A pooled run. The last four fields describe its headline metric."""
+
+    result: Result
+    attempted_test_counts: dict[str, int]  # by metric
+    metrics: dict[str, ComparedMetric]
+    needs_index: bool  # the other run decides its hypotheses, or which of its repeats count
+    named_tests: MatrixName  # has a value for each test that a record or the roster names
+    test_mean: float  # with equal weights
+    test_stddev: float
+    floor_ratio: float  # the width of the floor interval, over that of the interval
+
+    def iterate_hypotheses(self) -> Iterator[HypothesisSummary]:
+        for metric in self.metrics.values():
+            for hypotheses in metric.variants:
+                yield from hypotheses
+
+
+def summarize_run(pooled: PooledRun) -> Rounds[RunSummary]:
+    """Return the summary of `pooled`. Its matrices have a `source`."""
+
+    def summarize_metric(name: str) -> Rounds[ComparedMetric]:
+        metric, variants = pooled.metrics[name], []
+        for design in list_designs(metric):
+            variants.append((yield from summarize_design(design)))
+        return ComparedMetric(metric.design.scale, metric.design.scores.traits, variants)
+
+    columns, fit = pooled.run.columns, pooled.covered.fit
+    metrics = yield from map_metrics(summarize_metric, pooled.metrics, columns)
+    variants = metrics[pooled.run.metric].variants
+    named_tests = variants[-1][0].matrix
+    if pooled.result.missing_scores and len(variants) == 1:
+        sample = pooled.headline.design.impute_scores(0.0).sample
+        named_tests = _name_matrix(MatrixSource(sample, 1.0, []))
+    return RunSummary(
+        pooled.result,
+        dict(columns.metrics.attempted_test_counts),
+        metrics,
+        any(
+            design.hypotheses[0].is_ranked_by_names
+            or design.scores.selection.max_attempt_count
+            or design.selected.planned_selection.max_attempt_count
+            for design in pooled.run.designs.values()
+        ),
+        named_tests,
+        fit.totals.compute_mean(),
+        compute_test_stddev(fit),
+        (fit.floor_interval.upper - fit.floor_interval.lower) / fit.width,
+    )
+
+
+def compute_test_stddev(fit: ScoreFit) -> float:
+    """Return the standard deviation of the values of the tests."""
+    return math.sqrt(fit.details.tests.variance * fit.test_count) * fit.details.unit
+
+
+def list_designs(metric: PooledMetric) -> list[MetricDesign]:
+    """Return the design of each of `ComparedMetric.variants`."""
+    return [metric.design, *metric.impute_range_ends()]
+
+
+def summarize_design(design: MetricDesign) -> Rounds[list[HypothesisSummary]]:
+    """Return the summary of each hypothesis of `design`."""
+    return gather_rounds(map(partial(summarize_hypothesis, design), design.hypotheses))
+
+
+def summarize_hypothesis(design: MetricDesign, hypothesis: Hypothesis) -> Rounds[HypothesisSummary]:
+    """Describe the factors of `hypothesis`. A partition builds the matrix when a query needs it."""
+    records, branches, bounds = hypothesis.records, hypothesis.factors[0], hypothesis.retry_bounds
+    sample = design.sample.regroup(branches.grouping)
+    run = FittedRun(hypothesis.factors, design.scale, hypothesis.branch_copy_counts)
+    [fit] = yield from fit_samples([sample], run, design.options.confidence, Detail.INTERVAL)
+    unsliced: Totals
+    [unsliced] = yield [TotalsQuery(structs.replace(sample, where={}, cluster_by=None))]
+    totals = fit.totals if fit else unsliced
+    # A branch's cells have equal shares, however many of its records hold a test.
+    slot_weights, weights = (
+        (counts.clip(min=1e-9) / records.branch_sizes.clip(min=1))[branches.record_groups]
+        for counts in (unsliced.cell_counts, totals.cell_counts)
+    )
+    weights = normalize_weights(weights * records.test_counts.clip(min=1))
+    factors = [factor for factor in hypothesis.factors if factor.kind != "lineages"]
+    is_large = design.scores.traits.scored_test_count > _MAX_UNMERGED_SCORE_COUNT
+    all_columns = [_merge_groups(factor, weights, is_large) for factor in factors]
+    sources = [
+        _locate_cells(branches, factor, columns, slot_weights)
+        for factor, columns in zip(factors, all_columns, strict=True)
+    ]
+    max_copy_counts, branch_count = run.max_copy_counts, int(np.count_nonzero(totals.cell_counts))
+    if max_copy_counts is not None:  # as in `sum_sample`
+        max_copy_counts = np.minimum(max_copy_counts, min(2**7 - 1, (branch_count + 1) // 2))
+    ends = *design.scores.traits.observed_range, *(design.scale.bounds or ())
+    source = MatrixSource(
+        sample,
+        compute_unit(min(ends), max(ends)),
+        sources,
+        max_copy_counts,
+        has_retry_bounds=bool(bounds) and design.imputed_score is None,
+        carried=bounds.carried if bounds and design.imputed_score is None else None,
+    )
+    matrix, siblings = _name_matrix(source), None
+    if fit and len(factors) < len(hypothesis.factors):
+        matrix, siblings = yield from _summarize_siblings(fit, source, all_columns[0])
+    return HypothesisSummary(
+        matrix,
+        [
+            FactorSummary(
+                factor.kind,
+                float(factor.relevance),
+                (np.bincount(columns, factor.labels) > 0).astype(np.int8),
+                [_compute_nested_share(factor, other, weights) for other in factors],
+            )
+            for factor, columns in zip(factors, all_columns, strict=True)
+        ],
+        has_branch_term(unsliced),
+        np.bincount(all_columns[0][branches.record_groups]) > 1,
+        siblings,
+        bounds.has_planned_slots if bounds else None,
+        bool(hypothesis.has_known_copies),
+        hypothesis.omits_retries,
+        bool(fit and has_informative_branch_size(fit)),
+    )
+
+
+def _name_matrix(source: MatrixSource) -> MatrixName:
+    return MatrixName(os.urandom(16), source)
+
+
+def _merge_groups(factor: Factor, record_weights: Floats, is_large: bool) -> Integers:
+    """Return the column of each group."""
+    if is_large and len(factor.labels) > _MERGED_GROUP_COUNT:
+        weights = sum_by_group(factor.record_groups, record_weights)
+        if weights.max() <= _MAX_MERGED_SHARE:
+            centers = weights.cumsum() - weights / 2
+            return number_labels((centers * _MERGED_GROUP_COUNT).astype(np.int64))[1]
+    return np.arange(len(factor.labels))
+
+
+def _locate_cells(
+    branches: Factor, factor: Factor, columns: Integers, slot_weights: Floats
+) -> FactorSource:
+    """A factor whose groups are unions of branches has the exact shares of their cells."""
+    if factor is branches:
+        return FactorSource(branches.grouping, columns)
+    if len(groups := branches.split_groups(factor).groups) == len(branches.labels):
+        return FactorSource(branches.grouping, columns[groups])
+    sizes, groups = factor.records.test_counts.clip(min=1).astype(float), factor.record_groups
+    means = sum_by_group(groups, sizes * slot_weights) / sum_by_group(groups, sizes)
+    return FactorSource(factor.grouping, columns, means)
+
+
+def _compute_nested_share(factor: Factor, other: Factor, record_weights: Floats) -> float:
+    if factor is other:
+        return 1.0
+    first, second = sorted((factor, other), key=lambda item: len(item.labels))
+    joint, own, coarse = (
+        sum_ordered(np.square(sum_by_group(groups, record_weights)))
+        for groups in (
+            first.split_groups(second).record_parts,
+            factor.record_groups,
+            other.record_groups,
+        )
+    )
+    return (min(1.0, joint / own) - coarse) / max(1e-12, 1 - coarse)
+
+
+def _summarize_siblings(
+    fit: ScoreFit, source: MatrixSource, columns: Integers
+) -> Rounds[tuple[MatrixName, SiblingSummary | None]]:
+    """Siblings within a branch are made equal on the run's own tests, and branches on a sample's.
+
+    A cell's share is multiplied by the mean multiplier of its records. That pairs the tests. The
+    offsets add the rest of the run's own shift, which is within the cells.
+    """
+    sums, factors = fit.details.sums, fit.details.sums.runs[0].factors
+    if (part_sums := sums.parts.get(len(factors) - 1)) is None:
+        return _name_matrix(source), None  # The siblings are the branches, and have one test each.
+    branches, parts = factors[0], factors[0].split_groups(factors[-1])
+    assert parts.siblings
+    rows, is_merged = fit.details.terms.convert_sums(part_sums), columns[-1] < len(columns) - 1
+    equal = tree = None
+    if is_merged or len(parts.branches) > len(columns):
+        equal = parts.siblings.equalize_siblings(rows, parts.branches)
+    if not is_merged:
+        tree = SiblingTree.from_nodes(branches.records.columns, branches.labels, branches.labels)
+    if not equal:
+        name = _name_matrix(structs.replace(source, multipliers=np.empty(0) if tree else None))
+        return name, tree and SiblingSummary(tree, np.empty(0))
+    multipliers = equal.multipliers
+    if tree:
+        ratios = _divide(sum_by_group(parts.branches, rows[WEIGHT]), equal.branch_sums[WEIGHT])
+        multipliers = multipliers * ratios[parts.branches]
+    name = _name_matrix(structs.replace(source, multipliers=multipliers[parts.record_parts]))
+    query = CellSumsQuery(sums.sample, sums.centerings[0], 0, int(columns[-1]) + 1, True)
+    [answer] = yield [PairedQuery([name], 0, query)]
+    exact_sums = np.array([sum_by_group(columns, row) for row in equal.branch_sums])
+    exact, paired = (_divide(x[RESIDUAL_SUM], x[WEIGHT]) for x in (exact_sums, answer.sums))
+    return name, SiblingSummary(tree, (exact - paired) * fit.details.unit)
+
+
+def _divide(numerators: Array, denominators: Array) -> Floats:
+    return np.asarray(numerators / np.where(denominators > 0, denominators, np.inf))

@@ -1,0 +1,284 @@
+"""One partition's scores of a run, as sparse matrices of tests and groups."""
+
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+
+from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.kernel_helpers import compile_inline_helper
+from forkline.pooling.index import cell_access as access
+from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
+from forkline.pooling.index.grouped_scores import get_table
+from forkline.pooling.index.selected_scores import SelectedScores
+from forkline.pooling.index.table_cache import cache_attribute
+from forkline.pooling.index.tag_table import TagColumn, mark_keys, pack_values
+from forkline.pooling.paired.paired_queries import MatrixName, MatrixSource
+from forkline.pooling.scores.score_queries import MAX_SLICED_TAG_COUNT
+from forkline.pooling.structure.key_groups import sort_rows
+from forkline.pooling.undeclared.retry_answers import get_carried_totals
+from forkline.records.kernels.message_pack import read_string
+
+# Rows of `ScoreMatrix.extents`: of the branches' distances, and of the magnitudes of all distances.
+LOWEST_DISTANCE, HIGHEST_DISTANCE, MAX_DISTANCE = range(3)
+_COLUMN, _SHARE, _DISTANCE_SUM, _SIBLING_SHARE = range(4)  # of a cell while it is summed
+
+
+class MatrixRows(Struct, frozen=True):
+    """The tests that a record set names, in no particular order."""
+
+    ids: Array  # rows of a `KeyTable`
+    names: Array  # in UTF-8
+    name_spans: Array  # empty if the ID is written as its digest
+    tags: dict[str, TagColumn]  # those that can slice the tests, and those that options name
+
+    @property
+    def nbytes(self) -> int:
+        tag_bytes = sum(column.nbytes for column in self.tags.values())
+        return self.ids.nbytes + self.names.nbytes + self.name_spans.nbytes + tag_bytes
+
+    def get_tag(self, name: str) -> TagColumn:
+        """Return a tag, which may have no value."""
+        spans, codes = np.zeros((0, 2), np.int64), np.zeros(len(self.ids), np.int32)
+        return self.tags.get(name) or TagColumn(spans.ravel(), np.zeros(1, np.uint8), spans, codes)
+
+    def get_test_id(self, row: int) -> str:
+        start, end = self.name_spans[row]
+        return str(self.names[start:end].tobytes().decode() or self.ids[row].tobytes().hex())
+
+
+class FactorCells(Struct, frozen=True):
+    """The cells of one factor. Those of test t are from `starts[t]` to `starts[t + 1]`."""
+
+    starts: Array
+    groups: Array
+    shares: Array  # of the test's weight; float32
+    distances: Array  # from the test's mean, in the unit of the matrix; float32
+
+
+class ScoreMatrix(Struct, frozen=True):
+    """One metric of one hypothesis, with or without imputed scores. Tests are `MatrixRows`."""
+
+    unit: float
+    means: Array
+    worker_counts: Array  # 0 if the test has no value
+    is_unscored: Array  # all of its scores are imputed
+    extents: Array
+    factors: list[FactorCells]
+    sibling_shares: Array  # of the cells of the branches, if the siblings within each are equal
+    key_sums: Array  # these two are the input of the bounds for retries, or empty
+    carried_totals: Array
+
+    @property
+    def nbytes(self) -> int:
+        arrays = [x for c in self.factors for x in (c.starts, c.groups, c.shares, c.distances)]
+        arrays += self.means, self.worker_counts, self.extents, self.sibling_shares
+        return sum(array.nbytes for array in (*arrays, self.key_sums, self.carried_totals))
+
+
+class RunMatrices(Struct, frozen=True):
+    """All matrices that a summary names."""
+
+    rows: MatrixRows
+    matrices: dict[bytes, ScoreMatrix]  # by token
+
+    @property
+    def nbytes(self) -> int:
+        return self.rows.nbytes + sum(matrix.nbytes for matrix in self.matrices.values())
+
+    def get_rows(self, _: MatrixName) -> MatrixRows:
+        return self.rows
+
+    def get_matrix(self, name: MatrixName) -> ScoreMatrix:
+        return self.matrices[name.token]
+
+
+class MatrixBuilder:
+    """Derives matrices from an index, and caches them in its snapshot."""
+
+    def __init__(self, scores: SelectedScores) -> None:
+        self._scores = scores
+
+    @cache_attribute
+    def _keys(self) -> Array:
+        """The key of each row. The index may also hold records outside the set."""
+
+        def list_keys() -> Array:
+            scores, is_named = self._scores, np.zeros(self._scores.key_count, np.bool_)
+            segments = scores.test_segments[scores.row_positions >= 0]
+            mark_keys(scores.log.segments, scores.log.keys, segments[segments >= 0], is_named)
+            return np.flatnonzero(is_named)
+
+        return self._scores.cache.get_or_build("named keys", list_keys)
+
+    def get_rows(self, name: MatrixName) -> MatrixRows:
+        assert name.source
+        tags = sorted([*name.source.sample.where, *name.source.sample.declared_tags])
+        return self._scores.cache.get_or_build(("rows", *tags), lambda: self._build_rows(tags))
+
+    def get_matrix(self, name: MatrixName) -> ScoreMatrix:
+        source = name.source
+        assert source
+        return self._scores.cache.get_or_build(name.token, lambda: self._build_matrix(source))
+
+    def collect_matrices(self, names: list[MatrixName]) -> RunMatrices:
+        """Return the answer to a `MatricesQuery`."""
+        return RunMatrices(self.get_rows(names[0]), {x.token: self.get_matrix(x) for x in names})
+
+    def count_held_rows(self, name: MatrixName, rows: Array) -> Array:
+        """Return how many of `rows` each record has a score for."""
+        assert name.source
+        sample, is_counted = name.source.sample, np.zeros(self._scores.key_count, np.int64)
+        is_counted[self._keys[rows]] = 1
+        return get_table(self._scores, sample.metric, sample.grouping).sum_by_record(is_counted)
+
+    def _build_rows(self, option_tags: list[str]) -> MatrixRows:
+        log, table, tags = self._scores.log, self._scores.tags, {}
+        for name in sorted(table.names)[:MAX_SLICED_TAG_COUNT] + option_tags:
+            tags[name] = table.get_column(name).select_keys(self._keys)
+        indexes, spans = log.test_ids.take(self._keys), np.zeros((len(self._keys), 2), np.int64)
+        _locate_names(log.names, log.name_starts.take(indexes), spans)
+        names = pack_values(log.names, spans)
+        return MatrixRows(log.id_words.take(indexes, axis=0), names, spans, tags)
+
+    def _build_matrix(self, source: MatrixSource) -> ScoreMatrix:
+        scores, keys, metric = self._scores, self._keys, source.sample.metric
+        table = get_table(scores, metric, source.sample.grouping)
+        extents = np.zeros((3, len(keys)), np.float32)
+        factors = [self._build_cells(source, n, extents) for n in range(len(source.factors))]
+        is_unscored = (table.key_sums[access.SCORE_WEIGHT] == 0) & table.is_imputed
+        return ScoreMatrix(
+            source.unit,
+            table.averages.means.take(keys),
+            table.worker_counts.take(keys),
+            is_unscored.take(keys),
+            extents,
+            [cells for cells, _ in factors],
+            factors[0][1] if factors else np.empty(0, np.float32),
+            table.key_sums.take(keys if source.has_retry_bounds else keys[:0], axis=1),
+            get_carried_totals(scores, metric, source.carried).take(
+                keys if source.carried else keys[:0], axis=0
+            ),
+        )
+
+    def _build_cells(
+        self, source: MatrixSource, index: int, extents: Array
+    ) -> tuple[FactorCells, Array]:
+        """Return the cells of the factor at `index` and their sibling shares. Widen `extents`."""
+        scores, sample, factor = self._scores, source.sample, source.factors[index]
+        grouping, is_branches = factor.grouping, index == 0
+        branches = get_table(scores, sample.metric, sample.grouping)
+        table = get_table(scores, sample.metric, sample.regroup(grouping).grouping)
+        max_copy_counts = np.ones(grouping.group_count, np.int8)
+        if is_branches and source.max_copy_counts is not None:
+            max_copy_counts[:] = source.max_copy_counts
+        order = sort_rows(np.arange(grouping.group_count), factor.columns)
+        slot_weights = np.array(() if factor.slot_weights is None else factor.slot_weights, float)
+        groups = order, np.array(factor.columns), slot_weights, max_copy_counts
+        records = np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0)
+        has_siblings = is_branches and source.multipliers is not None
+        if has_siblings and source.multipliers is not None and len(source.multipliers):
+            indexes = sort_rows(np.arange(len(grouping.groups)), grouping.groups)
+            bounds = np.append(0, np.bincount(grouping.groups).cumsum())
+            records = bounds, scores.rows[grouping.positions[indexes]], source.multipliers[indexes]
+        limits = table.max_cell_counts.clip(max=factor.columns.max() + 1)
+        starts = limits.cumsum(dtype=np.int64) - limits
+        summed = starts, starts.copy(), allocate_empty((int(limits.sum()), 4), float)
+        scratch = allocate_zeros((scores.key_count * bool(len(records[0])), 3), float)
+        tests = branches.averages.means, branches.averages.group_counts
+        with table.open_cells() as cells:
+            _transpose_cells(cells, groups, (records, scratch), tests, summed)
+        size = int((summed[1] - starts).sum())
+        result = FactorCells(
+            np.empty(len(self._keys) + 1, np.int64),
+            np.empty(size, np.uint32),
+            np.empty(size, np.float32),
+            np.empty(size, np.float32),
+        )
+        sibling_shares = np.empty(size * has_siblings, np.float32)
+        output = result.starts, result.groups, result.shares, result.distances, sibling_shares
+        _pack_cells(summed, self._keys, 1 / source.unit, is_branches, output, extents)
+        return result, sibling_shares
+
+
+@compile_kernel
+def _locate_names(names: Any, starts: Any, spans: Any) -> None:
+    for row in range(len(starts)):
+        if starts[row]:
+            spans[row, 0], spans[row, 1] = read_string(names, int(starts[row]), len(names))
+
+
+@compile_inline_helper
+def _sum_multipliers(reader: Any, records: Any, group: Any, sums: Any) -> None:
+    """Set the row of `sums` of each key of `group` to group + 1, its multipliers and its records.
+
+    Consecutive records with the same common keys add to those once.
+    """
+    (bounds, rows, multipliers), common_sum, common_count = records, 0.0, 0.0
+    for index in range(bounds[group], bounds[group + 1]):
+        access.prefetch_records(reader, rows, index, False)
+        size, is_repeated = access.find_common_keys(reader, rows, index, bounds[group + 1])
+        common_sum, common_count = common_sum + multipliers[index], common_count + 1
+        for i in range(access.load_keys(reader, rows[index], size * is_repeated)):
+            key, is_common = reader.keys[i], i < size and not is_repeated
+            if sums[key, 0] != group + 1:
+                sums[key, 0], sums[key, 1], sums[key, 2] = group + 1, 0, 0
+            sums[key, 1] += common_sum if is_common else multipliers[index]
+            sums[key, 2] += common_count if is_common else 1
+        if not is_repeated:
+            common_sum = common_count = 0.0
+
+
+@compile_kernel
+def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed: Any) -> None:
+    """Append each cell to the list of its test, or add it to the last one of the same column."""
+    (order, columns, slot_weights, max_copy_counts), (records, multiplier_sums) = groups, siblings
+    (means, branch_counts), (starts, ends, sums) = tests, summed
+    keys, loaded = cells.entries.keys, cells.entries.columns
+    for group in order:
+        if len(multiplier_sums):
+            _sum_multipliers(cells.entries, records, group, multiplier_sums)
+        for i in range(access.load_group(cells, group)):
+            key, value, weight = keys[i], loaded[access.VALUE, i], loaded[access.WEIGHT, i]
+            if not (weight > 0 and branch_counts[key]):
+                continue
+            share = weight * slot_weights[group] if len(slot_weights) else 1 / branch_counts[key]
+            sibling_share = share
+            if len(multiplier_sums):
+                sibling_share *= multiplier_sums[key, 1] / multiplier_sums[key, 2]
+            distance = 0.0 if access.is_at_mean(value, means[key]) else value - means[key]
+            if not distance and branch_counts[key] <= max_copy_counts[group] > 1:
+                share = 1.0
+            end = ends[key]
+            if end == starts[key] or sums[end - 1, _COLUMN] != columns[group]:
+                sums[end, _COLUMN], ends[key] = columns[group], end + 1
+                sums[end, _SHARE] = sums[end, _DISTANCE_SUM] = sums[end, _SIBLING_SHARE] = 0.0
+            cell = np.uint64(ends[key] - 1)
+            sums[cell, _SHARE] += share
+            sums[cell, _DISTANCE_SUM] += share * distance
+            sums[cell, _SIBLING_SHARE] += sibling_share
+
+
+@compile_kernel
+def _pack_cells(
+    summed: Any, keys: Any, inverse_unit: float, is_branches: bool, output: Any, extents: Any
+) -> None:
+    """Copy the lists of `keys`. Those of a further factor get shares that sum to 1."""
+    (starts, ends, sums), (row_starts, groups, shares, distances, sibling_shares) = summed, output
+    row_starts[0] = count = 0
+    for row, key in enumerate(keys):
+        total, offset, lowest, highest = 1.0 if is_branches else 0.0, 0.0, 0.0, 0.0
+        for cell in range(starts[key], starts[key] if is_branches else ends[key]):
+            total, offset = total + sums[cell, _SHARE], offset + sums[cell, _DISTANCE_SUM]
+        for cell in range(starts[key], ends[key]):
+            share = sums[cell, _SHARE]
+            distance = (sums[cell, _DISTANCE_SUM] / share - offset / total) * inverse_unit
+            groups[count], shares[count] = sums[cell, _COLUMN], share / total
+            distances[count] = distance
+            if len(sibling_shares):
+                sibling_shares[count] = sums[cell, _SIBLING_SHARE]
+            lowest, highest, count = min(lowest, distance), max(highest, distance), count + 1
+        if is_branches:
+            extents[LOWEST_DISTANCE, row], extents[HIGHEST_DISTANCE, row] = lowest, highest
+        extents[MAX_DISTANCE, row] = max(extents[MAX_DISTANCE, row], highest, -lowest)
+        row_starts[row + 1] = count
