@@ -71,6 +71,16 @@ def test_order_follows_the_common_tests_if_one_run_has_only_the_easy_ones():
     assert ranking.entries[1].missing[0].description == "has 200 of 400 tests"
 
 
+def test_runs_without_a_common_test_are_compared_at_the_corrected_confidence():
+    runs = {
+        str(index): [build_record([1] * count + [0] * (400 - count), 400 * index)]
+        for index, count in enumerate([230, 200, 200, 200])
+    }
+    gate = forkline.evaluate_gate(runs["0"], runs["1"], at_least=0, allow_different_tests=True)
+    assert gate.decision == "pass"
+    assert len(forkline.rank_runs(runs, allow_different_tests=True).tied_for_best) == 4
+
+
 def test_means_are_ranked():
     def build_means(level):
         fields = {"precision": 1e4, "sample_count": 1}

@@ -181,5 +181,9 @@ def compare_pairs(
             raise add_context(answer, " against ".join(pair))
         assert answer.comparison
         assert answer.gate_interval
-        differences.append(PairDifference(answer.comparison, answer.gate_interval))
+        item = PairDifference(answer.comparison, answer.gate_interval)
+        # An unpaired interval derives from the runs' own, which `headline_only` leaves at 95%.
+        if overrides.get("headline_only") and not item.comparison.shared_evidence_count:
+            [item] = yield from compare_pairs([pair], options, confidence=overrides["confidence"])
+        differences.append(item)
     return differences

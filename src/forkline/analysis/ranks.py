@@ -88,7 +88,9 @@ def _find_worse_runs(
                 worse_names[first].add(second)
             else:
                 pairs.append((first, second))
-        differences = yield from compare_pairs(pairs, options, confidence=pair_confidence)
+        differences = yield from compare_pairs(
+            pairs, options, confidence=pair_confidence, headline_only=True
+        )
         for pair, item in zip(pairs, differences, strict=True):
             if (verdict := get_verdict(item.gate_interval)) == "inconclusive":
                 blocked_count += get_verdict(item.comparison.interval) != verdict

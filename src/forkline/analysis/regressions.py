@@ -199,7 +199,7 @@ class _RegressionSearch:
         self, pairs: list[Pair], confidence: float
     ) -> Analysis[list[PairDifference]]:
         new_pairs = [pair for pair in pairs if (pair, confidence) not in self._differences]
-        items = yield from self._query_pairs(new_pairs, confidence=confidence)
+        items = yield from self._query_pairs(new_pairs, confidence=confidence, headline_only=True)
         self._differences.update(zip([(x, confidence) for x in new_pairs], items, strict=True))
         return [self._differences[pair, confidence] for pair in pairs]
 
