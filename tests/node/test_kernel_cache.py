@@ -87,8 +87,8 @@ def test_kernel_with_zeroed_machine_code_is_cached_again(tmp_path: Path) -> None
 def test_portable_kernel_loads_beside_another_cache_directory(tmp_path: Path) -> None:
     (create_package(tmp_path) / "constants.py").write_text("VALUE = 1")
 
-    def run_kernel(**variables: str) -> str:
-        command = [sys.executable, "-B", "-c", "import forkline.kernel"]
+    def run_kernel(setup: str = "", **variables: str) -> str:
+        command = [sys.executable, "-B", "-c", f"{setup}\nimport forkline.kernel"]
         environment = {"PYTHONPATH": str(tmp_path), **variables}
         return subprocess.check_output(command, env=environment, text=True)
 
@@ -96,3 +96,9 @@ def test_portable_kernel_loads_beside_another_cache_directory(tmp_path: Path) ->
     assert run_kernel(NUMBA_CPU_NAME=oldest_cpu, NUMBA_CPU_FEATURES="") == "1 0\n"
     assert run_kernel(NUMBA_CACHE_DIR=str(tmp_path / "other")) == "1 1\n"
     assert run_kernel(NUMBA_CACHE_DIR=str(tmp_path / "other"), NUMBA_BOUNDSCHECK="1") == "1 0\n"
+    # Permissions do not restrict root, so this makes Numba and `tempfile` find nothing writable.
+    read_only_setup = (
+        "import os, tempfile; tempfile.tempdir = '/dev/null'; "
+        "os.makedirs = lambda *_, **__: os.mkdir('/dev/null/cache')"
+    )
+    assert run_kernel(read_only_setup, PYTHONWARNINGS="error::RuntimeWarning") == "1 1\n"

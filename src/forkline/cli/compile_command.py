@@ -1,11 +1,15 @@
 """`forkline compile`."""
 
 import os
+import subprocess
+import sys
 from typing import Annotated
 
 import typer
 
 from forkline.errors import ConfigurationError
+
+_LOAD_SCRIPT = "from forkline.node.kernels import load_kernels; load_kernels()"
 
 
 def compile_all_kernels(
@@ -29,5 +33,11 @@ def compile_all_kernels(
             environments[0] | common | {"NUMBA_CPU_NAME": name}
             for name in kernel_cache.PORTABLE_CPUS
         ]
-    if not all(parallel_compile.compile_kernels(kernels, item) for item in environments):
-        raise ConfigurationError("not all kernels compiled; each process needs about 500 MB")
+    for environment in environments:
+        parallel_compile.compile_kernels(kernels, environment)
+        # The list can be outdated. This compiles whatever else a node needs.
+        command = [sys.executable, "-P", "-c", _LOAD_SCRIPT]
+        if exit_code := subprocess.run(command, env=environment).returncode:
+            raise ConfigurationError(
+                f"the compiler exited with {exit_code}; each of its processes needs about 500 MB"
+            )

@@ -20,7 +20,7 @@ from typing import Any, TypeAlias, TypeVar, cast
 
 import numba
 from llvmlite import binding
-from numba.core.caching import FunctionCache, IndexDataCacheFile
+from numba.core import caching
 
 F = TypeVar("F", bound=Callable[..., Any])
 # Gets the name of a kernel that the cache lacks, and a function that loads it. Returns it, or None.
@@ -39,11 +39,10 @@ _PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _IMPORT_PATTERN = re.compile(r"^from forkline\.?([\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
 _CHECKSUM_SIZE = hashlib.sha256().digest_size
 _CACHE_FILE_ERRORS = (OSError, EOFError, ValueError, pickle.UnpicklingError)
-_FunctionCache: Any = FunctionCache  # has no type annotations
-_IndexDataCacheFile: Any = IndexDataCacheFile
+_caching: Any = caching  # has no type annotations
 
 
-class _VerifiedCacheFile(_IndexDataCacheFile):  # type: ignore[misc]
+class _VerifiedCacheFile(_caching.IndexDataCacheFile):  # type: ignore[misc]
     """Stores each kernel with its key and a checksum: damaged machine code still unpickles."""
 
     def save(self, key: Any, data: Any) -> None:
@@ -61,7 +60,7 @@ class _VerifiedCacheFile(_IndexDataCacheFile):  # type: ignore[misc]
         return data if stored_key == key else None
 
 
-class _BestEffortCache(_FunctionCache):  # type: ignore[misc]
+class _BestEffortCache(_caching.FunctionCache):  # type: ignore[misc]
     """Numba does not fsync its cache, so a power loss can truncate a file or zero its blocks."""
 
     def __init__(self, function: Callable[..., Any], handle_miss: MissHandler | None) -> None:
@@ -101,6 +100,29 @@ class _BestEffortCache(_FunctionCache):  # type: ignore[misc]
             super().save_overload(sig, data)
 
 
+class _ReadOnlyLocator(_caching.InTreeCacheLocator):  # type: ignore[misc]
+    def ensure_cache_path(self) -> None:
+        """Numba would refuse the package's directory unless it is writable."""
+
+
+class _ReadOnlyCache(_BestEffortCache):
+    """Loads what the package's directory has, for a process that can write nowhere."""
+
+    _impl_class = type(
+        "_ReadOnlyImpl",
+        (_caching.CompileResultCacheImpl,),
+        {"_locator_classes": [_ReadOnlyLocator]},
+    )
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        warnings.warn(
+            "every process compiles Forkline's kernels again, because no cache directory is both "
+            "writable and private; set NUMBA_CACHE_DIR to one",
+            RuntimeWarning,
+            stacklevel=1,
+        )
+
+
 def compile_cached(function: F, handle_miss: MissHandler | None = None, **options: Any) -> F:
     """Return `numba.njit(**options)(function)`, cached by all the source that it can depend on."""
     # The qualified name is part of the cache file's name.
@@ -119,6 +141,8 @@ def compile_cached(function: F, handle_miss: MissHandler | None = None, **option
             kernel._cache = _BestEffortCache(function, handle_miss)
         finally:
             vars(numba.config)["CACHE_DIR"] = configured
+    else:
+        kernel._cache = _ReadOnlyCache(function, None)
     return cast(F, kernel)
 
 
@@ -137,23 +161,15 @@ def _list_supported_cpus() -> list[str]:
 
 @functools.cache
 def _create_fallback_directory() -> str | None:
-    """Return a temporary directory that only this user can write, or warn that there is none."""
-    try:
+    """Return a temporary directory that only this user can write, if there is one."""
+    with contextlib.suppress(OSError):
         directory = Path(tempfile.gettempdir(), f"forkline-kernels-{os.getuid()}")
         directory.mkdir(mode=0o700, exist_ok=True)
         # The cache holds machine code, and any user could have created this path.
         status = directory.lstat()
-        if status.st_uid != os.getuid() or status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
-            raise PermissionError(f"another user can write to {directory}")
-    except OSError as error:
-        warnings.warn(
-            f"every process compiles Forkline's kernels again, because they cannot be cached "
-            f"({error}); set NUMBA_CACHE_DIR to a writable directory",
-            RuntimeWarning,
-            stacklevel=1,
-        )
-        return None
-    return str(directory)
+        if status.st_uid == os.getuid() and not status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+            return str(directory)
+    return None
 
 
 @functools.cache

@@ -30,8 +30,9 @@ from forkline.records.record_layout import (
 )
 
 # With AVX-512, 16 lanes take as long as 7 messages with the SHA instructions. Narrower vectors
-# never win. Numba's cache is keyed by these features.
-_HAS_WIDE_VECTORS = "+avx512f" in cpu_target.target_context.codegen().magic_tuple()[2]
+# never win. Numba's cache is keyed by the name and the features; a portable build has only a name.
+_, _CPU_NAME, _CPU_FEATURES = cpu_target.target_context.codegen().magic_tuple()
+_HAS_WIDE_VECTORS = "+avx512f" in _CPU_FEATURES or _CPU_NAME == "x86-64-v4"
 _LANES_COST = 7 if _HAS_WIDE_VECTORS else LANE_COUNT + 1
 
 
