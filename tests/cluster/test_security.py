@@ -1,9 +1,11 @@
 """TLS for clients, peers and etcd, with tokens, on real processes."""
 
 import asyncio
+import ssl
 from collections.abc import Callable
 from pathlib import Path
 
+import httpx
 import pytest
 import trustme
 
@@ -47,6 +49,13 @@ def test_run_over_tls_with_tokens(
         with pytest.raises(UnauthenticatedError):
             anonymous.get_result("run")
         assert_pools(operator.seal("run"), records)
+
+    metrics = httpx.get(
+        f"{cluster.urls[0]}/metrics",
+        headers={"Authorization": f"Bearer {create_token(SECRET, 'read')}"},
+        verify=ssl.create_default_context(cafile=tls_settings.ca_file),
+    )
+    assert metrics.text.count("forkline_certificate_expiry_timestamp_seconds{") == 4
 
     assert SECRET not in cluster.cluster_file.read_text()
     for node in cluster.nodes:

@@ -27,5 +27,5 @@ def test_every_route_and_error_code_is_documented():
 def test_documented_metrics_are_the_exposed_ones(start_cluster):
     cluster = start_cluster(metadata="etcd")  # SQLite has no quota, and so lacks its metrics
     exposition = httpx.get(f"{cluster.urls[0]}/metrics", timeout=120).text
-    table = (DOCS_DIRECTORY / "monitoring.md").read_text().partition("| Alert on")[0]
+    table = (DOCS_DIRECTORY / "monitoring.md").read_text().partition("## Alerts")[0]
     assert set(re.findall(r"forkline_\w+", table)) == set(re.findall(r"# TYPE (\w+)", exposition))

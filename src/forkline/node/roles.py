@@ -16,6 +16,7 @@ from forkline.context import NodeContext, open_context
 from forkline.errors import ConfigurationError
 from forkline.logs import configure_logging, log_loop_exception
 from forkline.metadata.model import NodeRestartError
+from forkline.node.certificate_expiry import read_expiry_times
 from forkline.node.children import STOP_SIGNAL, Child
 from forkline.node.configuration import PEER_PORT_COUNT
 from forkline.node.linux_host import LinuxHost
@@ -62,8 +63,13 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
         addresses[role] = settings.advertised_host, ports[min(index, PEER_PORT_COUNT - 1)]
         peer_listeners[role] = shares[index]
     http_listeners = open_shared_listeners(settings.host, settings.port, settings.ingress_count)
-    metrics_fd = create_counter_file()
-    on_starvation = partial(os.kill, os.getpid(), STARVATION_SIGNAL)
+    ingress_main = partial(
+        run_ingress,
+        metrics_fd=create_counter_file(),
+        # Read once: after a renewal on disk, the children that keep running use the old files.
+        expiry_times=read_expiry_times(settings),
+        on_starvation=partial(os.kill, os.getpid(), STARVATION_SIGNAL),
+    )
 
     def may_throttle(role: str) -> bool:
         if role.startswith(REDUCER_ROLE_PREFIX):
@@ -82,11 +88,7 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
         [create_child(REPLICA_ROLE, peer_listeners[REPLICA_ROLE], replica_main)],
         [create_child(role, peer_listeners[role], main) for role, main in background_mains.items()],
         [
-            create_child(
-                f"{INGRESS_ROLE_PREFIX}{slot}",
-                listener,
-                partial(run_ingress, metrics_fd=metrics_fd, slot=slot, on_starvation=on_starvation),
-            )
+            create_child(f"{INGRESS_ROLE_PREFIX}{slot}", listener, partial(ingress_main, slot=slot))
             for slot, listener in enumerate(http_listeners)
         ],
     ]

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 
 from forkline.concurrency import BackgroundTasks
@@ -28,6 +28,7 @@ async def run_ingress(
     listener: socket.socket,
     metrics_fd: int,
     slot: int,
+    expiry_times: Mapping[str, float],
     on_starvation: Callable[[], None],
     stop: asyncio.Event,
 ) -> None:
@@ -38,11 +39,13 @@ async def run_ingress(
         listener: A bound socket on the HTTP port.
         metrics_fd: The node's counter file, from `create_counter_file`.
         slot: This process's index among the node's ingress processes.
+        expiry_times: The Unix time at which each certificate file expires, by its setting.
         on_starvation: Called while requests queue and other processes take this one's CPU.
         stop: Set to shut down.
     """
     settings = context.settings
-    metrics = Metrics([route.name for route in ROUTES], metrics_fd, settings.ingress_count, slot)
+    route_names = [route.name for route in ROUTES]
+    metrics = Metrics(route_names, metrics_fd, settings.ingress_count, slot, expiry_times)
     runs = RunService(context, ReducerClient(context))
     cluster, urls = ClusterService(context), AdvertisedUrls(context)
     application = Application(

@@ -5,7 +5,7 @@ multiprocess counters take a lock and a file write for each increment.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from itertools import accumulate
@@ -80,8 +80,20 @@ class Metrics:
     """Counts in row `slot` of the file `descriptor`, which `slot_count` processes share."""
 
     def __init__(
-        self, route_names: Sequence[str], descriptor: int, slot_count: int, slot: int
+        self,
+        route_names: Sequence[str],
+        descriptor: int,
+        slot_count: int,
+        slot: int,
+        expiry_times: Mapping[str, float] | None = None,
     ) -> None:
+        self._expiry_times = GaugeMetricFamily(
+            "forkline_certificate_expiry_timestamp_seconds",
+            "When the certificate file of a setting expires, as read at the node's start.",
+            labels=["setting"],
+        )
+        for setting, expiry_time in (expiry_times or {}).items():
+            self._expiry_times.add_metric([setting], expiry_time)
         self._block_columns = {
             name: _FIRST_BLOCK_COLUMN + index * _BLOCK_SIZE
             for index, name in enumerate([*route_names, UNMATCHED_ROUTE_NAME])
@@ -124,7 +136,7 @@ class Metrics:
         """Return the text exposition. `cluster` is None if its status is unavailable."""
         totals = self._counters.compute_totals()
         families = [*self._collect_http(totals), *_collect_cluster(node_name, cluster)]
-        return generate_latest(_Snapshot(families))
+        return generate_latest(_Snapshot([*families, self._expiry_times]))
 
     def _collect_http(self, totals: list[int]) -> Iterator[Metric]:
         for column, (name, description) in _COUNTERS.items():
