@@ -1,5 +1,6 @@
 """Runs the steps of the method. A `Fit` does not depend on the confidence level."""
 
+import functools
 import itertools
 import math
 from dataclasses import dataclass, field, replace
@@ -33,7 +34,7 @@ from forkline.pooling.means.score_model import (
 from forkline.pooling.means.undeclared import Agreement, measure_agreement
 from forkline.pooling.means.units import Units, find_batches, list_worker_identities
 from forkline.pooling.means.views import FLAT_KIND, GROUPING_KINDS, list_sample_masks, select_views
-from forkline.pooling.means.weighting import choose_weights
+from forkline.pooling.means.weighting import choose_weights, standardize_values
 from forkline.pooling.means.worker_sizes import EqualWorkers, fit_equal_workers
 from forkline.pooling.numerics.arithmetic import (
     compute_fixed_point_scale,
@@ -97,6 +98,22 @@ class Fit:
     present_part: tuple["Fit", float] | None = None
     # By confidence, without the readings. A result needs them several times.
     cached_margins: dict[float, tuple[float, ...]] = field(default_factory=dict, init=False)
+
+    @functools.cached_property
+    def range_correlation(self) -> tuple[float, float]:
+        """For scores from 0, the least top of a range in which each unit can have its variance.
+
+        Also the correlation of the units' variances with those that this range implies.
+        """
+        estimates, variances = self.units.estimates, self.score_variances.measured
+        divisors = np.maximum(estimates, np.sqrt(variances / self.units.sample_counts))
+        highest = float((estimates + variances / np.where(divisors, divisors, 1)).max())
+        expected, observed = (
+            standardize_values(values / highest / highest, self.moments.weights)
+            for values in (estimates * (highest - estimates), variances)
+        )
+        correlation = compute_mean(self.moments.weights, expected * observed)
+        return highest, correlation * (len(estimates) > 2)
 
     def list_group_effects(self) -> list[Effect]:
         """Return the effects of disjoint groups: the branches first, and then the settings."""

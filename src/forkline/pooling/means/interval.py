@@ -9,7 +9,6 @@ import numpy as np
 from forkline.pooling.differences import combine_margins
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.skewed_effects import compute_pseudo_weight, compute_skewed_margins
-from forkline.pooling.means.weighting import standardize_values
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_inflation,
@@ -268,20 +267,13 @@ def _infer_range(fit: Fit, mean: float) -> tuple[float, float]:
         return 1.0, 1.0
     if _has_negative_scores(fit, mean, fit.agreement.total_variance):
         return 1.0, 0.0
-    estimates, variances = fit.units.estimates, fit.score_variances
-    divisors = np.maximum(estimates, np.sqrt(variances.measured / fit.units.sample_counts))
-    highest = float((estimates + variances.measured / np.where(divisors, divisors, 1)).max())
-    expected, observed = (
-        standardize_values(values / highest / highest, fit.moments.weights)
-        for values in (estimates * (highest - estimates), variances.measured)
-    )
-    correlation = compute_mean(fit.moments.weights, expected * observed) * (len(estimates) > 2)
+    highest, correlation = fit.range_correlation
     # One outlier can cause the correlation, but variances in a range also rise toward its middle.
     correlation *= fit.variance_slope * (highest - 2 * mean) > 0
     weight = (correlation - _MIN_RANGE_CORRELATION) / (
         _FULL_RANGE_CORRELATION - _MIN_RANGE_CORRELATION
     )
-    return highest, min(1.0, max(2 * variances.ceiling_share, weight))
+    return highest, min(1.0, max(2 * fit.score_variances.ceiling_share, weight))
 
 
 def _compute_unbounded_margins(

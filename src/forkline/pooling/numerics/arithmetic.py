@@ -28,9 +28,13 @@ LEVEL_COUNT = math.pi * 1e7
 
 def sum_ordered(values: Floats) -> float:
     """Add `values` from first to last. `np.sum` does not specify its order."""
-    if not (values.flags.carray and values.dtype == np.float64):  # the kernel's one signature
-        values = np.array(values, np.float64)
-    return _add_values(values) if len(values) else 0.0
+    return _add_values(_convert_to_floats(values)) if len(values) else 0.0
+
+
+def _convert_to_floats(values: Array) -> Floats:
+    """Return `values` with the one type that the kernels are compiled for."""
+    is_usable = values.flags.carray and values.dtype == np.float64
+    return values if is_usable else np.array(values, np.float64)
 
 
 @compile_kernel
@@ -54,7 +58,19 @@ def normalize_weights(weights: Floats) -> Floats:
 def compute_mean(weights: Floats, values: Floats) -> float:
     """Return the weighted mean, centered on the heaviest value so that equal values stay exact."""
     center = float(values[np.argmax(weights)])
-    return center + sum_ordered(weights * (values - center)) / sum_ordered(weights)
+    assert weights.shape == values.shape
+    total, weight = _add_deviations(_convert_to_floats(weights), _convert_to_floats(values), center)
+    return center + total / weight
+
+
+@compile_kernel
+def _add_deviations(weights: Floats, values: Floats, center: float) -> tuple[float, float]:
+    """Return the ordered sums of the weighted deviations from `center`, and of the weights."""
+    total, weight = weights[0] * (values[0] - center), weights[0]
+    for index in range(1, len(values)):
+        total += weights[index] * (values[index] - center)
+        weight += weights[index]
+    return total, weight
 
 
 def compute_median(values: Floats) -> float:
