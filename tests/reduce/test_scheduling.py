@@ -118,6 +118,26 @@ def test_polls_for_different_documents_take_turns_on_one_selection(tmp_path, rec
     assert events == [1, "done", 4, "done", 4, "done", 4, "done"]
 
 
+def test_poll_that_has_waited_for_its_document_joins_no_further_backlog(
+    tmp_path, records, monkeypatch
+):
+    clock = SimpleNamespace(seconds=1.0)
+    monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    cluster, merger = ReduceCluster(tmp_path, records), PollMerger()
+
+    async def poll(document, end):
+        async with merger.acquire_slot(document, cluster.select({ORIGINS[0]: [0, end]})):
+            await asyncio.sleep(0)
+            clock.seconds += 3
+
+    async def run():
+        polls = poll("a", 1), poll("a", 2), poll("b", 3), poll("c", 4), poll("d", 5)
+        return await asyncio.gather(*polls, return_exceptions=True)
+
+    is_refused = [isinstance(outcome, OverloadedError) for outcome in asyncio.run(run())]
+    assert is_refused == [False, True, False, False, False]
+
+
 def test_concurrent_polls_return_the_result_of_a_superset(tmp_path, records):
     cluster = ReduceCluster(tmp_path, records)
     batches, selections = {}, []

@@ -54,7 +54,9 @@ SLACK_SECONDS: dict[Lane, float] = {
     ("progress", "small"): -0.15,
     ("poll", "small"): 0.02,
     ("poll", "indexed"): 0.05,
-    ("advance", "indexed"): -0.05,  # it shortens a seal, so it precedes the reads
+    # These shorten a seal, so they precede the reads: indexing a run's last records, and summing.
+    ("advance", "small"): -0.1,
+    ("advance", "indexed"): -0.05,
     ("seal", "unindexed"): 0.05,
     ("progress", "indexed"): 0.3,
     ("tail", "indexed"): 0.3,
@@ -82,9 +84,9 @@ MAX_QUANTUM_SECONDS = 0.2
 MIN_STEP_SECONDS = 0.004
 # A longer step is in a kernel or in I/O, without the interpreter lock, so no other waits for it.
 MAX_STEP_SECONDS = 0.05
-# Added to a thread's niceness, unless it computes a seal, a gate or a progress count. With less CPU
-# time, more reads of a large run share each reduce. Those of small runs share none. Such a thread
-# can hold the interpreter lock, so it must not starve.
+# Added to a thread's niceness, unless a seal, a gate or a progress count needs its work. With less
+# CPU time, more reads of a large run share each reduce. Those of small runs share none. Such a
+# thread can hold the interpreter lock, so it must not starve.
 BACKGROUND_NICENESS, SMALL_READ_NICENESS, LARGE_READ_NICENESS = 2, 4, 12
 
 
@@ -105,7 +107,7 @@ class _Operation:
         self.is_large_decision = self.is_decision and self.cost_class in ("indexed", "unindexed")
 
     def choose_niceness(self, *, is_method: bool) -> int:
-        if self.is_decision or self.lane == ("progress", "small"):
+        if self.is_decision or self.purpose == "advance" or self.lane == ("progress", "small"):
             return 0
         # Others wait for the lock of an index, so a read that only extends one is not delayed.
         is_long = is_method or self.cost_class in ("unindexed", "partitioned")
@@ -130,6 +132,7 @@ class _Operation:
 
 
 _OPERATION: ContextVar[_Operation] = ContextVar("operation")
+_POLL_ARRIVAL_TIME: ContextVar[float] = ContextVar("poll_arrival_time")  # before its first queue
 _IS_METHOD: ContextVar[bool] = ContextVar("is_method", default=False)
 
 
@@ -173,12 +176,17 @@ class _Queue:
         """Also refuse those in a backlog that have waited too long, as when a gate has begun."""
         now = time.monotonic()
         waiters = [x for x in self._waiters if x.is_caller_waiting() and x.timeout.when() is None]
+        # A poll passes several queues, whose waits would otherwise multiply.
+        age_seconds = now - _POLL_ARRIVAL_TIME.get(now)
+        if len(waiters) > 1 and age_seconds > MIN_OVERLOAD_SECONDS:
+            raise _build_overload_error(age_seconds)
         if len(waiters) < MIN_OVERLOAD_READ_COUNT:
             return
         for waiter in waiters[1:]:
             if now - waiter.arrived_at > MIN_OVERLOAD_SECONDS:
                 waiter.timeout.reschedule(0)
         expected_seconds = (len(waiters) / self._max_concurrency + 1) * self._mean_duration_seconds
+        expected_seconds += age_seconds
         if (seconds := max(now - waiters[0].arrived_at, expected_seconds)) > MIN_OVERLOAD_SECONDS:
             raise _build_overload_error(seconds)
 
@@ -483,6 +491,7 @@ class PollMerger:
             document.callers.add_current_caller(),
         ):
             async with contextlib.AsyncExitStack() as stack:
+                stack.callback(_POLL_ARRIVAL_TIME.reset, _POLL_ARRIVAL_TIME.set(time.monotonic()))
                 await stack.enter_async_context(document.queue.acquire_slot(may_refuse=False))
                 require_waiting_caller()
                 stack.enter_context(document.callers.replace_current_caller())

@@ -115,7 +115,10 @@ class Root:
                 if await self._reductions.may_have_scores(request.reduction):
                     await self._cache.extend_index(request.reduction, 0, is_standby=True)
             return
-        async with self._queues.admit("tail", "indexed", stream_id):
+        # Otherwise a seal can wait for a thread of low priority that holds the index's lock.
+        is_urgent = self._cache.is_nearly_complete(request.reduction, request.partition)
+        purpose: Purpose = "advance" if is_urgent else "tail"
+        async with self._queues.admit(purpose, "small" if is_urgent else "indexed", stream_id):
             await self._cache.extend_index(request.reduction, request.partition)
         if stream_id not in self._advance_reduces and self._cache.needs_advance_reduce(
             request.reduction
