@@ -9,9 +9,6 @@ import msgspec
 from msgspec.structs import replace
 
 from forkline.archives.archive_mover import commit_stream_change
-from forkline.archives.archive_placement import (
-    get_replica_rank,
-)
 from forkline.archives.archive_schedule import ArchiveSchedule
 from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.archives.archive_verifier import check_archive_digest
@@ -63,7 +60,7 @@ class ArchiveProducer:
         # No peer has the archive before the first attempt of the replica that has the first rank.
         is_first = (
             stream.state == "closed"
-            and get_replica_rank(self._context, stream) == 0
+            and self._schedule.get_build_rank(stream) == 0
             and stream.stream_id not in self._attempted_ids
         )
         if is_first:
@@ -114,7 +111,7 @@ class ArchiveProducer:
         if stream.manifest is None:
             stream = self._guess_manifest(stream)
         await self._replica.pull_batches(stream, stream.manifest or {}, ())
-        rank = get_replica_rank(self._context, stream)
+        rank = self._schedule.get_build_rank(stream)
         if rank and not self._schedule.may_take_over(stream, rank):
             raise UnavailableError(f"another replica is archiving {stream.stream_id!r}")
         async with self._schedule.acquire_slot(self._build_slots, stream):

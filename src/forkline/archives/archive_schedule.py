@@ -4,9 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from forkline.archives.archive_placement import (
-    get_replica_rank,
-)
+from forkline.archives.archive_placement import get_replica_rank, rank_replicas
 from forkline.metadata.model import Stream
 from forkline.replication.replica import Replica
 from forkline.storage.log import CONGESTION_WINDOW_SECONDS
@@ -32,6 +30,11 @@ class ArchiveSchedule:
     def forget_stream(self, stream_id: str) -> None:
         self._closed_since.pop(stream_id, None)
 
+    def get_build_rank(self, stream: Stream) -> int:
+        """Return how many replicas precede this one in `rank_replicas` and are not unreachable."""
+        names = rank_replicas(self._context, stream)[: get_replica_rank(self._context, stream)]
+        return len(names) - len(self._context.liveness.list_unreachable(names))
+
     def may_take_over(self, stream: Stream, rank: int) -> bool:
         """Whether the replica of `rank` has waited long enough for those before it."""
         return self._measure_wait_seconds(stream) >= BUILD_TAKEOVER_SECONDS * rank
@@ -40,7 +43,7 @@ class ArchiveSchedule:
         return (
             stream.state == "closed"
             and not self.is_urgent
-            and get_replica_rank(self._context, stream) > 0
+            and self.get_build_rank(stream) > 0
             and self._measure_wait_seconds(stream) < PASSIVE_FRACTION * BUILD_TAKEOVER_SECONDS
         )
 

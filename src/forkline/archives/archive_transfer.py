@@ -102,7 +102,10 @@ class ArchiveTransfer:
             if peer != self._replica.name and not (peer in nodes and nodes[peer].is_replaced)
         }
         transport = self._context.transport
-        return list(await call_replicas(transport, checks, QuorumReply, CHECK_TIMEOUT_SECONDS))
+        replies = await call_replicas(transport, checks, QuorumReply, CHECK_TIMEOUT_SECONDS)
+        for peer in () if replies else checks:  # an unreachable builder loses its turn
+            self._context.liveness.probe_endpoint(Endpoint(peer))
+        return list(replies)
 
     async def _download_archive(self, peer: str, stream: Stream, path: str) -> int:
         """Return the size of the file."""

@@ -83,6 +83,9 @@ class ResultArchiver:
         copy = self._witness.copies.get_cached_copy(run_id)
         if copy and (copy.run.result_digest or copy.run.is_deleted):
             return
+        stream, liveness = copy.run.primary_stream if copy else None, self._context.liveness
+        if stream and not stream.stored_object and liveness.list_unreachable(stream.replicas):
+            raise UnavailableError(f"a replica of run {run_id!r} is unreachable")
         run = await self._context.registry.get_run(run_id)
         if _may_abridge(run) and await self._is_archived(run):
 

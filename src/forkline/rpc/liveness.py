@@ -7,7 +7,13 @@ from dataclasses import dataclass, field
 
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Node
-from forkline.rpc.transport import Endpoint, PeerRequest, RefusedConnectionError, Transport
+from forkline.rpc.transport import (
+    REPLICA_ROLE,
+    Endpoint,
+    PeerRequest,
+    RefusedConnectionError,
+    Transport,
+)
 
 PING_INTERVAL_SECONDS = 0.1
 PING_TIMEOUT_SECONDS = 2
@@ -17,6 +23,8 @@ MAX_PROBE_SECONDS = 300
 UNREACHABLE_SECONDS = 1.0
 # Likewise for a node that refuses connections. It may be restarting, or behind a firewall.
 MAX_REFUSAL_SECONDS = 2.0
+# From then on. Each ping opens a connection, in every process. A node that starts announces itself.
+REFUSED_PING_INTERVAL_SECONDS = 0.5
 
 
 class Ping(PeerRequest, frozen=True):
@@ -82,8 +90,10 @@ class LivenessMonitor:
 
     def get_silence_seconds(self, endpoint: Endpoint) -> float:
         """Return for how long a probe of `endpoint`, or of its node's replica, has had no reply."""
-        probes = filter(None, map(self._probes.get, (endpoint, Endpoint(endpoint.node))))
-        return max(map(_measure_silence, probes), default=0.0)
+        seconds = _measure_silence(probe) if (probe := self._probes.get(endpoint)) else 0.0
+        if endpoint.role == REPLICA_ROLE:
+            return seconds
+        return max(seconds, self.get_silence_seconds(Endpoint(endpoint.node)))
 
     def list_unreachable(self, node_names: Collection[str]) -> list[str]:
         """Return the other nodes whose replicas have failed their pings for too long."""
@@ -141,7 +151,10 @@ class LivenessMonitor:
                     return self.record_reply(endpoint)
                 except ForklineError as error:
                     probe.is_refused = isinstance(error, RefusedConnectionError)
-                await asyncio.sleep(PING_INTERVAL_SECONDS)
+                is_down = probe.is_refused and probe.silence_seconds >= MAX_REFUSAL_SECONDS
+                await asyncio.sleep(
+                    REFUSED_PING_INTERVAL_SECONDS if is_down else PING_INTERVAL_SECONDS
+                )
                 _advance_probe(probe)
         finally:
             del self._probes[endpoint]

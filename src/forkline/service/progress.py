@@ -207,11 +207,13 @@ async def _list_majority_streams(
 ) -> dict[str, dict[str, StreamListing]]:
     """Collect listings until each stream has those of an intact majority, or no more arrive."""
     request = ListStreams({}, streams)
+    unreachable_names = context.liveness.list_unreachable(streams[0].replicas)
     calls = {
         context.transport.call(
             Endpoint(name), request, StreamListings, STATUS_TIMEOUT_SECONDS
         ): name
         for name in streams[0].replicas
+        if name not in unreachable_names
     }
     pending, listings = set(calls), dict[str, dict[str, StreamListing]]()
     while pending and any(len(_select_intact_listings(s, listings)) < s.majority for s in streams):
