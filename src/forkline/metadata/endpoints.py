@@ -5,13 +5,13 @@ import functools
 import itertools
 from collections.abc import Sequence
 
-import aiohttp
 import msgspec
 
 from forkline.concurrency import HedgedCalls, discard_outcome
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata import authentication, etcd_messages
 from forkline.metadata.etcd_messages import EtcdResponse
+from forkline.metadata.member_connections import ConnectError, MemberConnections
 from forkline.metadata.quota import RAISE_QUOTA_ADVICE
 from forkline.settings import MetadataLogin, TlsSettings
 from forkline.tls import create_client_context
@@ -70,26 +70,20 @@ class Endpoints:
     ) -> None:
         self.urls = [url.rstrip("/") for url in urls]
         self.preferred_url = self.urls[0]
-        self._ssl_context = create_client_context(tls)
-        self._secret = secret
+        self._connections = MemberConnections(
+            create_client_context(tls),
+            {
+                # A member without a leader then fails at once instead of holding the request.
+                "Grpc-Metadata-hasleader": "true",
+                etcd_messages.CREDENTIAL_HEADER: etcd_messages.derive_credential(secret),
+            },
+        )
         self._login = login
         # By URL, so that a paused member delays no other. A member forgets tokens on a restart.
         self._token_requests: dict[str, asyncio.Task[str]] = {}
         self._timeout_seconds = timeout_seconds
         self._highest_revision = 0
         self._cluster_id = ""
-
-    @functools.cached_property
-    def _session(self) -> aiohttp.ClientSession:
-        # No connection limit: attempts that wait on a paused member must not block the others.
-        return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0),
-            headers={
-                # A member without a leader then fails at once instead of holding the request.
-                "Grpc-Metadata-hasleader": "true",
-                etcd_messages.CREDENTIAL_HEADER: etcd_messages.derive_credential(self._secret),
-            },
-        )
 
     async def send_hedged(self, path: str, request: msgspec.Struct) -> EtcdResponse:
         """Send `request`, which must be safe to repeat, until one member answers.
@@ -182,19 +176,15 @@ class Endpoints:
         timeout_seconds: float | None = None,
         token: str = "",
     ) -> tuple[int, bytes]:
-        method, body = ("GET", None) if request is None else ("POST", msgspec.json.encode(request))
-        headers = {"Authorization": token} if token else None
+        body = None if request is None else msgspec.json.encode(request)
+        timeout_seconds = timeout_seconds or self._timeout_seconds
         try:
-            async with (
-                asyncio.timeout(timeout_seconds or self._timeout_seconds),
-                self._session.request(method, url + path, data=body, headers=headers) as reply,
-            ):
-                return reply.status, await reply.read()
-        except aiohttp.ClientConnectorError as error:
-            raise EndpointDownError(f"{url}: {error}") from error
-        except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError) as error:
+            return await self._connections.send_request(url, path, body, token, timeout_seconds)
+        except ConnectError as error:
+            raise EndpointDownError(f"{url}: cannot connect: {error}") from error
+        except ConnectionError as error:
             raise EndpointClosedError(f"{url}: {error!r}") from error
-        except (aiohttp.ClientError, OSError) as error:
+        except OSError as error:
             raise EndpointError(f"{url}: {error!r}") from error
 
     async def _get_token(self, url: str) -> str:
@@ -238,7 +228,7 @@ class Endpoints:
         """Close the connections."""
         for token_request in self._token_requests.values():
             token_request.cancel()
-        await self._session.close()
+        await self._connections.close()
 
 
 def _is_token_rejection(body: bytes) -> bool:

@@ -74,6 +74,9 @@ MAX_ACTIVE_COPY_BYTES = 2**18
 ACTIVE_PAGE_BYTES = 2**22  # etcd needs many times the size of a reply
 FIRST_ACTIVE_PAGE_SIZE = ACTIVE_PAGE_BYTES // MAX_ACTIVE_COPY_BYTES
 NOTIFICATION_PAGE_SIZE = 1000
+# Most reads return an entry that has not changed. The cache's key includes all its bytes.
+CACHED_RUN_COUNT = 1024
+MAX_CACHED_RUN_BYTES = 2**13
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -606,11 +609,19 @@ def _format_notification_key(node_name: str, run_id: str) -> str:
 
 
 def _decode_run(entry: Entry) -> Run:
+    is_small = len(entry.value) <= MAX_CACHED_RUN_BYTES
+    return _decode_cached_run(entry) if is_small else _decode_uncached_run(entry)
+
+
+def _decode_uncached_run(entry: Entry) -> Run:
     run = decode_entry(entry, Run)
     require_key_suffix(entry, run.run_id)
     if run.is_deleted and run.result:  # one bit of a value without a checksum would delete a run
         raise DamagedEntryError(entry, "a tombstone has a result")
     return _set_revision(run, entry.revision)
+
+
+_decode_cached_run = functools.lru_cache(CACHED_RUN_COUNT)(_decode_uncached_run)
 
 
 def _decode_node(entry: Entry) -> Node:
