@@ -43,7 +43,7 @@ def omit_unfinished_transactions(batches: BatchSet) -> BatchSet:
     for origin, bounds in batches.items():
         if origin.startswith(STAGING_PREFIX):
             continue
-        if (batch_count := _read_batch_count(origin)) == 1:
+        if not origin.startswith(_COMMON_PREFIX) or (batch_count := _read_batch_count(origin)) == 1:
             finished[origin] = bounds
             continue
         for _, start, end in iterate_ranges({origin: bounds}):
@@ -115,9 +115,11 @@ def _combine_sets(
     combined: BatchSet = {}
     for origin in sorted(left.keys() | right.keys()):
         left_bounds, right_bounds = left.get(origin, []), right.get(origin, [])
-        bounds: list[int] = []
-        if left_bounds == right_bounds and not is_member(1, 1):
+        if left_bounds == right_bounds or not (left_bounds and right_bounds):
+            if is_member(len(left_bounds), len(right_bounds)):
+                combined[origin] = list(left_bounds or right_bounds)
             continue
+        bounds: list[int] = []
         for bound in sorted({*left_bounds, *right_bounds}):
             in_left = bisect_right(left_bounds, bound) % 2
             in_right = bisect_right(right_bounds, bound) % 2

@@ -202,10 +202,12 @@ class _Gathering(Generic[Q]):
         if (error := call.exception()) is None:
             self._waiting_nodes.discard(node)
             self._quorums.liveness.record_reply(Endpoint(node))
-        if self._outcome.done():
-            if self._timer is not None and not self._waiting_nodes:
-                self._timer.cancel()  # it would wake the process for nothing
-            return
+        if not self._outcome.done():
+            self._count_reply(node, call, error)
+        if self._outcome.done() and self._timer is not None and not self._waiting_nodes:
+            self._timer.cancel()  # it would wake the process for nothing
+
+    def _count_reply(self, node: str, call: asyncio.Future[Q], error: BaseException | None) -> None:
         if error is None and (refusal := self._get_refusal(call.result())):
             error = build_recovery_error(refusal)
         if error:

@@ -93,36 +93,35 @@ class PeerConnection(asyncio.BufferedProtocol):
         return self._buffer[self._filled_size :]
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._filled_size += nbytes
-        offset = 0
+        buffer, offset, end = self._buffer, 0, self._filled_size + nbytes
         try:
-            while self._filled_size - offset >= (size := self._get_next_size(offset)):
-                self._handle_unit(self._buffer[offset : offset + size])
+            while not self.is_authenticated:
+                if end - offset < (size := TOKEN_SIZE * (len(self._expected_proofs) or 1)):
+                    break
+                self._handle_token(buffer[offset : offset + size])
                 offset += size
+            while self.is_authenticated and end - offset >= (size := FRAME_HEADER.size):
+                body_size, call_id, is_error = FRAME_HEADER.unpack_from(buffer, offset)
+                if body_size > MAX_FRAME_BYTES:
+                    raise ConnectionError(f"frame of {body_size} bytes exceeds {MAX_FRAME_BYTES}")
+                if end - offset < (size := size + body_size):
+                    break
+                offset += size
+                self.handle_frame(call_id, is_error, buffer[offset - body_size : offset])
         except (ConnectionError, msgspec.DecodeError) as error:
             peer_name = self.transport.get_extra_info("peername")
             logger.warning("closing the peer connection with %s: %s", peer_name, error)
             self._filled_size = 0
             self.transport.abort()
             return
-        self._compact_buffer(offset, size)
+        if offset == end and len(buffer) in (MIN_BUFFER_BYTES, BUFFER_BYTES):
+            self._filled_size = 0
+        else:
+            self._filled_size = end
+            self._compact_buffer(offset, size)
 
-    def _get_next_size(self, offset: int) -> int:
-        """Return how many bytes at `offset` are needed to make progress."""
-        if not self.is_authenticated:
-            return TOKEN_SIZE * (len(self._expected_proofs) or 1)
-        if self._filled_size - offset < FRAME_HEADER.size:
-            return FRAME_HEADER.size
-        body_size: int = FRAME_HEADER.unpack_from(self._buffer, offset)[0]
-        if body_size > MAX_FRAME_BYTES:
-            raise ConnectionError(f"frame of {body_size} bytes exceeds {MAX_FRAME_BYTES}")
-        return FRAME_HEADER.size + body_size
-
-    def _handle_unit(self, unit: memoryview) -> None:
-        if self.is_authenticated:
-            _, call_id, is_error = FRAME_HEADER.unpack_from(unit)
-            self.handle_frame(call_id, is_error, unit[FRAME_HEADER.size :])
-        elif not self._expected_proofs:
+    def _handle_token(self, unit: memoryview) -> None:
+        if not self._expected_proofs:
             self._expected_proofs = self._sign_nonces(
                 not self._is_server, bytes(unit) + self._nonce
             )
