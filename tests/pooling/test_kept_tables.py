@@ -209,3 +209,15 @@ def test_threads_reduce_different_snapshots_of_one_index():
     with ThreadPoolExecutor(4) as executor:
         sides = (run.take_snapshots(stored[:count]) for count in [*counts] * 3)
         assert list(executor.map(pool_snapshot, sides)) == expected * 3
+
+
+def test_metric_that_arrives_after_it_was_asked_for_has_its_scores():
+    (stored, run), options = build_large_run(), PoolingOptions(metric="late")
+    late = list(encode_records([{"worker_id": "x", "scores": {"t0": {"late": 0.25}}}]))
+    sides = [run.take_snapshots(stored)]
+    assert "late" not in sides[0][0].metrics.by_name
+    sides += [run.add_records(late).take_snapshots(records) for records in (stored + late, stored)]
+
+    results = [run_rounds(compute_result(side[0], options), side[1]) for side in sides[::-1]]
+
+    assert [result.estimate for result in results] == [None, 0.25, None]

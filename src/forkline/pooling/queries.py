@@ -181,10 +181,11 @@ class KeyedSums(QueryPart, frozen=True):
     @classmethod
     def from_rows(cls, keys: NDArray[Any], rows: NDArray[Any]) -> "KeyedSums":
         """Add the `rows` that have equal `keys`."""
-        order = np.argsort(keys)
-        starts = np.flatnonzero(np.diff(keys[order], prepend=~keys[order[:1]]))
-        sums = np.add.reduceat(rows[order], starts) if len(keys) else rows
-        return cls(keys[order[starts]], sums)
+        order, is_first = keys.argsort(), np.ones(len(keys), np.bool_)
+        keys = keys[order]
+        is_first[1:] = keys[1:] != keys[:-1]
+        sums = np.add.reduceat(rows.take(order, 0), is_first.nonzero()[0]) if len(keys) else rows
+        return cls(keys[is_first], sums)
 
     @classmethod
     def count_keys(cls, keys: NDArray[Any]) -> "KeyedSums":

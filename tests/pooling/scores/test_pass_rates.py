@@ -5,7 +5,8 @@ import pytest
 from scipy import stats
 
 from forkline import pool
-from tests.pooling.scores.score_builders import build_record, name_scores
+from forkline.pooling.scores import pass_rates
+from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 
 
 def build_single_attempts(passes):
@@ -89,3 +90,43 @@ def test_pass_rates_of_tests_that_were_retried_until_a_pass_are_covered():
 
     assert rate.pass_at_k.interval.lower < 0.51 < rate.pass_at_k.interval.upper
     assert rate.pass_hat_k.interval.lower < 0.09 < rate.pass_hat_k.interval.upper
+
+
+def build_clustered_trials(passes):
+    """`passes` is by trial and test. The tests are in 40 clusters."""
+    tags = name_scores([{"repo": str(test % 40)} for test in range(len(passes[0]))])
+    return [
+        build_record(trial, name_scores(row), trial=str(trial), tags=tags)
+        for trial, row in enumerate(passes)
+    ]
+
+
+def test_rates_allow_for_clusters_that_differ_only_in_their_consistency():
+    """Each cluster passes half of its attempts: on half of its tests always, or on all by turns."""
+    tests, trials = np.arange(1600), np.arange(4)[:, None]
+    records = build_clustered_trials(((tests // 40 + trials * (tests % 2)) % 2).tolist())
+
+    rate = pool(records, cluster_by="repo").repeated_pass_rates[-1].pass_hat_k
+
+    assert rate.estimate == 0.25
+    assert get_width(rate.interval) > 2 * 1.96 * 0.25 / 40**0.5
+
+
+def test_nulls_as_failures_do_not_widen_the_upper_bound_of_a_rate():
+    """They leave no test with only passes, so such a fit allows for an unseen prompt."""
+    rng = np.random.default_rng(0)
+    passes = np.where(rng.random((64, 200)) < 0.2, None, np.arange(200) % 5 == 0).tolist()
+    records = [
+        record | {"evidence": {"prompt": [str(trial % 4)]}}
+        for trial, record in enumerate(build_clustered_trials(passes))
+    ]
+
+    assert pool(records, cluster_by="none").repeated_pass_rates[-1].pass_hat_k.interval.upper < 0.55
+
+
+def test_rates_do_not_depend_on_their_batches(monkeypatch):
+    records = build_clustered_trials((np.random.default_rng(0).random((8, 120)) < 0.6).tolist())
+    expected = pool(records, cluster_by="repo").repeated_pass_rates
+    monkeypatch.setattr(pass_rates, "_MAX_CLUSTER_SUM_COUNT", 100)
+
+    assert pool(records, cluster_by="repo").repeated_pass_rates == expected

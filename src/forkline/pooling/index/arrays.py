@@ -17,6 +17,7 @@ Array: TypeAlias = NDArray[Any]
 
 _HASH_SEED = secrets.randbits(64)  # so that a submitter cannot choose arrays that collide
 _MIN_MAPPED_BYTES = 2**18
+_MAX_SMALL_COUNT = _MIN_MAPPED_BYTES // 8  # of elements
 _HUGE_PAGE_BYTES = 2**21
 # A smaller array of one reduce is on the heap, whose pages any later array can reuse, and which no
 # growing index takes. A node's malloc would map a larger one anew each time.
@@ -88,11 +89,15 @@ def _view_rows(data: Array, dtype: DTypeLike, row_shape: tuple[int, ...]) -> Arr
 
 def allocate_empty(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
     """Return an uninitialized array for one reduce."""
+    if math.prod(shape) < _MAX_SMALL_COUNT:
+        return np.empty(shape, dtype)
     return _allocate_rows(shape, dtype, False)[0][: shape[0]]
 
 
 def allocate_zeros(shape: tuple[int, ...], dtype: DTypeLike, *, is_index: bool = False) -> Array:
     """Return zeros for one reduce, or with `is_index` for the lifetime of an index."""
+    if math.prod(shape) < _MAX_SMALL_COUNT:
+        return np.zeros(shape, dtype)
     rows, is_reused = _allocate_rows(shape, dtype, is_index)
     if is_reused:
         rows[: shape[0]].view(np.uint8).fill(0)

@@ -358,9 +358,50 @@ def _write_terms(terms: Any, i: Any, entry: Any, scale: Any, sign: Any) -> None:
 
 
 @compile_inline_helper
-def load_terms(reader: Any, row: Any, scale: Any, sign: Any) -> Any:
-    """Load the keys of `row`, SCORE, ATTEMPT_COUNT, and `sign` times its entries into `terms`."""
-    count, code, columns = _load_attempts(reader, row, 0), reader.codes[row], reader.columns
+def add_common_terms(reader: Any, row: Any, scale: Any, sign: Any, sums: Any) -> Any:
+    """Add the terms of the common keys of `row` to `sums`, and return their number.
+
+    It reads the log without a buffer. The record must have one score and weight for each key.
+    """
+    log, code, rule = reader.log, reader.codes[row], reader.rule
+    segment, ties = log.segments[reader.segments[row]], code >> TIES_SHIFT
+    weight, count = (
+        np.int64((1 / ties if ties else 0.0) * (sign * scale.one)),
+        segment[COMMON_COUNT],
+    )
+    is_omitted, has_metric = code & IS_OMITTED != 0, code & KIND_MASK == HAS_METRIC
+    null_weight = 0 if rule.has_null_score and not is_omitted else weight
+    weights = rule.null_score, (weight - null_weight, 0 if is_omitted else weight, weight)
+    start = segment[VALUES_START]
+    if has_metric and start >= 0:
+        for i in range(count):
+            _add_terms(sums, i, log.values[np.uint64(start + i)], weights, scale)
+    else:
+        start = segment[PASSES_START] if has_metric else 0
+        for i in range(count):
+            outcome = log.passes[np.uint64(start + i)] if has_metric else NULL_PASS
+            _add_terms(
+                sums, i, np.nan if outcome == NULL_PASS else np.float64(outcome), weights, scale
+            )
+    return count
+
+
+@compile_inline_helper
+def _add_terms(sums: Any, i: Any, score: float, weights: Any, scale: Any) -> None:
+    """`weights` has a null's score, its SCORE_WEIGHT, that of a score and the total weight."""
+    null_score, (null_weight, score_weight, weight) = weights
+    score, score_weight = (null_score, null_weight) if np.isnan(score) else (score, score_weight)
+    total = score * (1 / scale.magnitude) * score_weight
+    sums[SCORE_WEIGHT, i] += score_weight
+    sums[NULL_WEIGHT, i] += weight - score_weight
+    sums[TOTAL, i] += np.int64(total)
+    sums[TOTAL_FRACTION, i] += np.int64((total - np.int64(total)) * scale.one)
+
+
+@compile_inline_helper
+def load_terms(reader: Any, row: Any, scale: Any, sign: Any, first: Any) -> Any:
+    """Load the keys from `first`, SCORE, ATTEMPT_COUNT, and `sign` times the entries' `terms`."""
+    count, code, columns = _load_attempts(reader, row, first), reader.codes[row], reader.columns
     for i in range(count if code & IS_COMPLEX else 0):
         loaded = columns[SCORE, i], columns[SCORE_WEIGHT, i], columns[NULL_WEIGHT, i]
         _write_terms(reader.terms, i, loaded, scale, sign)
@@ -406,28 +447,69 @@ def _impute_scores(imputation: Any, sums: Any) -> Any:
 
 
 @compile_inline_helper
+def is_simple(reader: Any, code: Any) -> Any:
+    """Return whether `read_score` gives the VALUE and the WEIGHT of a record's entries.
+
+    Its weight must be a power of two, so that the bits are those of the general path.
+    """
+    ties, imputation = code >> TIES_SHIFT, reader.imputation
+    is_plain = imputation.score_factor > 0 and not len(imputation.unplaced_ratios)
+    return is_plain and code & (2**TIES_SHIFT - 1) == 0 and ties > 0 and ties & (ties - 1) == 0
+
+
+@compile_inline_helper
+def get_null_entry(reader: Any) -> Any:
+    """Return the value of a null, and its weight relative to a score."""
+    if reader.rule.has_null_score:
+        return reader.rule.null_score, 1.0
+    imputation = reader.imputation
+    return imputation.score if imputation.null_factor else np.nan, imputation.null_factor
+
+
+@compile_inline_helper
+def read_score(scores: Any, index: Any, null_code: float, null_entry: Any, weight: float) -> Any:
+    """Return the value and the weight of an element of `values` or `passes` in the log."""
+    score = np.float64(scores[np.uint64(index)])
+    is_null = np.isnan(score) | (score == null_code)
+    return null_entry[0] if is_null else score, weight * null_entry[1] if is_null else weight
+
+
+@compile_inline_helper
 def load_scores(reader: Any, row: Any, first: Any) -> Any:
     """Load the keys of `row` from `first`, VALUE and WEIGHT."""
-    count, code, columns = _load_attempts(reader, row, first), reader.codes[row], reader.columns
-    if code & IS_COMPLEX or len(reader.imputation.unplaced_ratios):
-        _impute_entries(reader, code, count)
-        return count
-    for i in range(count):
-        score, score_weight, null_weight = _get_entry(reader, code, i)
-        sums = score * score_weight, score_weight, null_weight
-        columns[VALUE, i], columns[WEIGHT, i] = _impute_scores(reader.imputation, sums)
+    code, columns, log = reader.codes[row], reader.columns, reader.log
+    if not is_simple(reader, code):
+        return _load_any_scores(reader, row, first)
+    count, segment = load_keys(reader, row, first), log.segments[reader.segments[row]]
+    null, weight, start = get_null_entry(reader), 1 / (code >> TIES_SHIFT), segment[VALUES_START]
+    for i in range(count * (start >= 0)):
+        value, columns[WEIGHT, i] = read_score(log.values, start + first + i, np.nan, null, weight)
+        columns[VALUE, i] = value + 0.0
+    start = segment[PASSES_START]
+    for i in range(count * (start >= 0)):
+        columns[VALUE, i], columns[WEIGHT, i] = read_score(
+            log.passes, start + first + i, float(NULL_PASS), null, weight
+        )
+    return count
+
+
+@compile_helper
+def _load_any_scores(reader: Any, row: Any, first: Any) -> Any:
+    count = _load_attempts(reader, row, first)
+    _impute_entries(reader, reader.codes[row], count)
     return count
 
 
 @compile_helper
 def _impute_entries(reader: Any, code: Any, count: Any) -> None:
     _complete_entries(reader, code, count)
+    columns = reader.columns
+    for i in range(count * (len(reader.imputation.unplaced_ratios) > 0)):
+        sums = add_unplaced_nulls(reader, reader.keys[i], get_loaded_sums(reader, i))
+        columns[TOTAL, i], columns[SCORE_WEIGHT, i], columns[NULL_WEIGHT, i] = sums
     for i in range(count):
-        sums = get_loaded_sums(reader, i)
-        if len(reader.imputation.unplaced_ratios):
-            sums = add_unplaced_nulls(reader, reader.keys[i], sums)
-        reader.columns[VALUE, i], reader.columns[WEIGHT, i] = _impute_scores(
-            reader.imputation, sums
+        columns[VALUE, i], columns[WEIGHT, i] = _impute_scores(
+            reader.imputation, get_loaded_sums(reader, i)
         )
 
 

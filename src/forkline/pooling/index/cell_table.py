@@ -188,7 +188,7 @@ def _add_records(
     Consecutive records of a group with the same common keys first add those in `pending`.
     """
     (rows, groups), (arrays, bounds, used_count), (marks, indexes, pending) = order, table, scratch
-    (keys, terms), index, base, fraction_bits = arrays, 0, 1, 0
+    (keys, terms), (scale, sign), index, base, fraction_bits = arrays, scaling, 0, 1, 0
     while index < len(rows):
         group, end, has_empty_cell = groups[index], access.find_run_end(groups, index), False
         start, size = bounds[_START, group], bounds[_END, group] - bounds[_START, group]
@@ -196,9 +196,12 @@ def _add_records(
             marks[keys[np.uint64(start + i)]] = base + i
         while index < end and _has_room(reader, len(keys) - used_count, size, 1):
             access.prefetch_records(reader, rows, index, True)
-            count, old_size = access.load_terms(reader, rows[index], scaling[0], scaling[1]), size
             common_count, is_continued = access.find_common_keys(reader, rows, index, end)
             is_continued &= _has_room(reader, len(keys) - used_count, size, 2)
+            row, first, old_size = rows[index], 0, size
+            if is_continued and not reader.codes[row] & (access.IS_COMPLEX | access.HAS_TIE_LIST):
+                first, common_count = access.add_common_terms(reader, row, scale, sign, pending), 0
+            count = access.load_terms(reader, row, scale, sign, first)
             for term in range(TERM_COUNT):
                 for i in range(common_count):
                     reader.terms[term, i] = total = reader.terms[term, i] + pending[term, i]

@@ -18,6 +18,7 @@ from forkline.pooling.index.cell_access import (
 )
 from forkline.pooling.index.entries import Entries, sort_rows
 from forkline.pooling.index.kept_tables import Changes, KeptTable, TableRequest
+from forkline.pooling.index.score_index import KEY_COUNT, SCORED_TEST_COUNT, TOTAL_COUNT
 
 # Rows of `KeySums.sums`, after the sums of the first four columns of an entry.
 LOWEST_SCORE, HIGHEST_SCORE = 4, 5
@@ -127,13 +128,16 @@ class RepeatTable(_KeyTable):
 
 
 class RecordSumTable(KeptTable):
-    """By row, the answer to a `RecordSumsQuery` that has `scaling`: lowest, unit and sum scale."""
+    """By row, the answer to a `RecordSumsQuery` that has `scaling`: lowest, unit and sum scale.
+
+    With a sum scale of 0, it has only the counts.
+    """
 
     removal_cost = 0
 
     def __init__(self, scaling: tuple[float, float, float]) -> None:
         super().__init__()
-        self._scaling, self.sums = scaling, GrowingArray(np.int64, 4)
+        self._scaling, self.sums = scaling, GrowingArray(np.int64, 4 if scaling[2] else 2)
 
     @property
     def nbytes(self) -> int:
@@ -175,7 +179,7 @@ def _sum_by_key(reader: Any, order: Any, scale: Any, sign: int, output: Any) -> 
     (rows, labels), (sums, marks, pending), terms = order, output, reader.terms
     for index in range(len(rows)):
         access.prefetch_records(reader, rows, index, True)
-        count, label = access.load_terms(reader, rows[index], scale, 1), labels[index]
+        count, label = access.load_terms(reader, rows[index], scale, 1, 0), labels[index]
         common_count, is_continued = access.find_common_keys(reader, rows, index, len(rows))
         for key in reader.keys[common_count:count]:
             prefetch(sums, key * sums.shape[1])
@@ -261,6 +265,12 @@ def _count_repeats(reader: Any, rows: Any, one: float, sign: int, sums: Any) -> 
 def _sum_by_record(reader: Any, rows: Any, scaling: Any, sums: Any) -> None:
     (lowest, unit, scale), columns = scaling, reader.columns
     for index, row in enumerate(rows):
+        segment, code = reader.log.segments[reader.segments[row]], reader.codes[row]
+        is_whole = segment[KEY_COUNT] == segment[TOTAL_COUNT] and not reader.rule.has_null_score
+        if is_whole and code == 1 << access.TIES_SHIFT and not scale:  # Its summary has the counts.
+            sums[row, 0] = segment[KEY_COUNT]
+            sums[row, 1] = reader.log.summaries[reader.segments[row], SCORED_TEST_COUNT]
+            continue
         access.prefetch_records(reader, rows, index, True)
         test_count = scored_count = total = squares = 0
         for i in range(access.load_entries(reader, row)):
@@ -270,15 +280,14 @@ def _sum_by_record(reader: Any, rows: Any, scaling: Any, sums: Any) -> None:
             scored_count += has_score
             total += int(np.rint(residual * scale))
             squares += int(np.rint(residual * residual * scale))
-        sums[row, 0] = test_count
-        sums[row, 1] = scored_count
-        sums[row, 2] = total
-        sums[row, 3] = squares
+        for column, value in enumerate((test_count, scored_count, total, squares)):
+            if column < sums.shape[1]:
+                sums[row, column] = value
 
 
 @compile_kernel
 def gather_rows(table: Any, rows: Any, columns: Any) -> None:
-    """Copy the first columns of the `rows` of `table` to the rows of `columns`."""
+    """Copy the columns of the `rows` of `table` to the rows of `columns`."""
     for index, row in enumerate(rows):
         for column in range(len(columns)):
             columns[column, index] = table[np.uint64(row), column]

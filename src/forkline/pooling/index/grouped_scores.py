@@ -24,7 +24,6 @@ class Averages(NamedTuple):
 
     means: Array
     group_counts: Array
-    last_groups: Array
     extent: tuple[Array, float, float]  # their number in each group, the lowest and the highest
 
 
@@ -88,15 +87,13 @@ def get_table(scores: SelectedScores, metric: str, grouping: Grouping) -> Groupe
 def average_cells(cells: CellReader, key_count: int) -> Averages:
     """Return the averages of `cells`, whose keys are below `key_count`."""
     means, sizes = allocate_zeros((key_count,), float), np.empty(len(cells.rows), np.int64)
-    counts, groups = allocate_zeros((2, key_count), np.int32)
-    extent = sizes, *_average_cells(cells, means, counts, groups, sizes)
-    return Averages(means, counts, groups, extent)
+    counts = allocate_zeros((key_count,), np.int32)
+    extent = sizes, *_average_cells(cells, means, counts, sizes)
+    return Averages(means, counts, extent)
 
 
 @compile_kernel
-def _average_cells(
-    cells: Any, means: Any, counts: Any, groups: Any, sizes: Any
-) -> tuple[float, float]:
+def _average_cells(cells: Any, means: Any, counts: Any, sizes: Any) -> tuple[float, float]:
     """Add each key's cells in the order of the groups, which is the same in every partition."""
     keys, columns = cells.entries.keys, cells.entries.columns
     lowest, highest = access.order_float(np.inf), access.order_float(-np.inf)
@@ -114,13 +111,9 @@ def _average_cells(
             size += is_cell
         sizes[group], lowest, highest = size, low, high
         for i in range(count):
-            if size == count or columns[access.WEIGHT, i] > 0:
-                key = keys[i]
-                means[key], counts[key], groups[key] = (
-                    means[key] + columns[access.VALUE, i],
-                    counts[key] + 1,
-                    group,
-                )
+            is_cell = columns[access.WEIGHT, i] > 0
+            means[keys[i]] += columns[access.VALUE, i] if is_cell else 0.0
+            counts[keys[i]] += is_cell
     for test in range(len(means)):
         means[test] /= max(1, counts[test])
     return access.restore_float(lowest), access.restore_float(highest)

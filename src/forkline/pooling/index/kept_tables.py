@@ -168,7 +168,7 @@ class KeptTables:
 
     def add_table(self, key: Hashable, table: KeptTable, max_bytes: int) -> None:
         """Add `table`, and evict the idle tables and the oldest ones above `max_bytes`."""
-        size_bytes = sum(item.nbytes for item in (table, table.labels, *table.state))
+        size_bytes = sum(item.nbytes for item in (table, table.labels, *table.state[1:]))
         with self._lock:
             self._tables[table] = key, size_bytes + _TABLE_OVERHEAD_BYTES
             self._table_bytes += size_bytes + _TABLE_OVERHEAD_BYTES

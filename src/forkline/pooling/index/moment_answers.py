@@ -1,6 +1,7 @@
 """Answers `moment_queries` from the cells of one partition."""
 
 import math
+from contextlib import AbstractContextManager
 from typing import Any
 
 import numpy as np
@@ -8,6 +9,7 @@ import numpy as np
 from forkline.pooling.index import moment_kernels as kernels
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.attempts import sum_pass_rates
+from forkline.pooling.index.cell_access import CellReader
 from forkline.pooling.index.grouped_scores import get_table
 from forkline.pooling.index.part_sums import sum_influences
 from forkline.pooling.index.sample_cells import SampleCells, SampleTests
@@ -15,6 +17,7 @@ from forkline.pooling.queries import KeyedSums
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.score_queries import (
     MAX_SLICED_TAG_COUNT,
+    Grouping,
     Sample,
     SliceSumsQuery,
     TagSizesQuery,
@@ -36,7 +39,7 @@ def answer_sample_query(subset: SampleCells, query: queries.SampleQuery) -> Any:
             return sum_influences(subset, query)
         case queries.PassRatesQuery():
             return sum_pass_rates(subset, query)
-        case queries.JointWeightsQuery(rows=None):
+        case queries.JointWeightsQuery() if not isinstance(query.rows, queries.TagValues):
             return _sum_joint_weights(subset, query)
         case queries.RecordSharesQuery():
             shares, keys = np.zeros(subset.scores.key_count, np.int64), subset.list_keys()
@@ -153,43 +156,39 @@ def _sum_branches(subset: SampleCells, query: queries.BranchMomentsQuery) -> que
 
 def _sum_factor_noise(subset: SampleCells, query: queries.FactorNoiseQuery) -> queries.GroupMoments:
     values, weights = subset.weigh_tests(query.sample, query.centering)
-    grouping = query.sample.regroup(query.groups).grouping
-    table, imputation = (
-        get_table(subset.scores, query.sample.metric, grouping),
-        subset.table.entries.imputation,
+    totals, _, null_weights = map(subset.take_rows, subset.table.key_sums[:3])
+    if imputed_score := query.sample.grouping.selection.imputed_score:
+        totals = totals + imputed_score * null_weights
+    columns = values, weights / subset.slot_counts, totals / subset.slot_counts
+    sums = np.zeros(query.groups.group_count, np.int64)
+    with _open_groups(subset, query.sample, query.groups) as cells:
+        noise = kernels.sum_noise(cells, columns, _get_kernel_arguments(query.centering), sums)
+    return queries.GroupMoments(sums, *noise)
+
+
+def _open_groups(
+    subset: SampleCells, sample: Sample, groups: Grouping
+) -> AbstractContextManager[CellReader]:
+    return subset.open_cells(
+        get_table(subset.scores, sample.metric, sample.regroup(groups).grouping)
     )
-    total, score_weight, null_weight = map(subset.take_rows, subset.table.key_sums[:3])
-    slot_counts = np.where(weights > 0, score_weight + imputation.null_factor * null_weight, 1.0)
-    columns = values, weights / slot_counts, (total + imputation.score * null_weight) / slot_counts
-    sums, centering = (
-        np.zeros(grouping.group_count, np.int64),
-        _get_kernel_arguments(query.centering),
-    )
-    with subset.open_cells(table) as cells:
-        return queries.GroupMoments(sums, *kernels.sum_noise(cells, columns, centering, sums))
 
 
 def _sum_joint_weights(subset: SampleCells, query: queries.JointWeightsQuery) -> KeyedSums | None:
-    weights = subset.weights  # It needs no pass over the cells.
-    if query.sample.weights:
-        _, weights = subset.weigh_tests(query.sample, query.centering)
-    labels, scale = subset.label_keys(query.columns), float(query.centering.scale)
-    rows = np.empty((query.max_count, 2), np.int64)
-
-    def sum_weights(weights: Array, scale: float) -> int:
-        last_rows = np.zeros(len(query.columns.hashes), np.int64)
-        with subset.open_cells(subset.table) as cells:
-            return kernels.sum_joint_weights(cells, (weights, labels), scale, last_rows, rows)
-
-    pair_count = query.sample.grouping.group_count * len(query.columns.hashes)
-    if pair_count > query.max_count and sum_weights(weights, 0.0) < 0:
+    assert not isinstance(query.rows, queries.TagValues)
+    weights = subset.weigh_tests(query.sample, query.centering)[1] * query.centering.scale
+    weights /= subset.slot_counts if query.rows else np.maximum(1, subset.group_counts)
+    columns = weights, subset.label_keys(query.columns)
+    rows, last_rows = np.empty((query.max_count, 2), np.int64), np.zeros_like(query.columns.hashes)
+    with _open_groups(subset, query.sample, query.rows or query.sample.grouping) as cells:
+        count = kernels.sum_joint_weights(cells, columns, bool(query.rows), last_rows, rows)
+    if count < 0:
         return None
-    count = sum_weights(weights / np.maximum(1, subset.group_counts), scale)
     return KeyedSums.from_rows(rows[:count, 0], rows[:count, 1:])
 
 
 def _sum_tag_pairs(subset: SampleTests, query: queries.JointWeightsQuery) -> KeyedSums | None:
-    assert query.rows
+    assert isinstance(query.rows, queries.TagValues)
     weights = subset.weigh_tests(query.sample, query.centering)[1] * query.centering.scale
     rows, columns = subset.label_keys(query.rows), subset.label_keys(query.columns)
     keys = np.flatnonzero(np.minimum(rows, columns) >= 0)
@@ -198,9 +197,12 @@ def _sum_tag_pairs(subset: SampleTests, query: queries.JointWeightsQuery) -> Key
 
 
 def _sum_slices(subset: SampleTests, query: SliceSumsQuery) -> dict[str, dict[str, list[int]]]:
-    if not (names := sorted(subset.tag_names)[:MAX_SLICED_TAG_COUNT]):
-        return {}
-    values, sums = (subset.values[subset.is_selected] * query.scale).astype(np.int64), {}
+    sums: dict[str, Any] = {name: {} for name in sorted(subset.tag_names)[:MAX_SLICED_TAG_COUNT]}
+    if not (
+        names := sums.keys() - (query.sample.declared_tags if query.omits_declared_tags else ())
+    ):
+        return sums
+    values = (subset.values[subset.is_selected] * query.scale).astype(np.int64)
     for name in names:
         column, counts = subset.get_tag(name), subset.count_tag_codes(name)
         totals = np.zeros_like(counts)

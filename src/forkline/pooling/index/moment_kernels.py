@@ -206,11 +206,11 @@ def sum_branches(
     Deleting a group shifts the mean of a test that others hold too, and removes a private test.
     """
     values, weights, means, group_counts = columns
-    mean, own_mean, inverse_unit, scale = centering
+    mean, _, inverse_unit, scale = centering
     keys, loaded = cells.entries.keys, cells.entries.columns
     cell_squares = noise_squares = max_weight_bits = 0
     for group in range(len(max_copy_counts)):
-        weight_sum = residual_sum = own_sum = shift_sum = shift_squares = private_weight = 0
+        weight_sum = residual_sum = shift_sum = shift_squares = private_weight = 0
         max_copy_count, largest_bits = max_copy_counts[group], 0
         for i in range(load_group(cells, group)):
             key, value = keys[i], loaded[VALUE, i]
@@ -227,7 +227,6 @@ def sum_branches(
             fixed_weight = weight * scale
             weight_sum += int(fixed_weight)
             residual_sum += int(fixed_weight * (residual + distance))
-            own_sum += int(fixed_weight * (_mask(value - own_mean, is_cell) * inverse_unit))
             shift_sum += int(shift * scale)
             shift_squares += int(shift * shift * scale)
             cell_squares += int(fixed_weight * weight)
@@ -235,7 +234,7 @@ def sum_branches(
             noise_squares += int(fixed_weight * weight * noise)
             largest_bits = max(largest_bits, order_float(weight))
         max_weight_bits = max(max_weight_bits, largest_bits)  # LLVM needs one for each loop.
-        totals = weight_sum, residual_sum, own_sum, shift_sum, shift_squares, private_weight
+        totals = weight_sum, residual_sum, residual_sum, shift_sum, shift_squares, private_weight
         for row, total in enumerate(totals):
             sums[row, group] = total
     return cell_squares, noise_squares, restore_float(max_weight_bits)
@@ -266,11 +265,11 @@ def sum_noise(cells: Any, columns: Any, centering: Any, sums: Any) -> tuple[int,
 
 
 @compile_kernel
-def sum_joint_weights(cells: Any, columns: Any, scale: float, last_rows: Any, rows: Any) -> int:
+def sum_joint_weights(cells: Any, columns: Any, is_by_slot: bool, last_rows: Any, rows: Any) -> int:
     """Write a key and a weight to `rows` for each label of each group, and return their number.
 
-    It returns -1 if they do not fit. `last_rows` has a zero for each label. With a `scale` of 0, it
-    only counts them, which is faster.
+    It returns -1 if they do not fit. `last_rows` has a zero for each label. `columns` has, by key,
+    the weight of one of its cells or slots, and its label.
     """
     (weights, labels), keys, row_count = columns, cells.entries.keys, 0
     for group in range(len(cells.rows)):
@@ -285,7 +284,6 @@ def sum_joint_weights(cells: Any, columns: Any, scale: float, last_rows: Any, ro
                 rows[row_count, 0], rows[row_count, 1] = group * len(last_rows) + label, 0
                 row_count += 1
                 last_rows[label] = row_count
-                if scale == 0 and row_count - first_row == len(last_rows):
-                    break
-            rows[np.uint64(last_rows[label] - 1), 1] += int(weights[keys[i]] * scale)
+            weight = weights[keys[i]] * (cells.entries.columns[WEIGHT, i] if is_by_slot else 1.0)
+            rows[np.uint64(last_rows[label] - 1), 1] += int(weight)
     return row_count

@@ -19,7 +19,7 @@ from forkline.pooling.queries import KeyedSums
 from forkline.pooling.scores.moment_queries import MAX_TEST_WEIGHT, Centering, TagValues
 from forkline.pooling.scores.score_queries import Sample
 
-_BYTES_PER_KEY = 48  # of the arrays that a `SampleCells` may compute
+_BYTES_PER_KEY = 56  # of the arrays that a `SampleCells` may compute
 
 
 class KeySlice(NamedTuple):
@@ -137,6 +137,14 @@ class SampleCells(SampleTests):
     @cache_attribute
     def worker_counts(self) -> Array:
         return self.take_rows(self.table.worker_counts)
+
+    @cache_attribute
+    def slot_counts(self) -> Array:
+        """Those with a score or an imputed one, or else 1."""
+        counts, null_weights = map(self.take_rows, self.table.key_sums[1:3])
+        return np.where(
+            self.is_selected, counts + null_weights if self.table.is_imputed else counts, 1.0
+        )
 
     @cache_attribute
     def _averages(self) -> Averages:

@@ -91,6 +91,10 @@ class SelectedScores:
     def _records(self) -> Array:
         return self._row_summaries.get_records(self.log, len(self.row_positions))
 
+    @cache_attribute
+    def _row_labels(self) -> Array:
+        return np.minimum(self.row_positions, 0)
+
     @property
     def test_segments(self) -> Array:
         """By row: a segment that lists the record's tests."""
@@ -163,7 +167,7 @@ class SelectedScores:
         entries = self.get_entries(query.metric, query.selection)
         name = identify_entries(query.selection)
         scaling = float(query.lowest), float(query.unit), float(queries.RECORD_SUM_SCALE)
-        labels = np.minimum(self.row_positions, 0)
+        labels, scaling = self._row_labels, scaling if query.has_sums else (0.0, 1.0, 0.0)
         request = build_request(
             entry_sums.RecordSumTable, scaling, query.metric, entries, labels, name
         )

@@ -2,7 +2,6 @@
 
 import threading
 from collections.abc import Callable, Hashable
-from dataclasses import dataclass, field
 from typing import Any, Generic, Protocol, TypeVar
 
 # What one query uses, such as slots, entries, sums and means, stays whatever its size.
@@ -30,11 +29,10 @@ class cache_attribute(Generic[V]):  # noqa: N801
         return value
 
 
-@dataclass
 class _Item:
-    lock: threading.Lock = field(default_factory=threading.Lock)
-    value: Any = None
-    size_bytes: int = 0
+    def __init__(self) -> None:
+        self.lock, self.size_bytes = threading.Lock(), 0
+        self.value: Any = None
 
 
 class TableCache:
@@ -49,10 +47,11 @@ class TableCache:
         """Return the value of `key`. `build` may get other keys, but must not form a cycle."""
         with self._lock:
             item = self._items[key] = self._items.pop(key) if key in self._items else _Item()
-        with item.lock:
-            if item.value is None:
-                item.value = build()
-                self._add_item(key, item)
+        if item.value is None:
+            with item.lock:
+                if item.value is None:
+                    item.value = build()
+                    self._add_item(key, item)
         value: T = item.value
         return value
 

@@ -317,6 +317,18 @@ class RunTermBuilder(TermBuilder):
     def _get_parts(self, index: int) -> FactorParts:
         return self.get_factor((0, 0)).split_groups(self.get_factor((0, index)))
 
+    def _list_joint_weights(
+        self, key: FactorKey, tag: str, value_count: int
+    ) -> tuple[Integers, Integers, Floats] | None:
+        """Scale the weights of `FactorNoiseQuery` to each group's weight in the estimate."""
+        joint = super()._list_joint_weights(key, tag, value_count)
+        if not joint or isinstance(key, str) or not key[1]:
+            return joint
+        weights = self._sums.parts[key[1]][queries.WEIGHT].astype(np.float64)
+        ratios = sum_by_group(self._get_parts(key[1]).groups, weights)
+        ratios /= np.maximum(1, self._sums.groups[key].sums)
+        return joint[0], joint[1], joint[2] * ratios[joint[0]]
+
     def _get_group_sums(self, key: tuple[int, int]) -> tuple[Floats, float, float]:
         if not key[1]:
             return super()._get_group_sums(key)

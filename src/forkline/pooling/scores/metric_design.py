@@ -183,7 +183,8 @@ def find_hypotheses(
         column = yield from scores.load_column()
     if has_shared_tests:
         copies = yield from find_copy_hypotheses(run, scores, column, totals)
-        hidden_forks = find_hidden_forks(run, copies.subsets, column)
+        if totals.cell_counts.sum() > totals.test_count:  # Some branches have a common test.
+            hidden_forks = find_hidden_forks(run, copies.subsets, column)
     all_bounds: Sequence[RetryBounds] = []
     first_records: list[RecordSet] = []
     if selected.has_differing_ties or (has_shared_tests and not is_declared):

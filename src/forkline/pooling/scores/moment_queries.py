@@ -280,17 +280,19 @@ class InfluenceQuery(SampleQuery, frozen=True):
 class JointWeightsQuery(SampleQuery, frozen=True):
     """The weight of each row * len(columns.hashes) + column that has a test.
 
-    The rows are the groups of `sample.grouping`, unless `rows` is set. The answer is None if it
-    exceeds `max_count`, which shows that neither factor is nested in the other.
+    The rows are the values of a tag, the groups of `FactorNoiseQuery` with its weights, or else the
+    branches. The answer is None if it exceeds `max_count`, which shows that neither factor is
+    nested in the other.
     """
 
     centering: Centering
-    rows: TagValues | None
+    rows: TagValues | Grouping | None
     columns: TagValues
 
     @property
     def row_count(self) -> int:
-        return len(self.rows.hashes) if self.rows else self.sample.grouping.group_count
+        rows = self.rows or self.sample.grouping
+        return len(rows.hashes) if isinstance(rows, TagValues) else rows.group_count
 
     @property
     def max_count(self) -> int:

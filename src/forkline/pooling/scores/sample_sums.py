@@ -99,10 +99,10 @@ def sum_sample(
     tags = add_test_queries(requests, sample, totals, centering, strata, bounds)
     answers = yield from requests.send_queries()
     for key, moments in answers["groups"].items():
-        grouped = sample.regroup(run.factors[key[1]].grouping)
+        rows = run.factors[key[1]].grouping if key[1] else None
         for tag in tags if key[1] or has_branch_term(totals) else ():
             if strata or not are_crossed(moments, answers["tags"][tag.name], centering.scale):
-                query = queries.JointWeightsQuery(grouped, centering, None, tag)
+                query = queries.JointWeightsQuery(sample, centering, rows, tag)
                 requests.add_query("joint", (key, tag.name), query)
     yield from requests.send_queries()
     parts = {

@@ -268,6 +268,7 @@ class SliceSumsQuery(MergedQuery, frozen=True):
     sample: Sample
     scale: float = 0.0
     max_value_count: int = MAX_SLICES_PER_TAG
+    omits_declared_tags: bool = False  # they then have no values
 
     def merge_answers(self, answers: Sequence[dict[str, dict[str, list[int]]]]) -> Any:
         sums: dict[str, dict[str, list[int]]] = {}

@@ -57,8 +57,12 @@ def select_records(
     if not (selection.replaces_nulls and run.has_shared_trials):
         return [selected]
     scores, test_counts = replace(scores, selection=ScoreSelection(executions)), None
-    if needs_sums:
-        test_counts, counts = yield from _count_slots(scores)
+    if needs_sums:  # Without repeats, metrics that no record lacks have the same slots.
+        metrics = columns.metrics
+        attempted_count = metrics.attempted_test_counts.get(metric)
+        is_complete = attempted_count == metrics.test_counts.dot(~columns.is_placeholder)
+        key = "slots", executions, None if is_complete and not metrics.has_repeats else metric
+        test_counts, counts = yield from cache.get_or_run(key, _count_slots(scores))
     return [selected, _select_counted(run, scores, test_counts, counts, cache)]
 
 

@@ -54,11 +54,14 @@ def find_cluster_tags(sample: Sample, *runs: ScoreTraits) -> Rounds[ClusterTags]
     """Classify the tags of `sample`, which has the scores of one or two `runs`."""
     if sample.cluster_by == NO_CLUSTERS:
         return ClusterTags()
-    [sums] = yield [SliceSumsQuery(sample, compute_sum_scale(*runs), _MAX_LISTED_VALUE_COUNT)]
+    scale = compute_sum_scale(*runs)
+    [sums] = yield [
+        SliceSumsQuery(sample, scale, _MAX_LISTED_VALUE_COUNT, omits_declared_tags=True)
+    ]
     tags, rankings = ClusterTags(), dict[tuple[bool, bool], list[tuple[float, float, str]]]()
     for tag, values in sums.items():
         sizes = np.array([count for count, _ in values.values()])
-        if len(sizes) < 2 or sizes.max() < 2 or tag in sample.declared_tags:
+        if len(sizes) < 2 or sizes.max() < 2:
             continue
         if is_truncated := len(sizes) > _MAX_LISTED_VALUE_COUNT:
             [all_sizes] = yield [TagSizesQuery(sample, tag)]

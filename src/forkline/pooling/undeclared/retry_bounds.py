@@ -135,7 +135,7 @@ def _find_first_records(records: RecordSet, scores: MetricScores) -> Rounds[Reco
     """
     labels = records.columns.test_set_indexes[records.positions]
     is_first = np.zeros(len(labels), np.bool_)
-    if records.test_counts.max() == 1:  # The sets are disjoint.
+    if records.test_counts.max() == 1 or not np.ptp(labels):  # The sets are disjoint.
         return records
     for _ in range(2):
         grouping = scores.group_records(records.positions, labels)
