@@ -36,7 +36,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
 
 
 @contextlib.contextmanager
-def start_cluster(options: argparse.Namespace) -> Iterator[LocalCluster]:
+def start_cluster(options: argparse.Namespace, *node_arguments: str) -> Iterator[LocalCluster]:
     """Yield a cluster at replication factor 3. Its data is deleted at exit."""
     with (
         tempfile.TemporaryDirectory(prefix="forkline-", dir=options.scratch_directory) as directory,
@@ -46,7 +46,11 @@ def start_cluster(options: argparse.Namespace) -> Iterator[LocalCluster]:
             metadata="etcd",
             etcd_member_count=options.etcd_members,
             processes=options.processes,
-            node_arguments=["--replication-factor=3", f"--max-open-runs={MAX_OPEN_RUNS}"],
+            node_arguments=[
+                "--replication-factor=3",
+                f"--max-open-runs={MAX_OPEN_RUNS}",
+                *node_arguments,
+            ],
             etcd_arguments=[f"--quota-backend-bytes={ETCD_QUOTA_BYTES}"],
         ) as cluster,
     ):

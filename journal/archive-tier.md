@@ -90,26 +90,4 @@ The two slow trials are unexplained: MinIO's writes and the other work used the 
 
 The simulator passed 3,000 seeds with `--object-store`, from 94000000. The first 2,000 had 15,707 writes, 152 damaged objects and 65 forced recoveries.
 
-## Not built: the bucket as a backup, and a small etcd
-
-The layout leaves room for these, under the same `CLUSTER/v1/`.
-
-| Key | Content |
-|---|---|
-| `summaries/RUN/METHOD-DIGEST` | A sealed run's summary, which a gate fetches in place of the archive. It is a cache that names its own inputs, so it needs no field in etcd and no read-back. A deletion must list this directory too |
-| `changes/NODE/GENERATION-REVISION-RANDOM` | The confirmed run values, tombstones included, that a home node has stored since its previous such object, which it names. One write every few seconds, and not one for each change |
-| `snapshots/SLOT/GENERATION-REVISION` | All values of one of the 1,024 slots. Older changes can then be pruned |
-
-**Restore.** One object for each run would take 2.2 million reads. With snapshots, a new cluster reads 1,024 objects and a day's changes, keeps the
-latest value of each run by `includes_run`, and commits them with replicas of its own. It copies no archive: `StoredObject.key` is relative to the prefix,
-and not to the cluster's directory, so it can name the original's object. A deletion lists only the cluster's own directory, so the copy cannot delete
-those. The original can, so the copy must move each foreign key to its own directory in the background, with a server-side copy, the same read-back, and a commit.
-The loss of a whole cluster then costs its open runs, the streams that were not uploaded, and the changes within the lag.
-
-**Backup.** `cluster backup` can copy by key, and skip what its last manifest has with the same size and checksum, so its cost follows the day's changes.
-
-**A small etcd.** The field takes 136 bytes for each stream. The result's bytes are in the description of the archives that were built after the seal, but an uploaded
-archive of 0.1.0 can lack it, so a migration must check that before etcd keeps only a digest.
-
-**No work for each run.** Replacing a node copies no uploaded archive, but still commits once for each stream that names it, and a start still reads all of
-the node's run values. An uploaded stream should drop `replicas`, and be served by its home group. A handoff of slots then moves it without a commit.
+[Three years of runs](long-history.md) continues this: a small etcd, the bucket as a backup, and backups of archive files.

@@ -207,3 +207,15 @@ async def run_concurrently(steps: Iterable[Coroutine[Any, Any, None]]) -> None:
                 tasks.create_task(step)
     except ExceptionGroup as errors:
         raise errors.exceptions[0] from None
+
+
+async def prefetch_items(items: AsyncIterator[T]) -> AsyncIterator[T]:
+    """Yield `items`, which must not be None. The next one is produced while the caller works."""
+    task = asyncio.ensure_future(anext(items, None))
+    try:
+        while (item := await task) is not None:
+            task = asyncio.ensure_future(anext(items, None))
+            task.add_done_callback(discard_outcome)
+            yield item
+    finally:
+        task.cancel()

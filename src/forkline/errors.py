@@ -166,6 +166,10 @@ class StorageFullError(ForklineError):
     status = 507
 
 
+class ObjectStoreError(UnavailableError):
+    """A request to the object store has failed. A write or a deletion may still take effect."""
+
+
 class CorruptDataError(ForklineError):
     """Stored or received bytes fail their checksum or violate their format."""
 

@@ -23,6 +23,7 @@ DEFAULT_CONFIDENCE = 0.95
 DEFAULT_MAX_MISSING_SHARE = 0.1
 MAX_STRATUM_WEIGHT_COUNT = 256
 GAP_LABEL = "incomplete_import"  # marks a run that holds a partial log; its value says why
+ARCHIVE_TYPE = "application/octet-stream"
 NDJSON_TYPE = "application/x-ndjson"
 RECORD_COUNT_HEADER = "Forkline-Record-Count"  # a whole export has at least this many lines
 MAX_LABEL_LENGTH = 1024
@@ -384,6 +385,57 @@ class RestoreCompletion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
             raise ValueError(f"sealed_at={self.sealed_at} requires is_deleted")
 
 
+ClusterId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$")]
+
+
+class SegmentRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The body of `POST /v1/cluster/restore`."""
+
+    cluster_id: ClusterId
+    segment: Annotated[str, Meta(pattern=r"^[0-9a-f-]+$", max_length=100)]
+    run_ids: list[str] = []  # empty: all
+
+
+class RestoredSegment(msgspec.Struct, frozen=True, kw_only=True):
+    """What has become of each selected run of a segment."""
+
+    restored_runs: dict[str, str]  # those that the cluster has now, with their states there
+    missing_runs: dict[str, str]  # those whose records the bucket lacks, with their states
+    conflicting_run_ids: list[str]  # the cluster has other runs with these IDs
+
+
+UploadId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$")]
+
+
+class UploadedArchive(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    upload_id: UploadId
+    record_set_digest: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$")]
+    record_count: Annotated[int, Meta(ge=1, le=2**53)]
+
+
+class ArchivedRunRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The body of `POST /v1/runs/{run_id}/restore/archives`: a sealed run of a backup."""
+
+    config: RunConfig
+    restoration: RunRestoration  # with an `owner`, the run stays `is_restoring`
+    completion: RestoreCompletion
+    records: UploadedArchive
+    roster: UploadedArchive | None = None
+
+    def __post_init__(self) -> None:
+        if self.restoration.result is None:
+            raise ValueError("restoration.result is required")
+        if (self.roster is None) != (self.config.roster_digest is None):
+            raise ValueError("roster and config.roster_digest must be given together")
+
+
+class RunChanges(msgspec.Struct, frozen=True, kw_only=True):
+    """The runs that may have changed since a cursor, and the cursor for the next request."""
+
+    run_ids: list[str] | None  # None: any run may have
+    cursor: str
+
+
 class RunContent(msgspec.Struct, frozen=True, kw_only=True):
     """What a run holds, for a restore to compare with its backup."""
 
@@ -452,6 +504,9 @@ class ObjectStoreStatus(msgspec.Struct, frozen=True, kw_only=True):
     pending_run_count: int = 0  # runs whose objects it has yet to upload, find, verify or delete
     damaged_object_count: int = 0  # objects that it found missing or corrupt
     fetch_count: int = 0  # evicted archives that it downloaded for a read
+    # The bucket has every change of the metadata that is older. Only three members measure it.
+    backup_lag_seconds: float | None = None
+    has_foreign_objects: bool = False  # restored runs still name their original cluster's objects
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):

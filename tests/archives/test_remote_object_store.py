@@ -6,9 +6,9 @@ import traceback
 
 import pytest
 
-from forkline.archives.tier.object_store import MissingObjectError, ObjectStoreError
+from forkline.archives.tier.object_store import MissingObjectError
 from forkline.archives.tier.remote_object_store import PART_BYTES, RemoteObjectStore
-from forkline.errors import ConfigurationError, UnavailableError
+from forkline.errors import ConfigurationError, ObjectStoreError, UnavailableError
 from forkline.node.configuration import validate_settings
 from forkline.settings import NodeSettings
 from tests.archives.s3_server import CREDENTIALS, run_s3_server

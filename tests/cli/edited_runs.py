@@ -3,7 +3,8 @@
 from msgspec.structs import replace
 
 from forkline.backup import restore_backup, write_backup
-from forkline.backup.backup_files import Manifest, encode_manifest, read_manifest
+from forkline.backup.backup_files import Manifest, encode_manifest
+from tests.cli.backup_helpers import read_manifest
 from tests.cli.test_interrupted_restore import create_run
 
 

@@ -55,7 +55,7 @@ def test_restored_cluster_equals_the_original(source, run_on_cluster, start_clus
     assert run_on_cluster("cluster", "backup", "b", "--json").parse_json()["run_counts"] == counts
     sealed_paths = list((tmp_path / "b" / "archives").glob("roster-*"))
     inodes = [path.stat().st_ino for path in sealed_paths]
-    assert "manifest-000002" in run_on_cluster("cluster", "backup", "b").stdout
+    assert "manifest-000002" in run_on_cluster("cluster", "backup", "b", "--full").stdout
     assert [path.stat().st_ino for path in sealed_paths] == inodes != []
 
     url = start_cluster(1).urls[0]

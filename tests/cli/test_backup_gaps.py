@@ -4,7 +4,7 @@ import pytest
 
 import forkline
 from forkline.backup import write_backup
-from forkline.backup.backup_files import get_archive_path
+from tests.cli.backup_helpers import get_archive_path
 from tests.cli.test_interrupted_restore import LATE_RECORDS, RECORDS, create_run
 
 

@@ -6,8 +6,10 @@ import pytest
 
 import forkline
 from forkline.backup import restore_backup, write_backup
-from forkline.backup.backup_files import get_archive_path, read_manifest, read_saved_ids
+from forkline.backup.backup_files import read_saved_ids
+from forkline.backup.backup_store import DirectoryStore
 from forkline.errors import ConflictError, UnavailableError
+from tests.cli.backup_helpers import get_archive_path, read_manifest
 from tests.cluster.helpers import generate_records, wait_until
 
 
@@ -21,7 +23,7 @@ def test_backup_saves_and_names_the_records_of_a_run_without_its_roster(start_cl
             summary = write_backup(client, directory)
     digest = result.record_set_digest
     assert str(get_archive_path(directory, "x", digest)) in summary.failures["x"]
-    assert read_saved_ids(directory, "x", digest) == set(result.record_ids)
+    assert read_saved_ids(DirectoryStore(directory), "x", digest) == set(result.record_ids)
     assert not read_manifest(summary.manifest_path).entries
 
 

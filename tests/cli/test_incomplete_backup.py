@@ -26,7 +26,7 @@ def test_manifest_records_runs_that_the_list_omits(source, run_on_cluster, tmp_p
     assert not complete.failures
     with mock.patch.object(source, "list_runs", return_value=[]):
         for _ in range(2):
-            assert "kept" in write_backup(source, tmp_path).failures
+            assert "kept" in write_backup(source, tmp_path, is_full=True).failures
     outcome = run_on_cluster("cluster", "restore", ".", exit_code=2)
     assert "manifest-000003.jsonl" in outcome.stderr
     outcome = run_on_cluster("cluster", "restore", "manifest-000003.jsonl", "--json")
@@ -47,6 +47,7 @@ def test_backup_refuses_an_export_that_lacks_its_last_record(
     client = open_client()
     create_run(client, "a", late_records=LATE_RECORDS)
     export_ndjson = client.export_ndjson
+    monkeypatch.setattr(client, "download_archive", lambda *_, **__: [b"a cut file"])
     monkeypatch.setattr(client, "export_ndjson", export_without_last_record)
     assert "its export" in write_backup(client, tmp_path).failures["a"]
 

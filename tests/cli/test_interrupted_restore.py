@@ -7,11 +7,18 @@ import pytest
 from msgspec.structs import replace
 
 import forkline
-from forkline.backup import backup_restorer, backup_writer, restore_backup, write_backup
-from forkline.backup.backup_files import Manifest, encode_manifest, read_manifest
+from forkline.backup import (
+    backup_restorer,
+    backup_store,
+    backup_writer,
+    restore_backup,
+    write_backup,
+)
+from forkline.backup.backup_files import Manifest, encode_manifest
 from forkline.client.batches import RequestBatch
 from forkline.errors import ConflictError, InvalidRequestError, UnavailableError
 from forkline.schema import RunRestoration
+from tests.cli.backup_helpers import read_manifest
 from tests.cluster.helpers import (
     export_raw,
     generate_records,
@@ -47,6 +54,7 @@ def interrupt_restore(client, path, batch_count):
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(backup_restorer, "MAX_BATCH_BYTES", 1)
+        patch.setattr(backup_restorer, "restore_archives", lambda *_: False)
         patch.setattr(backup_restorer, "map_concurrently", map)
         patch.setattr(client, "restore_records", restore_or_exit)
         with pytest.raises(InterruptionError):
@@ -253,7 +261,7 @@ def test_run_that_was_sealed_after_the_loss_of_all_records_is_restored(open_clie
 
 def test_backup_syncs_the_parents_of_new_directories(open_client, tmp_path, monkeypatch):
     synced_paths = []
-    monkeypatch.setattr(backup_writer, "_sync_path", synced_paths.append)
+    monkeypatch.setattr(backup_store, "_sync_path", synced_paths.append)
     write_backup(open_client(), tmp_path / "new/backup")
     assert {tmp_path, tmp_path / "new", tmp_path / "new/backup"} <= set(synced_paths)
 
@@ -293,7 +301,7 @@ def test_newest_manifest_is_never_an_earlier_state(open_client, tmp_path, change
 
 
 def rewrite_as_format_1(path, **run_fields):
-    entries, failures, _ = read_manifest(path)
+    entries, failures, *_ = read_manifest(path)
     entries = {key: replace(e, run=replace(e.run, **run_fields)) for key, e in entries.items()}
     path.write_bytes(encode_manifest(Manifest(entries, failures, 1)))
 

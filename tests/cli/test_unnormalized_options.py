@@ -6,8 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.backup import restore_backup, write_backup
-from forkline.backup.backup_files import Manifest, encode_manifest, read_manifest
+from forkline.backup.backup_files import Manifest, encode_manifest
 from forkline.errors import InvalidRequestError
+from tests.cli.backup_helpers import read_manifest
 
 NAME = "pre\u0301cision"
 OPTIONS = {

@@ -1,14 +1,17 @@
 """Real nodes whose archives are in an S3 server. The simulator covers crashes and races."""
 
 import json
+import math
 import re
 import shutil
 import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import forkline
+from forkline.backup import restore_from_bucket
 from tests.archives.s3_server import CREDENTIALS, run_s3_server
 from tests.cluster.helpers import (
     are_results_abridged,
@@ -155,6 +158,61 @@ def test_archives_of_an_unsealed_run_are_not_evicted(bucket, start_cluster):
         client.submit_many("run", records)
         client.seal("run")
     wait_for_eviction(cluster, bucket, 2)
+
+
+def test_new_cluster_restores_from_the_bucket_and_takes_its_own_objects(bucket, start_cluster):
+    original, copy = (start_cluster(n, node_arguments=build_arguments(bucket)) for n in (1, 3))
+    records = generate_records(10)
+    with forkline.Client(original.urls) as source, forkline.Client(copy.urls) as target:
+        cluster_id = source.get_cluster_status().cluster_id
+        source.create_run("roster", roster=list_worker_ids(records))
+        source.submit_many("roster", records)
+        source.seal("roster")
+        for run_id in "edited", "deleted", "late":
+            create_sealed_run(source, run_id, records)
+        source.create_run("open")
+        wait_for_eviction(original, bucket, 5)
+        source.pin_run("edited")
+        source.edit_labels("edited", {"model": "m"})
+        source.delete_run("deleted")
+        with pytest.raises(forkline.RunSealedError):
+            source.submit_many("late", generate_records(2, seed=9))
+        changed_at = time.monotonic()
+        wait_until(
+            lambda: (
+                (
+                    source.get_cluster_status().nodes[0].replica.object_store.backup_lag_seconds
+                    or math.inf
+                )
+                < time.monotonic() - changed_at - 0.5
+            )
+        )
+        assert restore_from_bucket(target, cluster_id, ["edited"]).run_counts["sealed"] == 1
+        summary = restore_from_bucket(target, cluster_id)
+        assert (summary.run_counts, [*summary.failures]) == ({"sealed": 3, "deleted": 1}, ["open"])
+        assert len(bucket.list_archive_keys()) == 4
+        assert [run.run_id for run in target.list_runs("deleted")] == ["deleted"]
+        assert target.get_run("late").lost_disks == ["node-0"]
+        for run_id in "edited", "roster":
+            actual, expected = (
+                replace(c.get_run(run_id), nodes=[], urls=[]) for c in (target, source)
+            )
+            assert actual == expected
+            assert target.export_result(run_id) == source.export_result(run_id)
+
+        wait_until(lambda: len(bucket.list_archive_keys()) == 8, "the objects are copied")
+        wait_until(
+            lambda: (
+                "True"
+                not in str([n.replica.object_store for n in target.get_cluster_status().nodes])
+            )
+        )
+        source.delete_run("edited")
+        target.delete_run("roster")
+        wait_for_eviction(copy, bucket, 5)
+        wait_until(lambda: len(bucket.list_archive_keys()) == 5)
+        assert export_worker_ids(target, "edited") == list_worker_ids(records)
+        assert export_worker_ids(source, "roster") == list_worker_ids(records)
 
 
 def test_damaged_objects_are_reported_and_never_served(bucket, start_cluster):

@@ -199,3 +199,14 @@ def test_client_survives_a_restart_of_the_store(kind: MetadataKind, tmp_path: Pa
 
     with ExitStack() as stack:
         asyncio.run(scenario(stack))
+
+
+def test_lists_by_range_and_by_revision(run_scenario: RunScenario) -> None:
+    async def scenario(store: KeyValueStore, prefix: str) -> None:
+        revisions = [await store.commit({}, {prefix + name: b""}) or 0 for name in "dacb"]
+        entries = await store.list_range(prefix + "b", prefix + "c", 9)
+        assert [entry.key[-1] for entry in entries] == ["b", "c"]
+        entries, _ = await store.list_prefix(prefix, min_revision=revisions[2])
+        assert [entry.key[-1] for entry in entries] == ["b", "c"]
+
+    run_scenario(scenario)

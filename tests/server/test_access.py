@@ -23,6 +23,7 @@ READ_RUN = {
     "evaluate_difference_gate",
     "export_records",
     "export_late_records",
+    "download_archive",
     "count_late_records",
     "issue_run_request_id",
 }
@@ -30,6 +31,7 @@ LISTS = {"list_runs", "rank_runs", "find_regressions"}
 READ = READ_RUN | {
     *LISTS,
     "get_cluster",
+    "list_changes",
     "get_metrics",
     "get_openapi",
     "issue_cluster_request_id",

@@ -66,8 +66,11 @@ class MetadataServer:
         cluster, generation = self.get_generation_entries()
         return cluster is not None and decode_generation(generation).state == "current"
 
-    def list_prefix(self, prefix: str, after: str = "", limit: int = 0) -> Snapshot:
+    def list_prefix(
+        self, prefix: str, after: str = "", limit: int = 0, min_revision: int = 0
+    ) -> Snapshot:
         keys = sorted(key for key in self.entries if key.startswith(prefix) and key > after)
+        keys = [key for key in keys if self.entries[key].revision >= min_revision]
         return Snapshot([self.entries[key] for key in keys[: limit or None]], self.revision)
 
     def commit(self, expected_revisions: Mapping[str, int], writes: Writes) -> object:
@@ -98,8 +101,16 @@ class SimulatedStore:
     async def get(self, key: str) -> Entry | None:
         return await self._call("get", self._server.get_entry, key)
 
-    async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
-        return await self._call("list", self._server.list_prefix, prefix, after, limit)
+    async def list_prefix(
+        self, prefix: str, *, after: str = "", limit: int = 0, min_revision: int = 0
+    ) -> Snapshot:
+        return await self._call(
+            "list", self._server.list_prefix, prefix, after, limit, min_revision
+        )
+
+    async def list_range(self, first_key: str, last_key: str, limit: int) -> list[Entry]:
+        entries, _ = await self.list_prefix("forkline/")
+        return [entry for entry in entries if first_key <= entry.key <= last_key][:limit]
 
     async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
         yield [entry.key for entry in (await self.list_prefix(prefix)).entries]

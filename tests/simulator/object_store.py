@@ -3,11 +3,13 @@
 import asyncio
 import random
 from collections.abc import AsyncIterator, Mapping
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
+from forkline.archives.tier.backup_segments import decode_segment
 from forkline.archives.tier.object_layout import ObjectLayout
-from forkline.archives.tier.object_store import MissingObjectError, ObjectStoreError
-from forkline.errors import CorruptDataError
+from forkline.archives.tier.object_store import MissingObjectError
+from forkline.errors import CorruptDataError, ObjectStoreError
 from forkline.metadata.model import Run, Stream, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
 from tests.simulator.checker import require
@@ -44,6 +46,14 @@ class ObjectServer:
 
     def list_archive_keys(self) -> list[str]:
         return [key for key in self.objects if key.endswith(".archive")]
+
+    def read_backup(self) -> dict[str, Run]:
+        """Return the value that a restore would give each run. A damaged segment has none."""
+        runs: dict[str, Run] = {}
+        for key in self._list_directory(LAYOUT.segment_directory):
+            with suppress(CorruptDataError):
+                runs |= {run.run_id: run for run in decode_segment(self.objects[key])}
+        return runs
 
     def list_undeleted_contents(self) -> list[bytes]:
         """Return all that no node has deleted."""
@@ -105,7 +115,8 @@ class ObjectServer:
             run.has_tombstone and key.startswith(LAYOUT.format_stream_directory(f"{run_id}#"))
             for run_id, run in self._cluster.checker.runs.items()
         )
-        self._check(is_deleted, f"{key} is deleted without a tombstone")
+        is_segment = key.startswith(LAYOUT.segment_directory)
+        self._check(is_deleted or is_segment, f"{key} is deleted without a tombstone")
         await self._send_request("delete", self.objects.pop, key, None)
 
     async def _send_request(self, operation: str, *change: object) -> None:
@@ -148,7 +159,7 @@ class SimulatedObjectStore:
     async def write_object(self, key: str, content: bytes | AsyncIterator[bytes]) -> None:
         chunks = [content] if isinstance(content, bytes) else [chunk async for chunk in content]
         await self._server.write_object(key, b"".join(chunks))
-        if key != LAYOUT.claim_key:
+        if key.endswith(".archive"):
             self._notify("write object")
 
     async def read_object(self, key: str) -> AsyncIterator[bytes]:
@@ -159,7 +170,8 @@ class SimulatedObjectStore:
 
     async def delete_object(self, key: str) -> None:
         await self._server.delete_object(key)
-        self._notify("delete object")
+        if key.endswith(".archive"):
+            self._notify("delete object")
 
 
 def _read_digest(content: bytes) -> str:

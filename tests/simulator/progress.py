@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from forkline.archives.tier.object_ownership import FOREIGN_OWNER_MESSAGE
 from forkline.errors import CorruptDataError, ForklineError
 from forkline.metadata.group_layout import Layout
+from forkline.metadata.history import includes_run
 from forkline.metadata.model import Node, Run, Stream, decode_value
 from forkline.metadata.registry import ACTIVE_PREFIX, LAYOUT_KEY, NODES_PREFIX, NOTIFICATIONS_PREFIX
 from forkline.replication.witness.lost_homes import find_lost_homes, list_unaccepted_names
@@ -335,6 +336,12 @@ def _find_object_problem(cluster: Cluster, allow_damage: bool) -> str | None:
     for run in (checker.stored for checker in cluster.checker.runs.values()):
         if run and run.is_deleted and any(stream.stored_object for stream in run.streams):
             return f"the objects of {run.run_id} are not deleted"
+    saved_runs = cluster.bucket.read_backup()
+    for run in (checker.stored for checker in cluster.checker.runs.values()):
+        if run and not (
+            includes_run(saved := saved_runs.get(run.run_id), run) and saved.version == run.version
+        ):
+            return f"the bucket has {saved}, expected {run}"
     for machine in cluster.nodes.values():
         status = machine.get_status()
         if status and status.archive_bytes > machine.settings.archive_cache_bytes:

@@ -22,11 +22,13 @@ from forkline.archives.tier import (
     archive_cache,
     archive_objects,
     archive_tier,
+    foreign_objects,
+    metadata_backup,
     object_ownership,
     object_reconciler,
     object_store_monitor,
 )
-from forkline.metadata import registry
+from forkline.metadata import change_log, registry
 from forkline.reconciliation import reconciler
 from forkline.reduce import client, local_storage
 from forkline.replication import appender, metadata_poller, replica
@@ -55,6 +57,13 @@ REDUCED_CONSTANTS = {
     (archive_cache, "MIN_RESIDENCE_SECONDS"): 0.3,
     (archive_objects, "UPLOAD_CHUNK_BYTES"): 512,
     (archive_tier, "INTERVAL_SECONDS"): 0.1,
+    (change_log, "MAX_CHANGE_COUNT"): 2,
+    (foreign_objects, "QUIET_SECONDS"): 0.3,
+    (foreign_objects, "MAX_RETRY_SECONDS"): 0.5,
+    (metadata_backup, "INTERVAL_SECONDS"): 0.3,
+    (metadata_backup, "MAX_SEGMENT_RUN_COUNT"): 2,
+    (metadata_backup, "MAX_TAIL_RUN_COUNT"): 2,
+    (metadata_backup, "TAKEOVER_SECONDS"): 0.5,
     (object_ownership, "RENEWAL_SECONDS"): 1.0,
     (object_ownership, "TAKEOVER_SECONDS"): 3.0,
     (result_archiver, "TAKEOVER_SECONDS"): 0.2,
@@ -144,6 +153,7 @@ def run_seed(
         (archive_transfer, "COPY_CHUNK_BYTES"): rng.choice((256, 2**22)),
         (registry, "NOTIFICATION_PAGE_SIZE"): page_size,
         (metadata_poller, "NOTIFICATION_PAGE_SIZE"): page_size,
+        (registry, "MIN_RANGE_KEY_COUNT"): page_size,
         (log, "PAGE_SIZE"): 64,
         (appender, "PART_BYTES"): rng.choice((80, 80, 2**21)),
         (batch_store, "MIN_LIVE_FRACTION"): rng.choice((0.1, 0.25)),

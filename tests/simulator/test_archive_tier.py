@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from forkline.archives import run_queue
 from forkline.archives.tier import object_ownership
-from forkline.archives.tier.object_store import ObjectStoreError
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.errors import ObjectStoreError
 from forkline.metadata.model import decode_value, encode_value
 from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress
@@ -326,5 +326,25 @@ def test_emptied_bucket_is_an_outage_and_no_damaged_object(monkeypatch):
             await asyncio.sleep(2)
         assert get_stream(script).stored_object == stored
         objects.update(contents)
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def test_lag_of_the_metadata_outlasts_a_restart_and_another_node_ends_it():
+    async def steps(script):
+        cluster, (first, second, _) = script.cluster, script.cluster.machines
+        await seal_and_upload(script)
+        cluster.bucket.refused_operations = {"write"}
+        assert await script.client.delete_run(first) == "ok"
+        await asyncio.sleep(20)
+        await restart_nodes(script)
+        await asyncio.sleep(1)
+        assert second.get_status().object_store.backup_lag_seconds > 20
+        assert not cluster.bucket.read_backup()[script.client.run_id].is_deleted
+        first.kill_node()
+        cluster.bucket.refused_operations = set()
+        await wait_until(lambda: second.get_status().object_store.backup_lag_seconds < 1)
+        assert cluster.bucket.read_backup()[script.client.run_id].is_deleted
+        first.start()
 
     run_script(steps, archive_cache_bytes=0)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from forkline.errors import LimitExceededError
 from forkline.metadata.registry import (
     ACTIVE_PREFIX,
+    CHANGES_PREFIX,
     NODES_PREFIX,
     NOTIFICATIONS_PREFIX,
     RUNS_PREFIX,
@@ -62,7 +63,7 @@ def test_idle_nodes_list_no_runs_and_no_streams():
         surveys = []
         with record_listed_prefixes(cluster) as prefixes:
             await asyncio.sleep(5)
-        assert (prefixes, surveys) == ({NOTIFICATIONS_PREFIX}, [])
+        assert (prefixes - {CHANGES_PREFIX}, surveys) == ({NOTIFICATIONS_PREFIX}, [])
         await finish_runs(cluster, clients)
         assert surveys
 
@@ -82,6 +83,7 @@ def test_list_and_restart_do_not_scan_the_store():
             await asyncio.sleep(2)
             run_filter = RunFilter(state="deleted", order="newest")
             assert await ClusterClient(cluster).list_runs(home[0], run_filter) == "ok"
+        prefixes.discard(CHANGES_PREFIX)  # has a fixed maximum size, and a compaction counts it
         assert prefixes == {ACTIVE_PREFIX, NODES_PREFIX, NOTIFICATIONS_PREFIX, TOKENS_PREFIX}
         assert home[0] in list_holders(cluster, client.run_id)
 

@@ -9,8 +9,7 @@ from typing import NoReturn
 
 import msgspec
 
-from forkline.archives.tier.object_store import ObjectStoreError
-from forkline.errors import ForklineError
+from forkline.errors import ForklineError, ObjectStoreError
 
 MIN_RETRY_SECONDS = 1.0
 MAX_RETRY_SECONDS = 60.0

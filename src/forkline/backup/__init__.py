@@ -1,6 +1,8 @@
 """Backup and restore of a whole cluster, through its API."""
 
+from forkline.backup.backup_pruner import prune_backups
 from forkline.backup.backup_restorer import restore_backup
 from forkline.backup.backup_writer import write_backup
+from forkline.backup.bucket_restorer import restore_from_bucket
 
-__all__ = ["restore_backup", "write_backup"]
+__all__ = ["prune_backups", "restore_backup", "restore_from_bucket", "write_backup"]

@@ -1,33 +1,41 @@
-"""The files of a backup directory.
+"""The files of a backup.
 
     manifest-N.jsonl             a `ManifestHeader`, then a `RunEntry` for each run
-    archives/RUN-HASH.archive    a run's records or late records; manifests share these files
+    archives/RUN-HASH.archive    a run's records, late records or roster; shared by manifests
 
-A manifest is written last. No backup removes a manifest or an archive, or changes its records.
+A manifest is written last. An incremental one has only the runs that have changed since its parent.
+Only pruning removes a file, and nothing changes an archive's records.
 """
 
+import contextlib
+import fnmatch
 import hashlib
 import re
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 import msgspec
 
+from forkline.backup.backup_store import ARCHIVE_DIRECTORY, BackupStore
 from forkline.errors import CorruptDataError
 from forkline.records.formats import archive
+from forkline.records.formats.archive_description import ArchiveContent, ArchiveDescription
 from forkline.records.record_layout import RECORD_ID_SIZE
-from forkline.schema import Roster, RunInfo
+from forkline.schema import Roster, RunConfig, RunInfo
 
 MANIFEST_PATTERN = "manifest-*.jsonl"
-ARCHIVE_DIRECTORY = "archives"
 
 
 class ManifestHeader(msgspec.Struct, frozen=True):
     # In version 1, an entry can be behind an earlier one, and lacks `initial_labels`.
     # Version 3 has options of the method that a reader of version 2 would silently drop.
-    format_version: Literal[1, 2, 3]
+    # Version 4 can be incremental.
+    format_version: Literal[1, 2, 3, 4]
     sha256: str  # of the following lines
     failures: dict[str, str]  # the runs that were not saved from the cluster, with the reasons
+    parent: str | None = None  # the name of the manifest that has the other runs
+    cursor: str = ""  # for the changes since; empty: the next backup must compare every run
 
 
 class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -37,6 +45,12 @@ class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     # The record set digests of the archives, from which their names follow.
     records_digest: str | None = None
     late_records_digest: str | None = None
+    roster_archive_digest: str | None = None  # a restore can use that archive in place of `roster`
+
+    @property
+    def archive_names(self) -> list[str]:
+        digests = self.records_digest, self.late_records_digest, self.roster_archive_digest
+        return [format_archive_name(self.run.run_id, digest) for digest in digests if digest]
 
     @property
     def state(self) -> str:
@@ -46,66 +60,110 @@ class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
 class Manifest(NamedTuple):
     entries: dict[str, RunEntry]  # by run ID
     failures: dict[str, str]  # as in `ManifestHeader`
-    format_version: Literal[1, 2, 3] = 3
+    format_version: Literal[1, 2, 3, 4] = 4
+    parent: str | None = None
+    cursor: str = ""
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
     content = msgspec.json.Encoder().encode_lines(manifest.entries.values())
     header = ManifestHeader(
-        manifest.format_version, hashlib.sha256(content).hexdigest(), manifest.failures
+        manifest.format_version, "", manifest.failures, manifest.parent, manifest.cursor
     )
+    header = msgspec.structs.replace(header, sha256=_compute_manifest_digest(header, content))
     return b"%b\n%b" % (msgspec.json.encode(header), content)
 
 
-def read_manifest(path: Path) -> Manifest:
-    first_line, _, content = path.read_bytes().partition(b"\n")
+def write_manifest(store: BackupStore, name: str, manifest: Manifest, *, is_new: bool) -> None:
+    with store.create_temporary_path() as path:
+        path.write_bytes(encode_manifest(manifest))
+        store.add_file(path, name, is_new=is_new)
+
+
+def read_manifest_file(store: BackupStore, name: str) -> Manifest:
+    """Return a manifest without the entries of its parent."""
+    with store.open_file(name) as path:
+        first_line, _, content = path.read_bytes().partition(b"\n")
+    subject = store.locate_file(name)
     try:
         header = msgspec.json.decode(first_line, type=ManifestHeader)
-        if (digest := hashlib.sha256(content).hexdigest()) != header.sha256:
-            raise CorruptDataError(f"{path} has the SHA-256 {digest}, expected {header.sha256}")
+        if (digest := _compute_manifest_digest(header, content)) != header.sha256:
+            raise CorruptDataError(f"{subject} has the SHA-256 {digest}, expected {header.sha256}")
         entries = msgspec.json.Decoder(RunEntry).decode_lines(content)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise CorruptDataError(f"{path} is not a manifest of a backup: {error}") from None
-    return Manifest(
-        {entry.run.run_id: entry for entry in entries}, header.failures, header.format_version
-    )
+        raise CorruptDataError(f"{subject} is not a manifest of a backup: {error}") from None
+    by_id = {entry.run.run_id: entry for entry in entries}
+    return Manifest(by_id, header.failures, header.format_version, header.parent, header.cursor)
 
 
-def list_manifests(directory: Path) -> list[Path]:
-    """Return the paths of the manifests, the oldest first."""
-    return sorted(directory.glob(MANIFEST_PATTERN), key=get_manifest_number)
+def read_manifest(store: BackupStore, name: str) -> Manifest:
+    """Return a manifest with every run of its backup."""
+    manifest = ancestor = read_manifest_file(store, name)
+    entries = manifest.entries
+    while ancestor.parent:
+        ancestor = read_manifest_file(store, ancestor.parent)
+        for run_id, entry in ancestor.entries.items():
+            if run_id not in manifest.failures:  # each backup retries its parent's failures
+                entries.setdefault(run_id, entry)
+    return manifest._replace(parent=None)
 
 
-def get_manifest_number(path: Path) -> int:
-    match = re.fullmatch(r"manifest-([0-9]+)", path.stem)
+def _compute_manifest_digest(header: ManifestHeader, content: bytes) -> str:
+    digest = hashlib.sha256(content)
+    if header.format_version >= 4:
+        digest.update(msgspec.json.encode((header.failures, header.parent, header.cursor)))
+    return digest.hexdigest()
+
+
+def list_manifests(store: BackupStore) -> list[str]:
+    """Return the names of the manifests, the oldest first."""
+    return sorted(fnmatch.filter(store.list_names(), MANIFEST_PATTERN), key=get_manifest_number)
+
+
+def get_manifest_number(name: str) -> int:
+    match = re.fullmatch(r"manifest-([0-9]+)\.jsonl", name)
     return int(match[1]) if match else 0
 
 
-def get_archive_path(directory: Path, run_id: str, digest: str) -> Path:
+def format_archive_name(run_id: str, digest: str) -> str:
     """The hash tells apart IDs that a file system would not, and the name has no ':'."""
     name = re.sub(r"[^A-Za-z0-9._-]", "_", run_id)[:100]
     suffix = hashlib.sha256(f"{run_id} {digest}".encode()).hexdigest()[:32]
-    return directory / ARCHIVE_DIRECTORY / f"{name}-{suffix}.archive"
+    return f"{ARCHIVE_DIRECTORY}/{name}-{suffix}.archive"
 
 
-def verify_archive(path: Path, digest: str, result: bytes | None = None) -> None:
-    """Raise `CorruptDataError` unless the archive is intact, with `digest` and any `result`."""
-    try:
-        found_digest = archive.verify_checksums(path).record_set_digest
-    except FileNotFoundError:
-        raise CorruptDataError(f"the backup lacks {path}") from None
-    if found_digest != digest:
-        raise CorruptDataError(f"{path} has record set digest {found_digest}, expected {digest}")
-    if result and result not in archive.read_description(path):
-        raise CorruptDataError(f"{path} lacks the sealed result")
+@contextlib.contextmanager
+def open_archive(store: BackupStore, run_id: str, digest: str) -> Iterator[Path]:
+    """Yield a local path. Raises `CorruptDataError` unless it is intact, with `digest`."""
+    with store.open_file(format_archive_name(run_id, digest)) as path:
+        if (found_digest := archive.verify_checksums(path).record_set_digest) != digest:
+            raise CorruptDataError(
+                f"{path} has record set digest {found_digest}, expected {digest}"
+            )
+        yield path
 
 
-def read_saved_ids(directory: Path, run_id: str, digest: str | None) -> set[str]:
+def read_saved_ids(store: BackupStore, run_id: str, digest: str | None) -> set[str]:
     """Return the hex IDs of the records in the archive with `digest`."""
     if digest is None:
         return set()
-    record_ids = archive.read_record_ids(get_archive_path(directory, run_id, digest))
-    return set(record_ids.hex(" ", RECORD_ID_SIZE).split())
+    with open_archive(store, run_id, digest) as path:
+        return set(archive.read_record_ids(path).hex(" ", RECORD_ID_SIZE).split())
+
+
+def describe_archive(
+    run: RunInfo, content: ArchiveContent, result: bytes | None
+) -> ArchiveDescription:
+    return ArchiveDescription(
+        run_id=run.run_id,
+        content=content,
+        config=msgspec.structs.replace(
+            RunConfig(**get_creation_fields(run, RunConfig)), labels=run.labels
+        ),
+        created_at=run.created_at,
+        sealed_at=run.sealed_at,
+        result=msgspec.Raw(result or b"null"),
+    )
 
 
 def get_creation_fields(run: RunInfo, document_type: type[msgspec.Struct]) -> dict[str, Any]:

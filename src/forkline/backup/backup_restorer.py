@@ -4,25 +4,29 @@ A run ends up as the manifest records it, with any records that it has gained si
 """
 
 import contextlib
+import fnmatch
 import functools
 import hashlib
 from collections import Counter
+from collections.abc import Sequence
 from itertools import chain
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import asdict, replace
 
+from forkline.backup.archive_restorer import restore_archives
 from forkline.backup.backup_files import (
     MANIFEST_PATTERN,
     RunEntry,
-    get_archive_path,
     get_creation_fields,
     list_manifests,
+    open_archive,
     read_manifest,
+    read_manifest_file,
     read_saved_ids,
-    verify_archive,
 )
+from forkline.backup.backup_store import BackupStore, open_backup_store
 from forkline.backup.manifest_order import find_regressions
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
 from forkline.client import Client
@@ -32,6 +36,7 @@ from forkline.errors import (
     CorruptDataError,
     ForklineError,
     InvalidRequestError,
+    NotFoundError,
     RunDeletedError,
     RunExistsError,
     RunNotFoundError,
@@ -51,36 +56,48 @@ from forkline.schema import (
 )
 
 
-def restore_backup(client: Client, path: Path) -> BackupSummary:
-    """Restore the manifest at `path`, or the newest one of that directory.
+def restore_backup(
+    client: Client, location: str | Path, run_ids: Sequence[str] = ()
+) -> BackupSummary:
+    """Restore the manifest at `location`, or the newest one there; or only `run_ids` of it.
 
     Raises:
         CorruptDataError: a file of the backup is missing or damaged. Nothing was restored.
         InvalidRequestError: the newest of several manifests is incomplete. Nothing was restored.
     """
-    manifest_paths = list_manifests(path) if path.is_dir() else [path]
-    if not manifest_paths:
-        raise InvalidRequestError(f"{path} has no file named {MANIFEST_PATTERN}")
-    *earlier_paths, manifest_path = manifest_paths
-    directory = manifest_path.parent
-    entries, failures, _ = read_manifest(manifest_path)
+    parent, _, name = str(location).rpartition("/")
+    if Path(location).is_file() or fnmatch.fnmatch(name, MANIFEST_PATTERN):
+        store, names = open_backup_store(parent or "."), [name]
+    else:
+        names = list_manifests(store := open_backup_store(location))
+    if not names:
+        raise InvalidRequestError(f"{location} has no file named {MANIFEST_PATTERN}")
+    *earlier_names, name = names
+    manifest_path = store.locate_file(name)
+    entries, failures, *_ = read_manifest(store, name)
     failures = {run_id: reason for run_id, reason in failures.items() if run_id not in entries}
     # Earlier releases recorded no failure for these.
-    regressions = find_regressions(entries, earlier_paths)
+    regressions = find_regressions(store, entries, earlier_names)
     gaps = {run_id: regression.reason for run_id, regression in regressions.items()} | failures
-    if earlier_paths and gaps:
+    if run_ids:
+        gaps, failures = {run_id: gaps[run_id] for run_id in run_ids if run_id in gaps}, {}
+    if earlier_names and gaps:
         run_id, reason = next(iter(gaps.items()))
         raise InvalidRequestError(
             f"the newest manifest {manifest_path} lacks {len(gaps)} runs, such as {run_id!r} "
             f"({reason}); pass the path of that manifest or of an earlier one"
         )
-    for entry in entries.values():
-        _verify_archives(directory, entry)
+    if absent_ids := [run_id for run_id in run_ids if run_id not in entries]:
+        raise NotFoundError(f"{manifest_path} has no run {absent_ids[0]!r}")
+    entries = {run_id: entries[run_id] for run_id in run_ids} or entries
+    if store.is_local:  # a bucket's files are verified one by one, after their only download
+        for _ in map_concurrently(functools.partial(_verify_archives, store), entries.values()):
+            pass
     errors: dict[str, ForklineError] = {}
 
     def try_restore_run(entry: RunEntry) -> str | None:
         with record_failure(client, entry.run.run_id, errors):
-            _restore_run(client, directory, entry)
+            _restore_run(client, store, entry)
             return entry.state
         return None
 
@@ -88,12 +105,13 @@ def restore_backup(client: Client, path: Path) -> BackupSummary:
     return BackupSummary(manifest_path, Counter(states), failures, errors)
 
 
-def _verify_archives(directory: Path, entry: RunEntry) -> None:
+def _verify_archives(store: BackupStore, entry: RunEntry) -> None:
     for digest in filter(None, (entry.records_digest, entry.late_records_digest)):
-        verify_archive(get_archive_path(directory, entry.run.run_id, digest), digest)
+        with open_archive(store, entry.run.run_id, digest):
+            pass
 
 
-def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
+def _restore_run(client: Client, store: BackupStore, entry: RunEntry) -> None:
     run, run_id = entry.run, entry.run.run_id
     try:
         target = client.get_run(run_id)
@@ -103,6 +121,15 @@ def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
         if entry.state == "deleted":
             return
         raise
+    if target is None and entry.result and entry.records_digest:
+        # Late records follow as in any other restore, so the run needs an owner for them.
+        owner = _build_owner(store, entry) if entry.late_records_digest else None
+        if restore_archives(client, store, entry, owner):
+            if owner:
+                _add_content(
+                    client, store, entry, client.get_run(run_id), client.get_run_content(run_id)
+                )
+            return
     if target is None or (target.is_restoring and entry.state != "deleted"):
         request = RestoredRunRequest(roster=entry.roster, **get_creation_fields(run, RunConfig))
         try:
@@ -115,9 +142,9 @@ def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
         if target.created_at != run.created_at:
             raise ConflictError(f"the cluster is restoring another run {run_id!r}")
         content = client.get_run_content(run_id)
-        if earlier_entry := _find_suspending_entry(directory, entry, content):
-            _verify_archives(directory, earlier_entry)
-            _add_content(client, directory, earlier_entry, target, content)
+        if earlier_entry := _find_suspending_entry(store, entry, content):
+            _verify_archives(store, earlier_entry)
+            _add_content(client, store, earlier_entry, target, content)
             target, content = client.get_run(run_id), None
     if content is None or (content.is_suspended and not _is_owner(entry, content)):
         _require_same_description(target, entry)
@@ -128,7 +155,7 @@ def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
             )
             client.finish_restore(run_id, deletion)
     else:
-        _add_content(client, directory, entry, target, content or client.get_run_content(run_id))
+        _add_content(client, store, entry, target, content or client.get_run_content(run_id))
 
 
 def _compute_entry_digest(entry: RunEntry) -> str:
@@ -137,13 +164,12 @@ def _compute_entry_digest(entry: RunEntry) -> str:
     return hashlib.sha256(msgspec.json.encode(fields, order="sorted")).hexdigest()
 
 
-def _build_owner(directory: Path, entry: RunEntry) -> RestoreOwner:
+def _build_owner(store: BackupStore, entry: RunEntry) -> RestoreOwner:
     digests = filter(None, (entry.records_digest, entry.late_records_digest))
-    paths = (get_archive_path(directory, entry.run.run_id, digest) for digest in digests)
     return RestoreOwner(
         entry_digest=_compute_entry_digest(entry),
         result_digest=entry.result and hashlib.sha256(entry.result.encode()).hexdigest(),
-        record_count=sum(len(archive.read_record_ids(path)) for path in paths) // RECORD_ID_SIZE,
+        record_count=sum(len(read_saved_ids(store, entry.run.run_id, item)) for item in digests),
     )
 
 
@@ -153,7 +179,7 @@ def _is_owner(entry: RunEntry, content: RunContent) -> bool:
 
 
 def _find_suspending_entry(
-    directory: Path, entry: RunEntry, content: RunContent
+    store: BackupStore, entry: RunEntry, content: RunContent
 ) -> RunEntry | None:
     """Return another entry whose restore has suspended the run, and so must be finished first.
 
@@ -163,15 +189,13 @@ def _find_suspending_entry(
     if content.restore_owner is None or _is_owner(entry, content):
         return None
     owner_entry, location = None, "in another directory"
-    for path in reversed(list_manifests(directory)):
+    for name in reversed(list_manifests(store)):
         with contextlib.suppress(CorruptDataError):
-            other = read_manifest(path).entries.get(entry.run.run_id)
+            other = read_manifest_file(store, name).entries.get(entry.run.run_id)
             if other and _is_owner(other, content):
-                owner_entry, location = other, str(path)
+                owner_entry, location = other, str(store.locate_file(name))
                 break
-    if entry.state != "deleted" and _build_owner(directory, entry).is_earlier(
-        content.restore_owner
-    ):
+    if entry.state != "deleted" and _build_owner(store, entry).is_earlier(content.restore_owner):
         raise ConflictError(f"it is being restored; finish that from the later manifest {location}")
     return owner_entry if content.is_suspended else None
 
@@ -210,16 +234,16 @@ def _get_description(run: RunInfo) -> dict[str, object]:
 
 
 def _add_content(
-    client: Client, directory: Path, entry: RunEntry, target: RunInfo, content: RunContent
+    client: Client, store: BackupStore, entry: RunEntry, target: RunInfo, content: RunContent
 ) -> None:
     """Add the records, the seal and the late records that `target` lacks, and let it serve."""
     run, run_id = entry.run, entry.run.run_id
-    record_ids = read_saved_ids(directory, run_id, entry.records_digest)
+    record_ids = read_saved_ids(store, run_id, entry.records_digest)
     _require_earlier_content(content, record_ids, entry, target)
     missing_ids = record_ids.difference(content.record_ids)
     needs_seal = content.result != entry.result
     needs_owner = target.is_restoring or missing_ids or needs_seal
-    owner = _build_owner(directory, entry) if needs_owner else None
+    owner = _build_owner(store, entry) if needs_owner else None
     completion = RestoreCompletion(
         labels=run.labels, is_pinned=run.is_pinned, may_lack_pin=run.may_lack_pin, owner=owner
     )
@@ -228,7 +252,7 @@ def _add_content(
     )
     if owner or content.result is None:
         client.restore_run(run_id, replace(restoration, owner=owner))
-    _send_records(client, directory, run_id, entry.records_digest, missing_ids)
+    _send_records(client, store, run_id, entry.records_digest, missing_ids)
     if needs_seal:
         restoration = replace(restoration, result=entry.result, sealed_at=run.sealed_at)
         try:
@@ -238,9 +262,9 @@ def _add_content(
             if client.get_run_content(run_id).is_suspended:
                 client.finish_restore(run_id, completion)
             raise
-    late_ids = read_saved_ids(directory, run_id, entry.late_records_digest)
+    late_ids = read_saved_ids(store, run_id, entry.late_records_digest)
     missing_ids = late_ids.difference(content.late_record_ids)
-    _send_records(client, directory, run_id, entry.late_records_digest, missing_ids)
+    _send_records(client, store, run_id, entry.late_records_digest, missing_ids)
     if owner:
         client.finish_restore(run_id, completion)
     elif run.lost_disks or run.may_lack_pin:
@@ -283,20 +307,21 @@ def _format_advice(target: RunInfo) -> str:
 
 
 def _send_records(
-    client: Client, directory: Path, run_id: str, digest: str | None, record_ids: set[str]
+    client: Client, store: BackupStore, run_id: str, digest: str | None, record_ids: set[str]
 ) -> None:
     """Send the records with `record_ids`. Further copies would count toward the run's quota."""
     if digest is None or not record_ids:
         return
-    buffers = archive.iterate_archive(get_archive_path(directory, run_id, digest))
-    records = (
-        record
-        for record in chain.from_iterable(map(split_records, buffers))
-        if record[:RECORD_ID_SIZE].hex() in record_ids
-    )
-    batches = (
-        RequestBatch(encode_partial(deduplicate_records(group)), len(group), PARTIAL_MEDIA_TYPE)
-        for group in group_by_size(records, MAX_BATCH_BYTES)
-    )
-    for _ in map_concurrently(functools.partial(client.restore_records, run_id), batches):
-        pass
+    with open_archive(store, run_id, digest) as path:
+        buffers = archive.iterate_archive(path)
+        records = (
+            record
+            for record in chain.from_iterable(map(split_records, buffers))
+            if record[:RECORD_ID_SIZE].hex() in record_ids
+        )
+        batches = (
+            RequestBatch(encode_partial(deduplicate_records(group)), len(group), PARTIAL_MEDIA_TYPE)
+            for group in group_by_size(records, MAX_BATCH_BYTES)
+        )
+        for _ in map_concurrently(functools.partial(client.restore_records, run_id), batches):
+            pass

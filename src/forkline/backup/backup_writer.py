@@ -1,27 +1,25 @@
-"""Adding a backup of a serving cluster to a directory."""
+"""Adding a backup of a serving cluster to a directory or a bucket."""
 
 import contextlib
-import fcntl
-import os
-import secrets
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from forkline.backup.backup_files import (
-    ARCHIVE_DIRECTORY,
     Manifest,
     RunEntry,
-    encode_manifest,
-    get_archive_path,
-    get_creation_fields,
+    describe_archive,
+    format_archive_name,
     get_manifest_number,
     list_manifests,
-    verify_archive,
+    open_archive,
+    read_manifest_file,
+    write_manifest,
 )
+from forkline.backup.backup_store import BackupStore, open_backup_store
 from forkline.backup.manifest_order import find_regressions
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
 from forkline.client import Client
@@ -29,20 +27,24 @@ from forkline.errors import (
     ConflictError,
     CorruptDataError,
     ForklineError,
+    NotFoundError,
     RunDeletedError,
+    RunNotFoundError,
     UnavailableError,
 )
 from forkline.gates.completeness import Completeness
 from forkline.records.formats.archive import read_description
-from forkline.records.formats.archive_description import ArchiveDescription, decode_description
+from forkline.records.formats.archive_description import (
+    ArchiveContent,
+    decode_description,
+)
+from forkline.records.formats.archive_format import FrameReader
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
 from forkline.records.ingest import parse_body
 from forkline.records.set_digest import compute_record_set_digest
-from forkline.schema import GAP_LABEL, RunConfig, RunInfo
+from forkline.schema import GAP_LABEL, RunChanges, RunInfo
 
-LOCK_NAME = "backup.lock"
-TEMPORARY_SUFFIX = ".incomplete"
 MAX_EXPORT_ATTEMPTS = 4
 
 
@@ -50,59 +52,122 @@ class _BrokenExportError(UnavailableError):
     """An export had begun. A seal, a move or a deletion of its run can have ended it."""
 
 
-def write_backup(client: Client, directory: Path) -> BackupSummary:
-    """Add a backup to `directory`. It has every record acknowledged before the call.
+def write_backup(client: Client, location: str | Path, *, is_full: bool = False) -> BackupSummary:
+    """Add a backup to a directory or a bucket. It has every record acknowledged before the call.
+
+    Unless `is_full`, it reads only the runs that have changed since the last one, if it can.
 
     Raises:
-        ConflictError: another backup is writing to `directory`.
+        ConflictError: another backup is writing to `location`.
     """
-    _create_directories(directory / ARCHIVE_DIRECTORY)
-    with _lock_directory(directory):
-        earlier_paths = list_manifests(directory)
-        manifest = _save_runs(client, directory, earlier_paths)
-        _sync_path(directory / ARCHIVE_DIRECTORY)
-        with _create_temporary_path(directory) as temporary_path:
-            temporary_path.write_bytes(encode_manifest(manifest))
-            _sync_path(temporary_path)
-            number = max(map(get_manifest_number, earlier_paths), default=0) + 1
-            path = temporary_path.rename(directory / f"manifest-{number:06d}.jsonl")
-        _sync_path(directory)
+    store = open_backup_store(location)
+    with store.lock():
+        earlier_names = list_manifests(store)
+        parent = None if is_full else _read_parent(store, earlier_names)
+        try:
+            changes = client.list_changes(parent.cursor if parent else "")
+        except NotFoundError:  # the cluster has an earlier release
+            changes = RunChanges(run_ids=None, cursor="")
+        manifest = None
+        if parent and changes.run_ids is not None:
+            run_ids = dict.fromkeys((*changes.run_ids, *parent.failures))
+            manifest = _save_changed_runs(client, store, run_ids, earlier_names[-1], changes.cursor)
+        manifest = manifest or _save_all_runs(client, store, earlier_names, changes.cursor)
+        number = max(map(get_manifest_number, earlier_names), default=0) + 1
+        write_manifest(store, name := f"manifest-{number:06d}.jsonl", manifest, is_new=True)
     run_counts = Counter(entry.state for entry in manifest.entries.values())
-    return BackupSummary(path, run_counts, manifest.failures)
+    return BackupSummary(
+        store.locate_file(name),
+        run_counts,
+        manifest.failures,
+        is_incremental=bool(manifest.parent),
+    )
 
 
-def _save_runs(client: Client, directory: Path, earlier_paths: list[Path]) -> Manifest:
-    errors: dict[str, ForklineError] = {}
-    restoring_ids: list[str] = []
+def _read_parent(store: BackupStore, names: list[str]) -> Manifest | None:
+    """Return the newest manifest, unless it is damaged or one of its ancestors may be missing."""
+    numbers = list(map(get_manifest_number, names))
+    with contextlib.suppress(CorruptDataError):
+        if names and numbers[-1] - numbers[0] == len(names) - 1:
+            parent = read_manifest_file(store, names[-1])
+            with store.open_file(names[0]) as path, open(path, "rb") as file:
+                return parent if b'"parent":"' not in file.readline() else None
+    return None
 
-    def try_save_run(run: RunInfo) -> RunEntry | None:
-        if run.is_restoring:
-            restoring_ids.append(run.run_id)
-            return None
-        with record_failure(client, run.run_id, errors), contextlib.suppress(RunDeletedError):
-            for _ in range(MAX_EXPORT_ATTEMPTS - 1):
-                with contextlib.suppress(_BrokenExportError):
-                    return _save_run(client, directory, run)
-                run = client.get_run(run.run_id)
-            return _save_run(client, directory, run)
+
+def _save_changed_runs(
+    client: Client, store: BackupStore, run_ids: Iterable[str], parent: str, cursor: str
+) -> Manifest | None:
+    """Return None if only a comparison with the earlier entries can tell what to record."""
+
+    def find_run(run_id: str) -> RunInfo | None:
+        with contextlib.suppress(RunNotFoundError, UnavailableError):
+            try:
+                return client.get_run(run_id)
+            except RunDeletedError:
+                return next(client.list_runs("deleted", prefix=run_id), None)
         return None
 
-    saved = filter(None, map_concurrently(try_save_run, client.list_runs()))
-    entries = {entry.run.run_id: entry for entry in saved}
+    runs = []
+    for run in map_concurrently(find_run, run_ids):
+        if run is None or run.is_restoring:
+            return None
+        runs.append(run)
+    entries, errors = _save_runs(client, store, runs)
+    if any(run.run_id not in entries and run.run_id not in errors for run in runs):
+        return None  # it was deleted meanwhile
+    failures = {run_id: str(error) for run_id, error in errors.items()}
+    return Manifest(entries, failures, parent=parent, cursor=cursor)
+
+
+def _save_all_runs(
+    client: Client, store: BackupStore, earlier_names: list[str], cursor: str
+) -> Manifest:
+    restoring_ids: list[str] = []
+
+    def iterate_runs() -> Iterator[RunInfo]:
+        for run in client.list_runs():
+            if run.is_restoring:
+                restoring_ids.append(run.run_id)
+            else:
+                yield run
+
+    entries, errors = _save_runs(client, store, iterate_runs())
     entries |= {run.run_id: RunEntry(run) for run in client.list_runs("deleted")}
     reasons = dict.fromkeys(restoring_ids, "its restore is unfinished; repeat the restore")
     reasons |= {run_id: str(error) for run_id, error in errors.items()}
     failures = {run_id: reason for run_id, reason in reasons.items() if run_id not in entries}
-    for run_id, regression in find_regressions(entries, earlier_paths).items():
+    regressions = find_regressions(store, entries, earlier_names)
+    for run_id, regression in regressions.items():
         entries.pop(run_id, None)
         failures.setdefault(run_id, regression.reason)
         # The repetition of an interrupted restore takes this manifest.
         if restoring_ids and regression.earlier_entry and run_id not in errors:
             entries[run_id] = regression.earlier_entry
-    return Manifest(entries, failures)
+    return Manifest(entries, failures, cursor="" if regressions or restoring_ids else cursor)
 
 
-def _save_run(client: Client, directory: Path, run: RunInfo) -> RunEntry:
+def _save_runs(
+    client: Client, store: BackupStore, runs: Iterable[RunInfo]
+) -> tuple[dict[str, RunEntry], dict[str, ForklineError]]:
+    errors: dict[str, ForklineError] = {}
+
+    def try_save_run(run: RunInfo) -> RunEntry | None:
+        if run.state == "deleted":
+            return RunEntry(run)
+        with record_failure(client, run.run_id, errors), contextlib.suppress(RunDeletedError):
+            for _ in range(MAX_EXPORT_ATTEMPTS - 1):
+                with contextlib.suppress(_BrokenExportError):
+                    return _save_run(client, store, run)
+                run = client.get_run(run.run_id)
+            return _save_run(client, store, run)
+        return None
+
+    saved = filter(None, map_concurrently(try_save_run, runs))
+    return {entry.run.run_id: entry for entry in saved}, errors
+
+
+def _save_run(client: Client, store: BackupStore, run: RunInfo) -> RunEntry:
     run_id = run.run_id
     read_roster = client.export_roster if run.planned_entry_count else client.get_roster
     try:
@@ -112,42 +177,86 @@ def _save_run(client: Client, directory: Path, run: RunInfo) -> RunEntry:
     except UnavailableError as error:
         # The run gets no entry: restored without its roster, it could hide missing workers.
         paths = [
-            str(get_archive_path(directory, run_id, digest))
+            str(store.locate_file(format_archive_name(run_id, digest)))
             for is_late in (False, True)
-            if (digest := _save_records(client, directory, run, None, is_late=is_late))
+            if (digest := _save_records(client, store, run, None, is_late=is_late))
         ]
         if not paths:
             raise
         raise UnavailableError(f"{error}; its records are saved in {', '.join(paths)}") from None
     if run.state != "sealed":
-        digest = _save_records(client, directory, run, None, is_late=False)
+        digest = _save_records(client, store, run, None, is_late=False)
         # A run that was sealed meanwhile must not be restored as an open one.
         if (run := client.get_run(run_id)).state != "sealed":
             return RunEntry(run, None, roster, digest)
     result = client.export_result(run_id)
-    digest = _save_sealed_records(client, directory, run, result)
+    digest = _save_sealed_records(client, store, run, result)
     late_digest = None
     if run.has_late_records:
-        late_digest = _save_records(client, directory, run, None, is_late=True)
-    return RunEntry(run, result.decode(), roster, digest, late_digest)
+        late_digest = _save_records(client, store, run, None, is_late=True)
+    roster_digest = _download_archive(client, store, run, None, None) if roster else None
+    return RunEntry(run, result.decode(), roster, digest, late_digest, roster_digest)
 
 
 def _save_sealed_records(
-    client: Client, directory: Path, run: RunInfo, result: bytes
+    client: Client, store: BackupStore, run: RunInfo, result: bytes
 ) -> str | None:
     expected_digest: str = msgspec.json.decode(result)["record_set_digest"]
-    with contextlib.suppress(CorruptDataError):
-        path = get_archive_path(directory, run.run_id, expected_digest)
-        verify_archive(path, expected_digest, result)
+    with (
+        contextlib.suppress(CorruptDataError),
+        open_archive(store, run.run_id, expected_digest) as path,
+    ):
         saved = decode_description(read_description(path))
-        if saved and saved.config.labels.get(GAP_LABEL) == _build_labels(run).get(GAP_LABEL):
+        gap = _build_labels(run).get(GAP_LABEL)
+        if saved and (bytes(saved.result), saved.config.labels.get(GAP_LABEL)) == (result, gap):
             return expected_digest
-    digest = _save_records(client, directory, run, result, is_late=False)
+    if _download_archive(client, store, run, result, expected_digest):
+        return expected_digest
+    digest = _save_records(client, store, run, result, is_late=False)
     if digest != expected_digest:  # 0.3.0 could seal a run with the digest of no set
         record_ids = client.get_result(run.run_id, include_record_ids=True).record_ids
         if digest != (compute_record_set_digest(record_ids) if record_ids else None):
             raise UnavailableError("its export differs from its sealed records")
     return digest
+
+
+def _download_archive(
+    client: Client, store: BackupStore, run: RunInfo, result: bytes | None, digest: str | None
+) -> str | None:
+    """Copy the archive of the records, or without a `result` the roster's. Returns its digest.
+
+    Returns None if only an export can save them: the run has no archive yet or several, or the file
+    is damaged or has an earlier format.
+    """
+    description = _describe_archive(run, "records" if result else "roster", result)
+    with (
+        contextlib.suppress(ConflictError, CorruptDataError, NotFoundError, UnavailableError),
+        store.create_temporary_path() as downloaded_path,
+        store.create_temporary_path() as path,
+        open(downloaded_path, "w+b") as downloaded,
+    ):
+        downloaded.writelines(client.download_archive(run.run_id, roster=result is None))
+        downloaded.seek(0)
+        reader = FrameReader(downloaded)
+        found_digest = reader.info.record_set_digest
+        if result is None:  # a roster's description does not matter, so a saved file can stay
+            with (
+                contextlib.suppress(CorruptDataError),
+                open_archive(store, run.run_id, found_digest),
+            ):
+                return found_digest
+        if digest in (None, found_digest):
+            with open(path, "wb") as file:
+                file.writelines(reader.iterate_copy(description))
+            store.add_file(path, format_archive_name(run.run_id, found_digest))
+            return found_digest
+    return None
+
+
+def _describe_archive(run: RunInfo, content: ArchiveContent, result: bytes | None) -> bytes:
+    description = describe_archive(run, content, result)
+    config = replace(description.config, labels=_build_labels(run))
+    return msgspec.json.encode(replace(description, config=config, shows_later_gaps=True))
 
 
 def _build_labels(run: RunInfo) -> dict[str, str]:
@@ -158,31 +267,23 @@ def _build_labels(run: RunInfo) -> dict[str, str]:
 
 
 def _save_records(
-    client: Client, directory: Path, run: RunInfo, result: bytes | None, *, is_late: bool
+    client: Client, store: BackupStore, run: RunInfo, result: bytes | None, *, is_late: bool
 ) -> str | None:
     """Export records into an archive, and return its digest, or None if there are none."""
-    description = ArchiveDescription(
-        run_id=run.run_id,
-        content="late_records" if is_late else "records",
-        config=replace(RunConfig(**get_creation_fields(run, RunConfig)), labels=_build_labels(run)),
-        created_at=run.created_at,
-        sealed_at=run.sealed_at,
-        result=msgspec.Raw(result or b"null"),
-        shows_later_gaps=True,
-    )
+    description = _describe_archive(run, "late_records" if is_late else "records", result)
     min_count = run.received_count if run.state == "open" else None
     if is_late:
         min_count = client.count_late_records(run.run_id)
     buffers = _iterate_export(client, run.run_id, is_late)
-    with _create_temporary_path(directory / ARCHIVE_DIRECTORY) as temporary_path:
-        info = write_archive(temporary_path, buffers, msgspec.json.encode(description))
+    with store.create_temporary_path() as temporary_path:
+        info = write_archive(temporary_path, buffers, description)
         if info.record_count < (min_count or 0):
             raise _BrokenExportError(
                 f"its export has {info.record_count} records, expected at least {min_count}"
             )
         if not info.record_count:
             return None
-        temporary_path.replace(get_archive_path(directory, run.run_id, info.record_set_digest))
+        store.add_file(temporary_path, format_archive_name(run.run_id, info.record_set_digest))
     return info.record_set_digest
 
 
@@ -194,41 +295,3 @@ def _iterate_export(client: Client, run_id: str, is_late: bool) -> Iterator[byte
             yield pack_raw_batch(parse_body(chunk))
     except UnavailableError as error:
         raise _BrokenExportError(str(error)) if has_begun else error from None
-
-
-@contextlib.contextmanager
-def _lock_directory(directory: Path) -> Iterator[None]:
-    """Of two overlapping backups, the one with the older state could write the newer manifest."""
-    with open(directory / LOCK_NAME, "ab") as file:  # NFS locks only a file that is open to write
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConflictError(f"another backup is writing to {directory}") from None
-        for parent in directory, directory / ARCHIVE_DIRECTORY:
-            for path in parent.glob(f".*{TEMPORARY_SUFFIX}"):  # of a backup that was killed
-                path.unlink()
-        yield
-
-
-def _create_directories(path: Path) -> None:
-    new_paths = [item for item in (path, *path.parents) if not item.exists()]
-    path.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for new_path in new_paths:
-        _sync_path(new_path.parent)
-
-
-@contextlib.contextmanager
-def _create_temporary_path(directory: Path) -> Iterator[Path]:
-    path = directory / f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
-    try:
-        yield path
-    finally:
-        path.unlink(missing_ok=True)
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -6,10 +6,10 @@ another cluster, or from an earlier state of this one.
 
 import contextlib
 from collections.abc import Iterator
-from pathlib import Path
 from typing import NamedTuple
 
 from forkline.backup.backup_files import RunEntry, read_manifest, read_saved_ids
+from forkline.backup.backup_store import BackupStore
 from forkline.errors import CorruptDataError
 
 
@@ -19,43 +19,45 @@ class Regression(NamedTuple):
 
 
 def find_regressions(
-    entries: dict[str, RunEntry], earlier_paths: list[Path]
+    store: BackupStore, entries: dict[str, RunEntry], earlier_names: list[str]
 ) -> dict[str, Regression]:
     """Return the runs of which `entries` lack something that an earlier manifest has."""
     regressions = {}
-    for path, run_id, earlier in _iterate_last_entries(earlier_paths):
+    for name, run_id, earlier in _iterate_last_entries(store, earlier_names):
         if run_id in regressions:
             continue
-        if problem := _describe_regression(path.parent, entries.get(run_id), earlier):
+        if problem := _describe_regression(store, entries.get(run_id), earlier):
             reason = (
-                f"{problem.format(manifest=path.name)}; if that is lost, or this is another "
+                f"{problem.format(manifest=name)}; if that is lost, or this is another "
                 "cluster, back up into a new directory"
             )
             regressions[run_id] = Regression(reason, earlier)
     return regressions
 
 
-def _iterate_last_entries(paths: list[Path]) -> Iterator[tuple[Path, str, RunEntry | None]]:
-    """Yield the newest entry of each run that the last non-empty manifest names, with its path.
+def _iterate_last_entries(
+    store: BackupStore, names: list[str]
+) -> Iterator[tuple[str, str, RunEntry | None]]:
+    """Yield the newest entry of each run that the last non-empty manifest names, with its name.
 
     An entry of format 1 was compared with no earlier one, so those follow it.
     """
-    pending_paths: dict[str, Path] = {}  # by run ID
-    for path in reversed(paths):
+    pending_names: dict[str, str] = {}  # by run ID
+    for name in reversed(names):
         with contextlib.suppress(CorruptDataError):
-            entries, failures, format_version = read_manifest(path)
-            pending_paths = pending_paths or dict.fromkeys([*entries, *failures], path)
-            for run_id in [run_id for run_id in pending_paths if run_id in entries]:
+            entries, failures, format_version, *_ = read_manifest(store, name)
+            pending_names = pending_names or dict.fromkeys([*entries, *failures], name)
+            for run_id in [run_id for run_id in pending_names if run_id in entries]:
                 if format_version > 1:
-                    del pending_paths[run_id]
-                yield path, run_id, entries[run_id]
-            if entries and not pending_paths:
+                    del pending_names[run_id]
+                yield name, run_id, entries[run_id]
+            if entries and not pending_names:
                 return
-    yield from ((path, run_id, None) for run_id, path in pending_paths.items())
+    yield from ((name, run_id, None) for run_id, name in pending_names.items())
 
 
 def _describe_regression(
-    directory: Path, entry: RunEntry | None, earlier: RunEntry | None
+    store: BackupStore, entry: RunEntry | None, earlier: RunEntry | None
 ) -> str | None:
     if entry is None:
         return "the cluster did not list it, although {manifest} names it"
@@ -72,10 +74,10 @@ def _describe_regression(
         (entry.records_digest, earlier.records_digest),
         (entry.late_records_digest, earlier.late_records_digest),
     ):
-        with contextlib.suppress(CorruptDataError, FileNotFoundError):  # it restores nothing
+        with contextlib.suppress(CorruptDataError):  # it restores nothing
             if digest != earlier_digest and (
-                lost_ids := read_saved_ids(directory, run_id, earlier_digest)
-                - read_saved_ids(directory, run_id, digest)
+                lost_ids := read_saved_ids(store, run_id, earlier_digest)
+                - read_saved_ids(store, run_id, digest)
             ):
                 return f"it lacks {len(lost_ids)} records that {{manifest}} has"
     return None

@@ -21,10 +21,11 @@ FAILURES_PER_CLUSTER_CHECK = 8
 
 @dataclass
 class BackupSummary:
-    manifest_path: Path
+    manifest_path: Path | str
     run_counts: Counter[str]  # by state
     failures: dict[str, str]  # the runs that the backup did not save, with the reasons
     restore_errors: dict[str, ForklineError] = field(default_factory=dict)  # by run ID
+    is_incremental: bool = False  # `run_counts` then has only the runs that may have changed
 
 
 @contextmanager

@@ -72,6 +72,7 @@ app.add_typer(
         scrub=cluster_commands.start_scrub,
         backup=backup_commands.back_up_cluster,
         restore=backup_commands.restore_cluster,
+        prune_backups=backup_commands.prune_old_backups,
         promote=cluster_commands.promote_cluster,
         accept_loss=cluster_commands.accept_losses,
         mark_current=cluster_commands.mark_current,

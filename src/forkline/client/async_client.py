@@ -55,8 +55,10 @@ from forkline.records import Record
 from forkline.records.roster_entries import RosterLike, pack_roster, unpack_roster
 from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
+    ARCHIVE_TYPE,
     AcceptedLosses,
     Acknowledgement,
+    ArchivedRunRestoration,
     ClusterStatus,
     CommitRequest,
     LossAcceptance,
@@ -64,7 +66,9 @@ from forkline.schema import (
     OptionArguments,
     RestoreCompletion,
     RestoredRunRequest,
+    RestoredSegment,
     Roster,
+    RunChanges,
     RunContent,
     RunEdit,
     RunInfo,
@@ -73,6 +77,7 @@ from forkline.schema import (
     RunRequest,
     RunRestoration,
     RunState,
+    SegmentRestoration,
     StagedPart,
 )
 
@@ -615,6 +620,53 @@ class AsyncClient:
     async def initialize_cluster(self) -> None:
         """Let new nodes form a cluster. Never call it after etcd has lost its data."""
         await self._get_session().send(ApiRequest("POST", "/v1/cluster/init"))
+
+    async def list_segments(self, cluster_id: str) -> list[str]:
+        """Return the segments of a cluster's metadata in this cluster's bucket, newest first."""
+        request = ApiRequest(
+            "GET", f"/v1/cluster/restore?cluster_id={quote(cluster_id)}", is_long=True
+        )
+        return (await self._fetch_document(request, dict[str, list[str]]))["segments"]
+
+    async def restore_segment(self, restoration: SegmentRestoration) -> RestoredSegment:
+        """Create those runs of a segment that the cluster lacks."""
+        body = msgspec.json.encode(restoration)
+        request = ApiRequest(
+            "POST", "/v1/cluster/restore", body, is_long=True, processing_seconds=10
+        )
+        return await self._fetch_document(request, RestoredSegment)
+
+    async def list_changes(self, cursor: str = "") -> RunChanges:
+        """Return the runs that may have changed since the reply with `cursor`."""
+        request = ApiRequest("GET", f"/v1/cluster/changes?cursor={quote(cursor)}", is_long=True)
+        return await self._fetch_document(request, RunChanges)
+
+    async def download_archive(
+        self, run_id: str, *, roster: bool = False
+    ) -> AsyncGenerator[bytes, None]:
+        """Yield the archive file of a sealed run's records or roster. Its checksums show a cut.
+
+        Raises:
+            ConflictError: The run has no such archive yet, or several.
+        """
+        path = build_run_path(run_id, "/archive") + "?content=roster" * roster
+        session = self._get_session()
+        reply = await session.send(
+            ApiRequest("GET", path, run_id=run_id, is_long=True, is_streamed=True)
+        )
+        async with contextlib.aclosing(session.iterate_chunks(reply)) as chunks:
+            async for chunk in chunks:
+                yield chunk
+
+    async def upload_archive(self, run_id: str, upload_id: str, offset: int, data: bytes) -> None:
+        """Store a part of an archive for `restore_archived_run`."""
+        path = build_run_path(run_id, f"/restore/archives?upload_id={upload_id}&offset={offset}")
+        await self._get_session().send(ApiRequest("PUT", path, data, ARCHIVE_TYPE, run_id))
+
+    async def restore_archived_run(self, run_id: str, restoration: ArchivedRunRestoration) -> None:
+        """Create a sealed run of a backup from its uploaded archives."""
+        path, body = build_run_path(run_id, "/restore/archives"), msgspec.json.encode(restoration)
+        await self._get_session().send(ApiRequest("POST", path, body, run_id=run_id, is_long=True))
 
     async def promote_cluster(self) -> None:
         """Declare that a cluster restored from a backup has replaced its original."""

@@ -141,22 +141,33 @@ class ClientSession:
             UnavailableError: The body is cut short.
         """
         assert reply.stream is not None
-        chunk, pending = reply.body, list[bytes]()
+        pending = list[bytes]()
         # A proxy that speaks HTTP/1.0 to the node can end a cut body as if it were whole.
         count_text = reply.stream.headers.get(RECORD_COUNT_HEADER.lower().encode(), b"").strip()
         missing_line_count = int(count_text) if count_text.isdigit() else 0
-        try:
-            while chunk:
+        async with contextlib.aclosing(self.iterate_chunks(reply)) as chunks:
+            async for chunk in chunks:
                 missing_line_count -= chunk.count(b"\n")
                 if end := chunk.rfind(b"\n") + 1:
                     yield b"".join((*pending, memoryview(chunk)[:end]))
                     pending.clear()
                 pending.append(chunk[end:])
+        if any(pending) or missing_line_count > 0:
+            problem = (
+                "ends within a line"
+                if any(pending)
+                else f"lacks {missing_line_count} of its records"
+            )
+            raise UnavailableError(f"the reply from {reply.url} is incomplete: it {problem}")
+
+    async def iterate_chunks(self, reply: ApiReply) -> AsyncGenerator[bytes, None]:
+        """Yield a streamed body, or raise `UnavailableError` if its connection breaks."""
+        assert reply.stream is not None
+        chunk = reply.body
+        try:
+            while chunk:
+                yield chunk
                 chunk = await self._read_stream(reply.url, reply.stream)
-            if any(pending):
-                raise ConnectionError("it ends within a line")
-            if missing_line_count > 0:
-                raise ConnectionError(f"it lacks {missing_line_count} of its records")
         except OSError as error:
             raise UnavailableError(f"the reply from {reply.url} is incomplete: {error}") from None
         finally:

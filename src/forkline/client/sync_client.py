@@ -191,6 +191,12 @@ class Client:
     remove_node = _wrap_method(AsyncClient.remove_node)
     accept_losses = _wrap_method(AsyncClient.accept_losses)
     initialize_cluster = _wrap_method(AsyncClient.initialize_cluster)
+    list_segments = _wrap_method(AsyncClient.list_segments)
+    restore_segment = _wrap_method(AsyncClient.restore_segment)
+    list_changes = _wrap_method(AsyncClient.list_changes)
+    download_archive = _wrap_generator(AsyncClient.download_archive)
+    upload_archive = _wrap_method(AsyncClient.upload_archive)
+    restore_archived_run = _wrap_method(AsyncClient.restore_archived_run)
     promote_cluster = _wrap_method(AsyncClient.promote_cluster)
     start_scrub = _wrap_method(AsyncClient.start_scrub)
 

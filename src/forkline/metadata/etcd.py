@@ -72,9 +72,13 @@ class EtcdStore:
         entries, _ = await self._reads.call(RangeRequest(_encode_key(key)))
         return entries[0] if entries else None
 
-    async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
+    async def list_prefix(
+        self, prefix: str, *, after: str = "", limit: int = 0, min_revision: int = 0
+    ) -> Snapshot:
         start = max(prefix.encode(), _encode_key(after) + b"\0")
-        request = RangeRequest(start, prefix.encode() + PREFIX_END, limit)
+        request = RangeRequest(
+            start, prefix.encode() + PREFIX_END, limit, min_mod_revision=min_revision
+        )
         if limit:
             return await self._reads.call(request)
         try:
@@ -82,6 +86,10 @@ class EtcdStore:
         except MessageTooLargeError:
             return await self._read_in_pages(request)
         return Snapshot(_list_entries(response), response.header.revision)
+
+    async def list_range(self, first_key: str, last_key: str, limit: int) -> list[Entry]:
+        request = RangeRequest(_encode_key(first_key), _encode_key(last_key) + b"\0", limit)
+        return (await self._reads.call(request)).entries
 
     async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
         """etcd visits every key of a range, so each range is about twice as wide as the last page.

@@ -30,6 +30,7 @@ class RangeRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     limit: int = 0
     keys_only: bool = False
     count_only: bool = False
+    min_mod_revision: int = 0
     revision: int = 0  # 0: the latest, which is the only one that the SQLite server reads
 
 

@@ -248,6 +248,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     may_lack_late_streams: bool = False  # they are a majority, which may have known any change
     uncertain_pin_version: int = 0  # every pin or unpin since then has a higher `pin_version`
     is_restored_with_uncertain_pin: bool = False  # its backup had `may_lack_pin`; until a pin edit
+    has_foreign_objects: bool = False  # restored from another cluster, whose objects it still names
 
     def __post_init__(self) -> None:
         """Releases before 0.3.0 stored no kinds: a stream's index gave its kind."""

@@ -11,11 +11,13 @@ Keys, under one prefix:
     membership            the cluster's request logs; written whenever a node is drained or removed
     object_store_id       see `forkline.archives.tier.object_store_monitor`
     object_store_claim    see `forkline.archives.tier.object_ownership`
+    backup_position       see `forkline.archives.tier.metadata_backup`
     nodes/NAME
     last_node             a copy of the entry under nodes/ that was written last
     checkpoints/NAME      and disks/NAME: see `forkline.replication.recovery.checkpoints`
     runs/RUN_ID           every run, including the tombstones of deleted ones
     active/RUN_ID         a copy of each run that still lives in the logs; empty for a large one
+    changes/RUN_ID        and changes_floor, changes_series: see `forkline.metadata.change_log`
     losses/RUN_ID         empty; a run with an accepted loss that has been archived in this store
     notifications/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
     cursors/NAME          see `forkline.replication.metadata_poller`
@@ -26,6 +28,7 @@ Keys, under one prefix:
 
 import asyncio
 import functools
+import operator
 from collections.abc import (
     AsyncGenerator,
     Awaitable,
@@ -64,11 +67,14 @@ MEMBERSHIP_KEY = "forkline/membership"
 NODES_PREFIX = "forkline/nodes/"
 RUNS_PREFIX = "forkline/runs/"
 ACTIVE_PREFIX = "forkline/active/"
+CHANGES_PREFIX = "forkline/changes/"
 LOSSES_PREFIX = "forkline/losses/"
 NOTIFICATIONS_PREFIX = "forkline/notices/"
 CURSORS_PREFIX = "forkline/cursors/"
 EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archive
 PAGE_SIZE = 250
+SCAN_PAGE_SIZE = 1250
+MIN_RANGE_KEY_COUNT = 1024  # above any page of a list or of notifications
 # The largest labels, options and result take 1.3 MB, and etcd's requests are limited to 1.5 MiB.
 MAX_ACTIVE_COPY_BYTES = 2**18
 ACTIVE_PAGE_BYTES = 2**22  # etcd needs many times the size of a reply
@@ -305,10 +311,28 @@ class Registry:
     @_mark_stale_on_damage
     async def find_runs(self, run_ids: Iterable[str]) -> list[Run]:
         """Return those of the runs that exist."""
-        entries = await asyncio.gather(
-            *(self.store.get(RUNS_PREFIX + run_id) for run_id in run_ids)
+        keys = [RUNS_PREFIX + run_id for run_id in run_ids]
+        entries = await self._read_adjacent_keys(keys) if len(keys) >= MIN_RANGE_KEY_COUNT else {}
+        other_keys = [key for key in keys if key not in entries]
+        entries.update(
+            zip(other_keys, await asyncio.gather(*map(self.store.get, other_keys)), strict=True)
         )
-        return [_decode_run(entry) for entry in entries if entry]
+        return [_decode_run(entry) for key in keys if (entry := entries[key])]
+
+    async def _read_adjacent_keys(self, keys: list[str]) -> dict[str, Entry | None]:
+        """Read `keys` as ranges, which cost etcd far less, until those hold many other keys."""
+        entries: dict[str, Entry | None] = {}
+        size = PAGE_SIZE // 8  # the first range is small, because it can span many other runs
+        if any(map(operator.ge, keys, keys[1:])):
+            return entries
+        while page := keys[len(entries) : len(entries) + size]:
+            listed = await self.store.list_range(page[0], page[-1], limit := 4 * len(page))
+            if len(listed) == limit:
+                break
+            by_key = {entry.key: entry for entry in listed}
+            entries.update((key, by_key.get(key)) for key in page)
+            size = PAGE_SIZE
+        return entries
 
     async def get_run(self, run_id: str) -> Run:
         run = await self.find_run(run_id)
@@ -365,6 +389,16 @@ class Registry:
                 writes |= self._build_notifications(run, previous)
         return await self.commit(expected, writes) is not None
 
+    async def import_runs(
+        self, runs: Sequence[Run], conditions: Mapping[str, int], writes: Mapping[str, bytes]
+    ) -> list[Run] | None:
+        """Store inactive runs in one transaction unless one exists. It leaves no notifications."""
+        values = {RUNS_PREFIX + run.run_id: encode_value(run) for run in runs}
+        revision = await self.commit(
+            {**dict.fromkeys(values, 0), **conditions}, {**values, **writes}
+        )
+        return [_set_revision(run, revision) for run in runs] if revision else None
+
     async def iterate_runs(self) -> AsyncGenerator[Run, None]:
         """Yield every run by ID, including tombstones."""
         async for page in self.iterate_pages(lambda _: True):
@@ -377,8 +411,8 @@ class Registry:
         """Yield the runs whose IDs are selected, in that order."""
         async for keys in self.store.iterate_keys(RUNS_PREFIX):
             run_ids = list(filter(is_selected, (key.removeprefix(RUNS_PREFIX) for key in keys)))
-            for start in range(0, len(run_ids), PAGE_SIZE):
-                yield await self.find_runs(run_ids[start : start + PAGE_SIZE])
+            for start in range(0, len(run_ids), SCAN_PAGE_SIZE):
+                yield await self.find_runs(run_ids[start : start + SCAN_PAGE_SIZE])
 
     @_mark_stale_on_damage
     async def list_active_runs(self) -> tuple[list[Run], int]:
@@ -530,13 +564,16 @@ class Registry:
         return _set_revision(run, revision) if revision else None
 
     def _build_notifications(self, run: Run, previous: Run | None) -> dict[str, bytes]:
-        """A home that an outdated layout leaves unnotified is like one that missed a write."""
+        """Return the writes that tell the run's nodes, and the next backup, of a change.
+
+        A home that an outdated layout leaves unnotified is like one that missed a write.
+        """
         streams = run.streams + (previous.streams if previous else ())
         names = self._layout[1].list_holders(run.run_id).union(*(s.replicas for s in streams))
         return {
             _format_notification_key(name, run.run_id): b"%d" % run.version
             for name in sorted(names)
-        }
+        } | {CHANGES_PREFIX + run.run_id: b""}
 
 
 def get_revision(entry: Entry | None) -> int:

@@ -95,8 +95,8 @@ class SqliteDatabase:
             return EtcdResponse(count=self._connection.execute(query, bounds).fetchone()[0])
         rows = self._connection.execute(
             "SELECT key, CASE WHEN ? THEN x'' ELSE value END, revision FROM entries "
-            "WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
-            (request.keys_only, *bounds, request.limit or -1),
+            "WHERE key >= ? AND key < ? AND revision >= ? ORDER BY key LIMIT ?",
+            (request.keys_only, *bounds, request.min_mod_revision, request.limit or -1),
         )
         return EtcdResponse(kvs=[KeyValue(*row) for row in rows])
 

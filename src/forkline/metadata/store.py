@@ -25,11 +25,16 @@ class KeyValueStore(Protocol):
 
     async def get(self, key: str) -> Entry | None: ...
 
-    async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
+    async def list_prefix(
+        self, prefix: str, *, after: str = "", limit: int = 0, min_revision: int = 0
+    ) -> Snapshot:
         """Read the keys with `prefix` that sort after the key `after`. A `limit` of 0 is none.
 
-        etcd visits all those keys in its index, whatever the `limit`.
+        etcd visits all those keys in its index, whatever the `limit` and `min_revision`.
         """
+
+    async def list_range(self, first_key: str, last_key: str, limit: int) -> list[Entry]:
+        """Read the first `limit` keys from `first_key` to `last_key`. etcd visits all of them."""
 
     def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
         """Yield pages of the keys with `prefix`, in order, at a cost that follows their number."""

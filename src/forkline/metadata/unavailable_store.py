@@ -13,7 +13,7 @@ class UnavailableStore:
         await asyncio.sleep(MAX_RETRY_DELAY_SECONDS)
         raise UnavailableError("the replica has resumed without the metadata store")
 
-    get = list_prefix = count_prefix = commit = compact = close = _fail_call
+    get = list_prefix = list_range = count_prefix = commit = compact = close = _fail_call
     require_writable = require_headroom = read_usage = _fail_call
 
     async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from forkline.archives.archive_manager import NO_OBJECT_STORE_MESSAGE, ArchiveManager
 from forkline.archives.archive_placement import get_membership
+from forkline.archives.archive_uploads import ArchiveUploads
 from forkline.archives.descriptions import read_file_description
 from forkline.archives.result_archiver import ResultArchiver
 from forkline.concurrency import Jobs, repeat_forever
@@ -143,6 +144,7 @@ class Reconciler:
         self.poller.listeners += [self._follow_run, self._repairer.track_run]
         self._tier = archiver.tier
         self._results = ResultArchiver(replica, witness, runs, archiver)
+        self._uploads = ArchiveUploads(replica, archiver.verifier)
         self._unswept_paths: set[str] = set()  # of the files whose runs the last sweep has omitted
         if self._tier:
             self._tier.listeners.append(self._request_comparison)
@@ -165,6 +167,7 @@ class Reconciler:
             ScrubArchive: self.scrub_archive,
             StartScrub: self.start_scrub,
             **self._results.get_handlers(),
+            **self._uploads.get_handlers(),
         }
 
     async def run(self) -> None:
@@ -174,6 +177,7 @@ class Reconciler:
                 self._retry_pending_runs,
                 self._sweep_runs,
                 self._sweep_files,
+                self._uploads.remove_expired_uploads,
                 self._last_copies.count_holders,
                 SpaceReclaimer(self._replica, self._has_damaged_streams).free_space,
             ):
@@ -635,7 +639,7 @@ class Reconciler:
                 pass  # the first sweep has read the store, and not the disk's copies
             await self._last_copies.count_holders()
             if sweep == "scrub" and self._tier:
-                self._tier.scrubber.request_scrub()
+                self._tier.request_scrub()
             del self._requested_sweeps[0]
             self._unswept_paths |= paths
             self._swept_loss_count = loss_count

@@ -17,9 +17,12 @@ from forkline.records.ingest import parse_body
 from forkline.records.record_limits import ID_EXPORT_FIELD
 from forkline.replication.reducers import Selection
 from forkline.schema import (
+    ARCHIVE_TYPE,
     NDJSON_TYPE,
     RECORD_COUNT_HEADER,
     REQUEST_ID_HEADER,
+    ArchivedRunRestoration,
+    ClusterId,
     CommitRequest,
     LossAcceptance,
     RequestId,
@@ -27,7 +30,9 @@ from forkline.schema import (
     RestoredRunRequest,
     RunEdit,
     RunRestoration,
+    SegmentRestoration,
     UnixTime,
+    UploadId,
 )
 from forkline.server.access import AccessPolicy
 from forkline.server.export_stream import iterate_export_chunks
@@ -74,6 +79,27 @@ class MissingWorkersQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
 
 class RestoreQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     created_at: UnixTime
+
+
+class SegmentsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    cluster_id: ClusterId
+
+
+class SegmentList(msgspec.Struct, frozen=True):
+    segments: list[str]
+
+
+class ChangesQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    cursor: Annotated[str, Meta(pattern=r"^([0-9a-f]{32}-[0-9]{1,18})?$")] = ""
+
+
+class ArchiveQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    content: Literal["records", "roster"] = "records"
+
+
+class UploadQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    upload_id: UploadId
+    offset: Annotated[int, Meta(ge=0, le=2**40)]
 
 
 class SealOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -190,6 +216,44 @@ async def restore_run(backend: Backend, request: HttpRequest, body: bytes) -> Re
     await backend.runs.restore_run(
         request.resource_id, restoration, _describe_change(request, body)
     )
+    return NO_CONTENT
+
+
+async def list_segments(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """List the segments of a cluster's metadata in this cluster's bucket, the newest first."""
+    return build_json_response(
+        SegmentList(await backend.runs.list_segments(request.query.cluster_id))
+    )
+
+
+async def restore_segment(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Create those runs of a segment that the cluster lacks. Their archives stay in the bucket."""
+    restoration = await backend.documents.decode_body(body, SegmentRestoration)
+    return build_json_response(await backend.runs.restore_segment(restoration))
+
+
+async def list_changes(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """List the runs that may have changed since the reply with `cursor`."""
+    return build_json_response(await backend.runs.list_changes(request.query.cursor))
+
+
+async def download_archive(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Get the archive file of a sealed run's records or roster."""
+    chunks = await backend.runs.open_archive(request.resource_id, request.query.content)
+    return Response(await anext(chunks, b""), 200, format_content_headers(ARCHIVE_TYPE), chunks)
+
+
+async def upload_archive(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Store the body as the bytes at `offset` of an archive of a backup."""
+    query = request.query
+    await backend.runs.write_upload(request.resource_id, query.upload_id, query.offset, body)
+    return NO_CONTENT
+
+
+async def restore_archived_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Create a sealed run of a backup from its uploaded archives."""
+    restoration = await backend.documents.decode_body(body, ArchivedRunRestoration)
+    await backend.runs.restore_archived_run(request.resource_id, restoration)
     return NO_CONTENT
 
 

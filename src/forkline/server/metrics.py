@@ -57,6 +57,8 @@ _REPLICA_GAUGES = {
     "is_scrubbing": ("scrubbing", "1 while a scrub runs on this node."),
 }
 _OBJECT_STORE_GAUGES = {
+    "backup_lag_seconds": ("backup_lag_seconds", "The bucket has every older change of a run."),
+    "has_foreign_objects": ("has_foreign_objects", "1 while restored objects await their copy."),
     "pending_run_count": ("pending_runs", "Runs whose objects need an upload, check or deletion."),
     "damaged_object_count": ("damaged_objects", "Missing or corrupt objects since the start."),
     "fetch_count": ("fetches", "Evicted archives downloaded for a read since the start."),
@@ -206,5 +208,5 @@ def _collect_cluster(node_name: str, cluster: ClusterStatus | None) -> Iterator[
             "forkline_object_store_up", "1 if this node can use the object store.", not status.error
         )
         for field_name, (name, description) in _OBJECT_STORE_GAUGES.items():
-            value = getattr(status, field_name)
-            yield GaugeMetricFamily(f"forkline_object_store_{name}", description, value)
+            if (value := getattr(status, field_name)) is not None:
+                yield GaugeMetricFamily(f"forkline_object_store_{name}", description, value)

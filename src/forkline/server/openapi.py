@@ -10,7 +10,7 @@ import msgspec
 
 from forkline import errors
 from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE
-from forkline.schema import NDJSON_TYPE, REQUEST_ID_HEADER, RUN_ID_PATTERN
+from forkline.schema import ARCHIVE_TYPE, NDJSON_TYPE, REQUEST_ID_HEADER, RUN_ID_PATTERN
 from forkline.server.http.responses import JSON_TYPE, PROBLEM_TYPE, Problem
 from forkline.server.routing import Route
 
@@ -62,7 +62,9 @@ def _describe_operation(route: Route[Any], components: dict[str, _Schema]) -> _S
         "responses": _describe_successes(route, components) | _describe_errors(route, components),
         "security": [{"token": [route.permission]}] if route.permission else [],
     }
-    if route.body_type is not None:
+    if route.body_type is bytes:
+        operation["requestBody"] = {"required": True, "content": {ARCHIVE_TYPE: {}}}
+    elif route.body_type is not None:
         is_submission = route.permission == "submit"
         content: _Schema = {JSON_TYPE: {"schema": _describe_type(route.body_type, components)}}
         if is_submission:

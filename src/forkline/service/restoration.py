@@ -32,7 +32,7 @@ async def restore_run(
     if restoration.auto_seal and not (run.config.expected_workers or run.config.roster_digest):
         raise InvalidRequestError(f"auto_seal is true, but run {run_id!r} has no expected_workers")
     if run.state == "open" and restoration.result is not None:
-        _check_result(run_id, restoration.result)
+        check_result(run_id, restoration.result)
         expected_digest = get_restored_digest(restoration)
         selection = await lifecycle.select_records(run)
         digest = (await lifecycle.reducers.count_records(selection)).record_set_digest
@@ -154,7 +154,7 @@ class _ResultIdentity(RecordCounts, frozen=True):
     method: str
 
 
-def _check_result(run_id: str, text: str) -> None:
+def check_result(run_id: str, text: str) -> None:
     try:
         result = msgspec.json.decode(text, type=_ResultIdentity)
     except msgspec.DecodeError as error:

@@ -8,7 +8,9 @@ import asyncio
 import functools
 from collections.abc import Collection
 
+from forkline.context import NodeContext
 from forkline.errors import InvalidRequestError, UnavailableError
+from forkline.metadata.change_log import ChangeCursor, read_changes
 from forkline.metadata.history import includes_run
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
@@ -25,7 +27,7 @@ from forkline.replication.witness.witness_messages import (
     SearchCopies,
     SearchReply,
 )
-from forkline.schema import RunFilter, RunOrder
+from forkline.schema import RunChanges, RunFilter, RunOrder
 
 
 async def find_runs(
@@ -69,6 +71,24 @@ async def find_runs(
     await homes.audit_homes(candidate_ids)  # the store may have been replaced since the search
     ordered = sorted(runs.values(), key=functools.partial(_get_position, order))
     return ordered[:limit], _format_cursor(order, ordered[limit - 1]) if len(runs) > limit else None
+
+
+async def find_changes(
+    confirmed_runs: ConfirmedRuns, context: NodeContext, cursor: str
+) -> RunChanges:
+    """Active runs gain records without a commit, so they always count as changed."""
+    registry, (series, _, revision) = context.registry, cursor.partition("-")
+    after = ChangeCursor(bytes.fromhex(series), int(revision or 0))
+    await confirmed_runs.homes.audit_homes([])
+    active_runs, _ = await registry.list_active_runs()
+    changes = await read_changes(registry, context.cluster_id, after)
+    await confirmed_runs.witness_newest(await registry.find_runs(changes.run_ids[-1:]))
+    await confirmed_runs.homes.audit_homes([])
+    run_ids = sorted({*changes.run_ids, *(run.run_id for run in active_runs)})
+    return RunChanges(
+        run_ids=run_ids if changes.is_complete else None,
+        cursor=f"{changes.cursor.series.hex()}-{changes.cursor.revision}",
+    )
 
 
 async def _read_with_anchor(

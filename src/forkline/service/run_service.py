@@ -28,7 +28,7 @@ from forkline.errors import (
     UnavailableError,
 )
 from forkline.gates.gate_schema import GateOptions
-from forkline.metadata.model import ChangeKind, Run
+from forkline.metadata.model import ChangeKind, Run, StreamKind
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.encoding import split_records
 from forkline.records.formats.batch import pack_batch, unpack_batches
@@ -41,15 +41,20 @@ from forkline.results import Explanation, Result
 from forkline.rpc.liveness import IsolatedError
 from forkline.schema import (
     AcceptedLosses,
+    ArchivedRunRestoration,
     LossAcceptance,
     RestoreCompletion,
+    RestoredSegment,
+    RunChanges,
     RunConfig,
     RunContent,
     RunFilter,
     RunInfo,
     RunPage,
     RunRestoration,
+    SegmentRestoration,
 )
+from forkline.service import archive_files, bucket_restore
 from forkline.service.cluster_identity import set_restored_copy
 from forkline.service.gate_requests import build_gate_request, resolve_run_options
 from forkline.service.lifecycle import (
@@ -69,7 +74,7 @@ from forkline.service.request_guard import (
 from forkline.service.request_ids import issue_run_request_id
 from forkline.service.restoration import finish_restore, read_content, restore_run
 from forkline.service.roster import RosterWriter, omit_restored_roster, require_stored_roster
-from forkline.service.run_listing import find_runs
+from forkline.service.run_listing import find_changes, find_runs
 from forkline.service.submissions import Submissions, build_score_policy
 from forkline.service.transactions import Transactions
 
@@ -289,6 +294,32 @@ class RunService:
         run = await self._retry_attempt(create_run)
         [info] = await describe_runs(self._lifecycle, [run])
         return info
+
+    async def list_segments(self, cluster_id: str) -> list[str]:
+        return await bucket_restore.list_segments(self._context, cluster_id)
+
+    async def restore_segment(self, request: SegmentRestoration) -> RestoredSegment:
+        attempt = partial(bucket_restore.restore_segment, self._lifecycle, request)
+        return await self._retry_attempt(attempt)
+
+    async def list_changes(self, cursor: str) -> RunChanges:
+        return await self._retry_attempt(
+            partial(find_changes, self._lifecycle.runs, self._context, cursor)
+        )
+
+    async def open_archive(self, run_id: str, kind: StreamKind) -> AsyncGenerator[bytes, None]:
+        attempt = partial(archive_files.locate_archive, self._lifecycle, run_id, kind)
+        return archive_files.iterate_archive(self._context, *await self._retry_attempt(attempt))
+
+    async def write_upload(self, run_id: str, upload_id: str, offset: int, data: bytes) -> None:
+        await self._retry_attempt(
+            partial(archive_files.write_upload, self._lifecycle, run_id, upload_id, offset, data)
+        )
+
+    async def restore_archived_run(self, run_id: str, request: ArchivedRunRestoration) -> None:
+        await self._retry_attempt(
+            partial(archive_files.restore_archived_run, self._lifecycle, run_id, request)
+        )
 
     async def get_content(self, run_id: str) -> RunContent:
         return await self._retry_attempt(partial(read_content, self._lifecycle, run_id))

@@ -19,6 +19,7 @@ from forkline.storage.os_errors import NO_SPACE_ERRNOS
 from forkline.storage.range_digests import END_KEY, KeyRange, RangeDigests
 
 MAX_STATEMENT_ROWS = 48  # so few distinct statements all stay in the connection's cache
+BULK_STATEMENT_ROWS = 1000  # each statement can wait 5 ms for the interpreter lock
 # Free pages in the file, and as much journal, let small writes succeed on a full disk.
 RESERVED_BYTES = 2**19
 _COUNT_FREE_BYTES = "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
@@ -283,7 +284,7 @@ class SqliteTable:
 
     def _open_database(self) -> sqlite3.Connection:
         self._path.touch(mode=0o600)
-        connection = sqlite3.connect(self._path, check_same_thread=False)
+        connection = sqlite3.connect(self._path, check_same_thread=False, cached_statements=256)
         try:
             # With an exclusive lock, the WAL of an earlier release needs no shared-memory file.
             connection.execute("PRAGMA locking_mode = EXCLUSIVE")
@@ -308,8 +309,11 @@ def _execute_in_pages(
     connection: sqlite3.Connection, template: str, row_text: str, rows: Sequence[tuple[object, ...]]
 ) -> list[_Row]:
     results: list[_Row] = []
-    for start in range(0, len(rows), MAX_STATEMENT_ROWS):
-        page = rows[start : start + MAX_STATEMENT_ROWS]
+    start = 0
+    while remaining_count := len(rows) - start:
+        is_bulk = remaining_count >= BULK_STATEMENT_ROWS
+        page = rows[start : start + (BULK_STATEMENT_ROWS if is_bulk else MAX_STATEMENT_ROWS)]
+        start += len(page)
         statement = template.format(", ".join([row_text] * len(page)))
         results += connection.execute(statement, [value for row in page for value in row])
     return results

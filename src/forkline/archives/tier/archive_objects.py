@@ -10,8 +10,8 @@ from xxhash import xxh3_64
 from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.archives.archive_verifier import ArchiveVerifier
 from forkline.archives.tier.object_layout import ObjectLayout
-from forkline.archives.tier.object_store import ObjectStore, ObjectStoreError
-from forkline.errors import CorruptDataError
+from forkline.archives.tier.object_store import ObjectStore
+from forkline.errors import CorruptDataError, ObjectStoreError
 from forkline.metadata.model import StoredObject, Stream
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
 
@@ -38,7 +38,7 @@ class ArchiveObjects:
         self._replica = replica
         self._archives = replica.archives
         self._store = store
-        self._layout = layout
+        self.layout = layout
         self._verifier = verifier
         self._transfer = transfer
 
@@ -46,7 +46,7 @@ class ArchiveObjects:
         """Write this node's archive to a new key, read it back and verify it."""
         await self._verifier.verify_archive(stream)
         upload_id = self._replica.context.rng.randbytes(8)
-        key = self._layout.format_archive_key(stream.stream_id, upload_id)
+        key = self.layout.format_archive_key(stream.stream_id, upload_id)
         chunk = await self._archives.read(stream.stream_id, 0, UPLOAD_CHUNK_BYTES)
         is_complete = len(chunk) < UPLOAD_CHUNK_BYTES
         await self._store.write_object(key, chunk if is_complete else self._iterate_chunks(stream))
@@ -57,7 +57,7 @@ class ArchiveObjects:
 
     async def find_object(self, stream: Stream) -> StoredObject | None:
         """Like `download_object`, for any intact object in the stream's directory."""
-        directory = self._layout.format_stream_directory(stream.stream_id)
+        directory = self.layout.format_stream_directory(stream.stream_id)
         for key in await self._store.list_keys(directory):
             if not key.endswith(".archive"):
                 continue
@@ -98,7 +98,7 @@ class ArchiveObjects:
 
     async def delete_objects(self, stream: Stream) -> None:
         """Delete all objects of `stream`, including those of uploads that were never committed."""
-        directory = self._layout.format_stream_directory(stream.stream_id)
+        directory = self.layout.format_stream_directory(stream.stream_id)
         for key in await self._store.list_keys(directory):
             await self._store.delete_object(key)
 

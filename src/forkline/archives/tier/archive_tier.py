@@ -8,8 +8,11 @@ from forkline.archives.archive_producer import ArchiveProducer
 from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.archives.archive_verifier import ArchiveVerifier
 from forkline.archives.descriptions import read_description
+from forkline.archives.tier import metadata_backup
 from forkline.archives.tier.archive_cache import ArchiveCache
 from forkline.archives.tier.archive_objects import ArchiveObjects
+from forkline.archives.tier.backup_segments import SegmentService
+from forkline.archives.tier.foreign_objects import ForeignObjectCopier
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import ObjectOwnership
 from forkline.archives.tier.object_reconciler import CheckUploader, ObjectReconciler
@@ -60,6 +63,8 @@ class ArchiveTier:
             replica, runs, producer, objects, monitor, self._follow_attempt
         )
         self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
+        self._backup = metadata_backup.MetadataBackup(replica.context, runs, store, layout, monitor)
+        self._copier = ForeignObjectCopier(replica.context, witness, monitor, self._reconciler)
         self.cache = ArchiveCache(
             replica, objects, monitor, jobs, self._reconciler, self._notify_listeners
         )
@@ -69,6 +74,7 @@ class ArchiveTier:
         return {
             ClaimObjects: self._monitor.take_ownership,
             Locate: self.locate_stream,
+            **SegmentService(self._store).get_handlers(),
             CheckUploader: self._reconciler.check_uploader,
         }
 
@@ -77,12 +83,21 @@ class ArchiveTier:
             group.create_task(self._monitor.run())
             group.create_task(repeat_forever(self.cache.evict_archives, INTERVAL_SECONDS))
             group.create_task(repeat_forever(self.scrubber.scrub_objects, INTERVAL_SECONDS))
+            group.create_task(repeat_forever(self._copier.copy_objects, INTERVAL_SECONDS))
+            group.create_task(
+                repeat_forever(self._backup.copy_metadata, metadata_backup.INTERVAL_SECONDS)
+            )
             for _ in range(WORKER_COUNT):
                 group.create_task(self._reconciler.queue.run_worker(self._reconciler.process_run))
 
     def track_run(self, run: Run) -> None:
         self.cache.track_run(run)
         self._reconciler.track_run(run)
+        self._copier.track_run(run)
+
+    def request_scrub(self) -> None:
+        self.scrubber.request_scrub()
+        self._backup.request_pass()
 
     def may_have_object(self, stream_id: str) -> bool:
         """False once a search has found no object of the stream. Until then, it requests one."""
@@ -97,7 +112,11 @@ class ArchiveTier:
         return ObjectStoreStatus(
             error=self._monitor.error
             or self._monitor.write_refusal
-            or next(iter(queue.errors.values()), None),
+            or next(iter(queue.errors.values()), None)
+            or self._backup.error
+            or self._copier.error,
+            backup_lag_seconds=self._backup.get_lag_seconds(),
+            has_foreign_objects=self._copier.has_foreign_objects,
             pending_run_count=len(queue),
             damaged_object_count=self._reconciler.damaged_object_count,
             fetch_count=self.cache.fetch_count,

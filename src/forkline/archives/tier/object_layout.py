@@ -2,7 +2,7 @@
 
 import hashlib
 
-from forkline.metadata.model import format_cluster_id
+from forkline.metadata.model import StoredObject, format_cluster_id
 
 LAYOUT_VERSION = 1
 
@@ -10,9 +10,15 @@ LAYOUT_VERSION = 1
 class ObjectLayout:
     """Every key is below a directory of the cluster's own, so clusters can share a prefix."""
 
-    def __init__(self, cluster_id: bytes) -> None:
-        self._root = f"{format_cluster_id(cluster_id)}/v{LAYOUT_VERSION}"
+    def __init__(self, cluster_id: bytes | str) -> None:
+        """A string is the ID as clients see it."""
+        directory = cluster_id if isinstance(cluster_id, str) else format_cluster_id(cluster_id)
+        self._root = f"{directory}/v{LAYOUT_VERSION}"
+        self.segment_directory = f"{self._root}/runs"
         self.claim_key = f"{self._root}/claim"
+
+    def is_foreign(self, stored: StoredObject | None) -> bool:
+        return stored is not None and not stored.key.startswith(f"{self._root}/")
 
     def format_marker_key(self, store_id: bytes) -> str:
         return f"{self._root}/markers/{store_id.hex()}"

@@ -9,9 +9,8 @@ from forkline.archives.archive_placement import get_replica_rank, rank_replicas
 from forkline.archives.archive_producer import ArchiveProducer
 from forkline.archives.run_queue import RunQueue
 from forkline.archives.tier.archive_objects import ArchiveObjects
-from forkline.archives.tier.object_store import ObjectStoreError
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.errors import CorruptDataError, ForklineError, UnavailableError
+from forkline.errors import CorruptDataError, ForklineError, ObjectStoreError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
 from forkline.replication.replica import Replica
 from forkline.replication.witness.confirmation import ConfirmedRuns
@@ -115,6 +114,19 @@ class ObjectReconciler:
         if errors:
             raise max(errors, key=lambda error: isinstance(error, ObjectStoreError))
 
+    async def copy_foreign_objects(self, run: Run) -> None:
+        """Replace each object that is below another cluster's directory by a verified copy."""
+        for stream in run.streams:
+            if (foreign := stream.stored_object) and self._objects.layout.is_foreign(foreign):
+                try:
+                    if (stored := await self._objects.find_object(stream)) is None:
+                        if not self._replica.archives.has_intact_archive(stream.stream_id):
+                            await self._objects.download_object(stream, foreign.key)
+                        stored = await self._objects.upload_archive(stream)
+                    await self._commit_object(run, stream, stored)
+                finally:
+                    self._report_run(run)
+
     def _needs_object(self, stream: Stream) -> bool:
         """A recovery of the metadata can return an evicted stream to the state closed."""
         replica, stream_id = self._replica, stream.stream_id
@@ -154,6 +166,8 @@ class ObjectReconciler:
             await self._objects.verify_object(stored)
         except CorruptDataError as error:
             await self._monitor.probe_marker()  # without its bucket, every object is missing
+            if self._objects.layout.is_foreign(stored):  # no search would find it again
+                return
             await self._commit_object(run, stream, None)
             logger.error("the uploaded archive of %s is damaged: %s", stream.stream_id, error)
             self.damaged_object_count += 1
@@ -170,7 +184,11 @@ class ObjectReconciler:
             # Without its object, the stream needs the nodes that have cached it.
             served = self._context.directory.reassign_stream(current, stream)
             changes = {"replicas": served.replicas} if served is not stream else {}
-            return current.replace_stream(stream.stream_id, stored_object=stored, **changes)
+            changed = current.replace_stream(stream.stream_id, stored_object=stored, **changes)
+            objects = (item.stored_object for item in changed.streams)
+            return replace(
+                changed, has_foreign_objects=any(map(self._objects.layout.is_foreign, objects))
+            )
 
         if (await self._runs.modify_run(run.run_id, set_object)).is_deleted:
             raise UnavailableError(f"run {run.run_id!r} was deleted, so its objects must be too")

@@ -3,11 +3,7 @@
 from collections.abc import AsyncGenerator, AsyncIterator
 from typing import Protocol
 
-from forkline.errors import CorruptDataError, UnavailableError
-
-
-class ObjectStoreError(UnavailableError):
-    """A request to the object store has failed. A write or a deletion may still take effect."""
+from forkline.errors import CorruptDataError
 
 
 class MissingObjectError(CorruptDataError):

@@ -5,15 +5,10 @@ import logging
 
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import ObjectOwnership
-from forkline.archives.tier.object_store import (
-    MissingObjectError,
-    ObjectStore,
-    ObjectStoreError,
-    read_whole_object,
-)
+from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
 from forkline.concurrency import repeat_forever
 from forkline.context import NodeContext
-from forkline.errors import UnavailableError
+from forkline.errors import ObjectStoreError, UnavailableError
 from forkline.replication.replica_messages import ClaimObjects
 
 STORE_ID_KEY = "forkline/object_store_id"
@@ -56,6 +51,10 @@ class ObjectStoreMonitor:
     async def take_ownership(self, request: ClaimObjects) -> None:
         await self._ownership.take_ownership()
         await self.probe_marker()
+
+    @property
+    def is_usable(self) -> bool:
+        return self._is_usable.is_set()
 
     async def wait_until_usable(self) -> None:
         """Wait until the object store answers, and this node may write and delete objects."""

@@ -9,6 +9,7 @@ A frame's checksum is seeded with its offset, so a frame in the wrong position i
 From version 3 the seed also holds the version, which no other checksum covers.
 """
 
+import itertools
 import os
 import struct
 from collections.abc import Iterator
@@ -46,12 +47,14 @@ def _compute_checksum(payload: Buffer, offset: int, version: int) -> int:
     return xxhash.xxh3_64_intdigest(payload, seed=offset | (version << 56 if version > 2 else 0))
 
 
+def _pack_frame_header(payload: Buffer, offset: int) -> bytes:
+    return _FRAME_HEADER.pack(len(payload), _compute_checksum(payload, offset, ARCHIVE_VERSION))
+
+
 def write_frame(file: BinaryIO, payload: Buffer) -> int:
     """Append a frame and return its offset."""
     offset = file.tell()
-    file.write(
-        _FRAME_HEADER.pack(len(payload), _compute_checksum(payload, offset, ARCHIVE_VERSION))
-    )
+    file.write(_pack_frame_header(payload, offset))
     file.write(payload)
     return offset
 
@@ -121,6 +124,19 @@ class FrameReader:
             payload = self._read_frame(offset, self._ids_offset)
             offset += _FRAME_HEADER.size + len(payload)
             yield payload
+
+    def iterate_copy(self, description: bytes) -> Iterator[bytes]:
+        """Yield the bytes of this archive with another description. No record is decoded."""
+        if self.version != ARCHIVE_VERSION:
+            raise self.build_error(f"version is {self.version}, expected {ARCHIVE_VERSION}")
+        yield HEADER
+        offsets, last_frames = [len(HEADER)], (self.read_record_ids(), self.read_superseded())
+        for payload in itertools.chain([description], self.iterate_chunks(), last_frames):
+            yield from (_pack_frame_header(payload, offsets[-1]), payload)
+            offsets.append(offsets[-1] + _FRAME_HEADER.size + len(payload))
+        digest = bytes.fromhex(self.info.record_set_digest)
+        footer = _FOOTER.pack(*offsets[-3:-1], self.info.record_count, digest)
+        yield _pack_frame_header(footer, offsets[-1]) + footer
 
     def _read_frame(self, offset: int, end: int) -> bytes:
         if not len(HEADER) <= offset <= end - _FRAME_HEADER.size:

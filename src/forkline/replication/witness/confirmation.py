@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -205,6 +205,11 @@ class ConfirmedRuns:
     async def index_tombstone(self, tombstone: Run) -> None:
         """Have the home group store `tombstone`, which a list needs. The replicas may be down."""
         await self._send_to_homes(tombstone, None, is_read=True)
+
+    async def witness_newest(self, runs: Iterable[Run]) -> None:
+        """Make it impossible for the store to lose the commit of any of `runs` undetected."""
+        if newest := max(runs, key=lambda run: run.revision, default=None):
+            await self._send_to_homes(newest, None, is_read=True)
 
     async def verify_run(self, run: Run) -> None:
         """Raise unless its home group and its replicas accept `run`, which has no checksum.

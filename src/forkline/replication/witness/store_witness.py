@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from forkline.concurrency import Coalescer, discard_outcome, repeat_forever
+from forkline.concurrency import Coalescer, discard_outcome, prefetch_items, repeat_forever
 from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, Names, get_slot
@@ -32,6 +32,8 @@ from forkline.replication.witness.run_counts import RunCounts
 from forkline.replication.witness.token_chain import COVER_INTERVAL_SECONDS, TokenChain
 from forkline.replication.witness.witness_messages import StaleMetadataError
 from forkline.replication.witness.witness_store import (
+    FOREIGN_PREFIX,
+    UNSETTLED_PREFIX,
     ClockReading,
     Completeness,
     RunCopy,
@@ -42,6 +44,7 @@ from forkline.schema import RunFilter
 from forkline.storage.archive_store import ArchiveStore
 
 UPTIME_SAVE_SECONDS = 60.0
+MIN_BULK_RUN_COUNT = 1000
 # A longer gap between two readings of the monotonic clock is a pause or a jump, and does not count.
 MAX_UPTIME_STEP_SECONDS = 2.0
 RECOVERY_HINT = (
@@ -252,7 +255,7 @@ class Witness:
         # With a complete copy, the comparison goes on when the disk is full.
         record = self.observe_runs if self.copies.header.is_complete else self.record_runs
         slots = self.build_slot_flags()
-        async for page in self._registry.iterate_pages(lambda _: True):
+        async for page in prefetch_items(self._registry.iterate_pages(lambda _: True)):
             await record(page)
             for run in page:
                 yield run
@@ -299,7 +302,11 @@ class Witness:
 
     async def list_unsettled_runs(self, after: str, limit: int) -> list[Run]:
         with self._defer_fatal_errors():
-            return await self.copies.list_unsettled_runs(after, limit)
+            return await self.copies.list_indexed_runs(UNSETTLED_PREFIX, after, limit)
+
+    async def list_foreign_runs(self, after: str, limit: int) -> list[Run]:
+        with self._defer_fatal_errors():
+            return await self.copies.list_indexed_runs(FOREIGN_PREFIX, after, limit)
 
     async def read_result(self, run_id: str) -> bytes | None:
         with self._defer_fatal_errors():
@@ -379,7 +386,7 @@ class Witness:
             if (run != stored[key].run if key in stored else self.needs_copy(run))
         }
         # These reads share one request with those of the anchors.
-        reading = asyncio.ensure_future(self._registry.find_runs(new_runs))
+        reading = asyncio.ensure_future(self._registry.find_runs(sorted(new_runs)))
         reading.add_done_callback(discard_outcome)
         nodes = None
         if is_check:
@@ -400,6 +407,8 @@ class Witness:
         changes = [
             (stored.get(key), copy) for key, copy in copies.items() if copy != stored.get(key)
         ]
+        if len(changes) >= MIN_BULK_RUN_COUNT:
+            self.tokens.pause_covering()
         if changes or fields:
             witnessed_runs = [latest[key] for key in new_runs if copies[key] or key in stored]
             await self._write_copies(changes, witnessed_runs, nodes, fields)

@@ -24,6 +24,7 @@ TOKENS_PREFIX = "forkline/tokens/"
 COVER_INTERVAL_SECONDS = 0.5
 PAGE_SIZE = 100  # etcd allows 128 comparisons and 128 writes in a transaction
 MAX_AUDITED_COPIES = 2000
+PAUSE_SECONDS = 5.0
 
 
 class TokenChain:
@@ -58,11 +59,16 @@ class TokenChain:
         self._require_stored = require_stored
         self._prefix = f"{TOKENS_PREFIX}{context.settings.name}/"
         self._previous_revision = 0  # of the store, at the last `cover_copies` that had work
+        self._resumes_at = 0.0  # event loop time
 
     @property
     def is_verifying_store(self) -> bool:
         """Whether the store has lost a token, and may yet turn out to lack a copy."""
         return self.coverage.has_lost_token and self.coverage.last_run_id is not None
+
+    def pause_covering(self) -> None:
+        """Leave the store and the disk to a copy of many runs, which a node's readiness awaits."""
+        self._resumes_at = asyncio.get_running_loop().time() + PAUSE_SECONDS
 
     async def check_token(self) -> None:
         coverage = self.coverage
@@ -102,7 +108,9 @@ class TokenChain:
             return
         end_revision = self._previous_revision + 1
         _, self._previous_revision = await self._store.list_prefix(self._prefix, limit=1)
-        while keys := await self._copies.list_uncovered(end_revision, PAGE_SIZE):
+        while asyncio.get_running_loop().time() >= self._resumes_at and (
+            keys := await self._copies.list_uncovered(end_revision, PAGE_SIZE)
+        ):
             runs = await self._read_indexed(keys)
             if extended := await self._commit_token(self.coverage, runs, epoch):
                 self.coverage = extended

@@ -7,6 +7,7 @@ Keys of the table:
     runs/RUN_ID              `RunCopy`, for each run of which this node is a home or a replica
     expiry/UPTIME/RUN_ID     empty; the sealed, unpinned runs in the order of their seals
     unsettled/RUN_ID         empty; the copies without `Run.is_settled`, which a start must read
+    foreign/RUN_ID           empty; the copies with `Run.has_foreign_objects`
     results/RUN_ID           the sealed reply, compressed, if it was stored before its abridgement
     coverage                 `TokenCoverage`
     uncovered/REVISION/RUN_ID  empty; the copies that have changed since a token covered them
@@ -47,6 +48,7 @@ NODES_KEY = "nodes"
 COPIES_PREFIX = "runs/"
 EXPIRY_PREFIX = "expiry/"
 UNSETTLED_PREFIX = "unsettled/"
+FOREIGN_PREFIX = "foreign/"
 RESULTS_PREFIX = "results/"
 PASS_PAGE_SIZE = 500
 COVERAGE_KEY = "coverage"
@@ -214,11 +216,11 @@ class WitnessStore:
         values = await self._run_operation(self._table.scan, start, end, limit)
         return [copy.run for copy in _decode_copies(values).values()]
 
-    async def list_unsettled_runs(self, after: str, limit: int) -> list[Run]:
-        """Like `list_runs`, but omit those with `is_settled`."""
+    async def list_indexed_runs(self, prefix: str, after: str, limit: int) -> list[Run]:
+        """Like `list_runs`, for the index `UNSETTLED_PREFIX` or `FOREIGN_PREFIX`."""
 
         def read_values() -> dict[str, bytes]:
-            start, end = f"{UNSETTLED_PREFIX}{after}\x01", UNSETTLED_PREFIX + PREFIX_END
+            start, end = f"{prefix}{after}\x01", prefix + PREFIX_END
             run_ids = map(get_indexed_run_id, self._table.scan(start, end, limit))
             return self._table.read_values(COPIES_PREFIX + run_id for run_id in run_ids)
 
@@ -347,6 +349,8 @@ def _list_empty_keys(copy: RunCopy | None) -> set[str]:
         return set()
     run = copy.run
     keys = {*list_index_keys(run), _format_uncovered_key(run.revision, run.run_id)}
+    if run.has_foreign_objects and not run.is_deleted:
+        keys.add(FOREIGN_PREFIX + run.run_id)
     if not run.is_settled:
         keys.add(UNSETTLED_PREFIX + run.run_id)
     if copy.seal_seen_at and not (run.is_deleted or run.is_pinned):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from forkline.archives.archive_placement import get_membership, get_replica_rank
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunIncompleteError, UnavailableError
+from forkline.metadata.change_log import prune_changes
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
@@ -177,6 +178,7 @@ class Maintenance:
         period_index = int(context.get_unix_time() / METADATA_COMPACTION_SECONDS)
         if names and names[period_index % len(names)] == self._replica.name:
             await registry.store.compact()
+            await prune_changes(registry)
             for name in context.directory.list_removed_names():
                 await self._discard_notifications(name)
 

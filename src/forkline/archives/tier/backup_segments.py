@@ -1,0 +1,81 @@
+"""The objects that hold a cluster's metadata: their names, content and order."""
+
+from typing import NamedTuple
+
+import msgspec
+import zstandard
+
+from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
+from forkline.errors import CorruptDataError
+from forkline.metadata.model import Run, decode_value, encode_value
+from forkline.rpc.transport import Handlers, PeerRequest
+
+
+class SegmentName(NamedTuple):
+    """Of two segments with one run, the one whose name sorts last has the newer value."""
+
+    generation_number: int
+    revision: int  # each value includes its run's commits up to this one
+    pass_number: int
+
+    def format_name(self, nonce: bytes) -> str:
+        generation_number, revision, pass_number = self
+        return f"{generation_number:06d}-{revision:016d}-{pass_number:06d}-{nonce.hex()}"
+
+
+def parse_segment_name(key: str) -> SegmentName | None:
+    numbers = key.rpartition("/")[2].split("-")[:-1]
+    is_valid = len(numbers) == len(SegmentName._fields) and all(map(str.isdecimal, numbers))
+    return SegmentName(*map(int, numbers)) if is_valid else None
+
+
+class _Segment(msgspec.Struct, frozen=True):
+    compressed_runs: bytes
+
+
+def encode_segment(runs: list[Run]) -> bytes:
+    return encode_value(_Segment(zstandard.compress(msgspec.msgpack.encode(runs))))
+
+
+def decode_segment(content: bytes) -> list[Run]:
+    """Raises `CorruptDataError` for damage, and `ConfigurationError` for a later format."""
+    try:
+        payload = zstandard.decompress(decode_value(content, _Segment).compressed_runs)
+        return msgspec.msgpack.decode(payload, type=list[Run])
+    except (zstandard.ZstdError, msgspec.DecodeError) as error:
+        raise CorruptDataError(f"a segment has no valid runs: {error}") from None
+
+
+class ListSegments(PeerRequest, frozen=True):
+    """Reply: the names of that cluster's segments, the newest first."""
+
+    cluster_id: str
+
+
+class ReadSegment(PeerRequest, frozen=True):
+    """Reply: the segment's content, or None if it does not exist."""
+
+    cluster_id: str
+    name: str
+
+
+class SegmentService:
+    """Only a replica process opens the object store, so it reads for its node's ingress."""
+
+    def __init__(self, store: ObjectStore) -> None:
+        self._store = store
+
+    def get_handlers(self) -> Handlers:
+        return {ListSegments: self.list_segments, ReadSegment: self.read_segment}
+
+    async def list_segments(self, request: ListSegments) -> list[str]:
+        keys = await self._store.list_keys(ObjectLayout(request.cluster_id).segment_directory)
+        return sorted((k.rpartition("/")[2] for k in keys if parse_segment_name(k)), reverse=True)
+
+    async def read_segment(self, request: ReadSegment) -> bytes | None:
+        directory = ObjectLayout(request.cluster_id).segment_directory
+        try:
+            return await read_whole_object(self._store, f"{directory}/{request.name}")
+        except MissingObjectError:
+            return None

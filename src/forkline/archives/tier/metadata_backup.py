@@ -1,0 +1,230 @@
+"""Copying the runs' metadata to the object store, from which a new cluster can restore it.
+
+The changed runs are written every few seconds. A *pass* writes all runs: at first, whenever the
+changes are unknown, and at a scrub. It then deletes the segments of the generation's earlier
+passes. Those of earlier generations stay, because a forced recovery can have lost runs.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from forkline.archives.tier.backup_segments import SegmentName, encode_segment, parse_segment_name
+from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_store import ObjectStore, read_whole_object
+from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.context import NodeContext
+from forkline.errors import CorruptDataError, ObjectStoreError, UnavailableError
+from forkline.metadata.change_log import ChangeCursor, ChangedRuns, read_changes
+from forkline.metadata.model import Run, decode_value, encode_value
+from forkline.metadata.registry import get_revision
+from forkline.replication.witness.confirmation import ConfirmedRuns
+
+POSITION_KEY = "forkline/backup_position"
+INTERVAL_SECONDS = 5.0
+TAKEOVER_SECONDS = 20.0  # for each rank, while work is due and nobody advances the position
+WRITER_COUNT = 3  # the first members by name
+# A segment of changes is written again with the next ones until it has this many runs.
+MAX_TAIL_RUN_COUNT = 200
+MAX_SEGMENT_RUN_COUNT = 3750
+
+
+class BackupPosition(msgspec.Struct, frozen=True):
+    """The bucket has all changes up to `cursor`, and all runs up to `last_run_id`."""
+
+    cursor: ChangeCursor = ChangeCursor()
+    pass_number: int = 0
+    last_run_id: str | None = None  # None: the pass has ended
+    is_complete: bool = False  # whether an earlier pass makes up for an unfinished one
+    covered_at: float = 0.0  # Unix time of `cursor` when last complete; only for the lag at a start
+
+
+class _Tail(NamedTuple):
+    key: str
+    runs: dict[str, Run]
+
+
+class MetadataBackup:
+    """Invariant: the position advances only over values that are confirmed, and were read back."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        runs: ConfirmedRuns,
+        store: ObjectStore,
+        layout: ObjectLayout,
+        monitor: ObjectStoreMonitor,
+    ) -> None:
+        self.error: str | None = None  # how the object store has failed the last step
+        self._context = context
+        self._registry = context.registry
+        self._runs = runs
+        self._store = store
+        self._directory = layout.segment_directory
+        self._monitor = monitor
+        self._loop = asyncio.get_running_loop()
+        self._position, self._revision = (
+            BackupPosition(),
+            0,
+        )  # as last read or written by this process
+        self._idle_at = self._loop.time()  # when no work was due, or another node did it
+        self._covered_at: float | None = None  # the bucket has every change from before this time
+        self._awaited: tuple[float, ChangeCursor] | None = None  # a later time, and its cursor
+        self._is_pass_requested = False
+        self._series = b""  # of the last step
+        self._tail: _Tail | None = None
+        self._pages: AsyncIterator[list[Run]] | None = None  # the rest of the pass
+
+    def get_lag_seconds(self) -> float | None:
+        return None if self._covered_at is None else self._loop.time() - self._covered_at
+
+    def request_pass(self) -> None:
+        self._is_pass_requested = self._get_rank() == 0
+
+    async def copy_metadata(self) -> None:
+        """Write the changes, and continue a pass."""
+        if (rank := self._get_rank()) >= WRITER_COUNT:
+            self._covered_at = self._awaited = None
+            return
+        try:
+            while await self._take_step(rank):
+                pass
+        except ObjectStoreError as error:
+            self.error = f"cannot back up the metadata: {error}"
+            raise
+        self.error = None
+
+    def _get_rank(self) -> int:
+        nodes = self._context.directory.nodes.values()
+        names = sorted(node.name for node in nodes if node.membership == "member")
+        name = self._context.settings.name
+        return names.index(name) if name in names else WRITER_COUNT
+
+    async def _take_step(self, rank: int) -> bool:
+        """Return whether this node has more to write at once."""
+        started_at = self._loop.time()
+        await self._read_position()
+        changes = await read_changes(
+            self._registry, self._context.cluster_id, self._position.cursor
+        )
+        self._update_lag(started_at, changes.cursor)
+        is_new_series, self._series = changes.cursor.series != self._series, changes.cursor.series
+        if is_new_series and not changes.is_complete:
+            return False  # a restore that is under way would restart the pass with each request
+        needs_pass = self._is_pass_requested and self._position.last_run_id is None
+        has_changes = needs_pass or changes.run_ids or not changes.is_complete
+        if not has_changes and self._position.last_run_id is None:
+            self._idle_at = started_at
+            return False
+        if started_at < self._idle_at + rank * TAKEOVER_SECONDS or not self._monitor.is_usable:
+            return False
+        if has_changes:
+            await self._write_changes(changes, needs_pass)
+        pages, self._pages = self._pages, None  # after an error, it may have skipped a page
+        while self._position.last_run_id is not None and self._monitor.is_usable:
+            pages = await self._continue_pass(pages, self._position.last_run_id)
+            if self._loop.time() > started_at + INTERVAL_SECONDS:
+                break
+        self._pages = pages
+        self._update_lag(started_at, changes.cursor)
+        return self._position.last_run_id is not None
+
+    def _update_lag(self, read_at: float, cursor: ChangeCursor) -> None:
+        stored = self._position.cursor
+        if self._covered_at is None:
+            nodes = self._context.directory.nodes.values()
+            unix_time = self._position.covered_at or min(node.member_since for node in nodes)
+            self._covered_at = read_at - max(self._context.get_unix_time() - unix_time, 0)
+        if self._awaited is None or self._awaited[1].series != cursor.series:
+            self._awaited = read_at, cursor
+        for time, (series, revision) in self._awaited, (read_at, cursor):
+            if (
+                self._position.is_complete
+                and stored.series == series
+                and stored.revision >= revision
+            ):
+                self._covered_at, self._awaited = time, (read_at, cursor)
+
+    async def _read_position(self) -> None:
+        entry = await self._registry.store.get(POSITION_KEY)
+        position = BackupPosition()
+        with suppress(CorruptDataError):  # a new pass replaces a damaged one
+            position = decode_value(entry.value, BackupPosition) if entry else position
+        if (position, get_revision(entry)) != (self._position, self._revision):
+            self._position, self._revision = position, get_revision(entry)
+            self._idle_at, self._tail, self._pages = self._loop.time(), None, None
+
+    async def _commit_position(self, position: BackupPosition) -> None:
+        writes = {POSITION_KEY: encode_value(position)}
+        if not (revision := await self._registry.commit({POSITION_KEY: self._revision}, writes)):
+            raise UnavailableError("another node has advanced the backup of the metadata")
+        self._position, self._revision = position, revision
+
+    async def _write_changes(self, changes: ChangedRuns, needs_pass: bool) -> None:
+        position, tail, self._tail = (
+            replace(self._position, cursor=changes.cursor),
+            self._tail,
+            None,
+        )
+        if needs_pass or not changes.is_complete:
+            self._is_pass_requested, self._pages, tail = False, None, None
+            is_complete = position.is_complete and changes.is_complete
+            number = position.pass_number + 1
+            position = replace(
+                position, pass_number=number, last_run_id="", is_complete=is_complete
+            )
+        if position.is_complete:
+            position = replace(position, covered_at=self._context.get_unix_time())
+        new_tail = None
+        for start in range(0, len(changes.run_ids), MAX_SEGMENT_RUN_COUNT):
+            run_ids = changes.run_ids[start : start + MAX_SEGMENT_RUN_COUNT]
+            if len(changed := await self._registry.find_runs(run_ids)) < len(run_ids):
+                raise UnavailableError("the metadata store has lost a run that has changed")
+            await self._runs.witness_newest(changed)
+            runs = (tail.runs if tail and not start else {}) | {run.run_id: run for run in changed}
+            new_tail = _Tail(await self._write_segment(position, list(runs.values())), runs)
+        await self._commit_position(position)
+        self._tail = new_tail if new_tail and len(new_tail.runs) < MAX_TAIL_RUN_COUNT else None
+        if tail and new_tail:
+            await self._store.delete_object(tail.key)
+
+    async def _continue_pass(
+        self, pages: AsyncIterator[list[Run]] | None, after: str
+    ) -> AsyncIterator[list[Run]]:
+        pages = pages or self._registry.iterate_pages(lambda run_id: run_id > after)
+        runs: list[Run] = []
+        while len(runs) < MAX_SEGMENT_RUN_COUNT and (page := await anext(pages, None)) is not None:
+            runs += page
+        if runs:
+            await self._runs.witness_newest(runs)
+            await self._write_segment(self._position, runs)
+            await self._commit_position(replace(self._position, last_run_id=runs[-1].run_id))
+        else:
+            await self._runs.homes.audit_homes([])  # a stale store's list would be incomplete
+            await self._commit_position(replace(self._position, last_run_id=None, is_complete=True))
+            await self._delete_earlier_passes()
+        return pages
+
+    async def _delete_earlier_passes(self) -> None:
+        for key in await self._store.list_keys(self._directory):
+            if (
+                (name := parse_segment_name(key))
+                and name.generation_number == self._registry.generation.number
+                and name.pass_number < self._position.pass_number
+            ):
+                await self._store.delete_object(key)
+
+    async def _write_segment(self, position: BackupPosition, runs: list[Run]) -> str:
+        number = self._registry.generation.number
+        name = SegmentName(number, position.cursor.revision, position.pass_number)
+        key = f"{self._directory}/{name.format_name(self._context.rng.randbytes(8))}"
+        await self._store.write_object(key, content := encode_segment(runs))
+        with suppress(CorruptDataError):
+            if await read_whole_object(self._store, key) == content:
+                return key
+        await self._store.delete_object(key)
+        raise ObjectStoreError(f"the object store has damaged {key!r}")

@@ -1,0 +1,88 @@
+"""Restoring a sealed run by uploading its archive files, which is much faster than its records."""
+
+import secrets
+
+import msgspec
+
+from forkline.backup.backup_files import (
+    RunEntry,
+    describe_archive,
+    format_archive_name,
+    get_creation_fields,
+)
+from forkline.backup.backup_store import BackupStore
+from forkline.client import Client
+from forkline.errors import (
+    ConflictError,
+    CorruptDataError,
+    InvalidRequestError,
+    NotFoundError,
+    RunExistsError,
+)
+from forkline.records.formats.archive_description import ArchiveContent
+from forkline.records.formats.archive_format import FrameReader
+from forkline.schema import (
+    ArchivedRunRestoration,
+    RestoreCompletion,
+    RestoreOwner,
+    RunConfig,
+    RunRestoration,
+    UploadedArchive,
+)
+
+PART_BYTES = 2**22
+
+
+def restore_archives(
+    client: Client, store: BackupStore, entry: RunEntry, owner: RestoreOwner | None
+) -> bool:
+    """Create the sealed run of `entry`. Returns False if it must be restored record by record."""
+    run = entry.run
+    assert entry.records_digest is not None
+    if run.roster_digest and not entry.roster_archive_digest:
+        return False
+    try:
+        roster_digest = entry.roster_archive_digest
+        request = ArchivedRunRestoration(
+            config=RunConfig(**get_creation_fields(run, RunConfig)),
+            restoration=RunRestoration(
+                created_at=run.created_at,
+                lost_disks=run.lost_disks,
+                sealed_at=run.sealed_at,
+                result=entry.result,
+                record_set_digest=entry.records_digest,
+                owner=owner,
+            ),
+            completion=RestoreCompletion(
+                labels=run.labels, is_pinned=run.is_pinned, may_lack_pin=run.may_lack_pin
+            ),
+            roster=_upload_archive(client, store, entry, "roster", roster_digest)
+            if roster_digest
+            else None,
+            records=_upload_archive(client, store, entry, "records", entry.records_digest),
+        )
+        client.restore_archived_run(run.run_id, request)
+    except (ConflictError, CorruptDataError, InvalidRequestError, NotFoundError, RunExistsError):
+        return False  # an earlier format or release, a lost upload, or a run that exists by now
+    return True
+
+
+def _upload_archive(
+    client: Client, store: BackupStore, entry: RunEntry, content: ArchiveContent, digest: str
+) -> UploadedArchive:
+    """A node's file must not claim to show later gaps, so the copy gets a node's description."""
+    run_id, upload_id = entry.run.run_id, secrets.token_hex(16)
+    result = entry.result.encode() if entry.result and content == "records" else None
+    description = msgspec.json.encode(describe_archive(entry.run, content, result))
+    with store.open_file(format_archive_name(run_id, digest)) as path, open(path, "rb") as file:
+        reader, part, offset = FrameReader(file), bytearray(), 0
+        for chunk in reader.iterate_copy(description):
+            part += chunk
+            while len(part) > PART_BYTES:
+                client.upload_archive(run_id, upload_id, offset, bytes(part[:PART_BYTES]))
+                offset += PART_BYTES
+                del part[:PART_BYTES]
+        client.upload_archive(run_id, upload_id, offset, bytes(part))
+    return UploadedArchive(
+        upload_id=upload_id, record_set_digest=digest, record_count=reader.info.record_count
+    )
