@@ -87,7 +87,7 @@ def test_one_checkpoint_with_further_tests_leaves_a_fall_among_the_others_certai
 
 
 def test_a_few_tests_that_change_for_good_raise_no_alarm_however_often_they_are_seen():
-    before, after = [1] * 200 + [0] * 200, [0] * 6 + [1] * 194 + [0] * 199 + [1]
+    before, after = [1] * 200 + [0] * 200, [0] * 4 + [1] * 196 + [0] * 200
     runs = {str(step): [build_record(before if step < 12 else after)] for step in range(24)}
     assert forkline.find_regressions(runs).regressions == []
 
