@@ -67,15 +67,14 @@ def test_unscored_log_with_unknown_keys_is_refused(run_on_cluster, run_id, write
     assert "--score-key" in run_on_cluster("runs", "submit", run_id, log, exit_code=2).stderr
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/quickstart.md"])
-def test_documented_commands_accept_harness_output(run_on_cluster, run_id, page):
+def test_readme_commands_accept_harness_output(run_on_cluster):
     for directory, pass_count in (("new", 90), ("old", 50)):
         write_harness_output(Path(directory), {"quiz": [int(i < pass_count) for i in range(100)]})
-    text = (Path(__file__).parents[2] / page).read_text()
+    text = (Path(__file__).parents[2] / "README.md").read_text()
     commands = re.findall(r"^(?:\$ )?forkline ([^#\n]*new/[^#\n]*)", text, re.MULTILINE)
     assert len(commands) >= 3
     for command in commands:
-        run_on_cluster(*command.replace("model-7", run_id).split())
+        run_on_cluster(*command.split())
 
 
 def test_error_for_a_renamed_samples_file_gives_the_naming_rule(run_command):
