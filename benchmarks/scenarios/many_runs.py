@@ -1,6 +1,6 @@
 """Time of `rank`, `trend`, `tests` and `runs export` on sealed runs of --shape.
 
-The runs are tied, so a ranking compares every pair. `tests` and the export read the first three.
+The runs are tied, so a ranking compares every pair.
 """
 
 import json
@@ -36,6 +36,7 @@ def main() -> None:
     parser = create_parser(__doc__)
     add_evaluation_options(parser)
     parser.add_argument("--runs", type=int, default=30)
+    parser.add_argument("--downloads", type=int, default=3, help="runs of `tests` and the export")
     parser.add_argument("--idle-seconds", type=float, default=0, help="after the last seal")
     parser.set_defaults(shape="single-task")
     options = parser.parse_args()
@@ -48,11 +49,12 @@ def main() -> None:
             for seed in range(options.runs)
         ]
         time.sleep(options.idle_seconds)
-        selection = [*run_ids, "--missing-score=random"]
-        time_command(system.urls, "rank", *selection)
-        time_command(system.urls, "trend", *selection)
-        time_command(system.urls, "tests", *run_ids[:3], "--pass-score=1")
-        time_command(system.urls, "runs", "export", *run_ids[:3], f"-o{directory}/all.parquet")
+        time_command(system.urls, "rank", *run_ids)
+        time_command(system.urls, "trend", *run_ids)
+        time_command(system.urls, "rank", *run_ids, "--missing-score=random")
+        if downloaded := run_ids[: options.downloads]:
+            time_command(system.urls, "tests", *downloaded, "--pass-score=1")
+            time_command(system.urls, "runs", "export", *downloaded, f"-o{directory}/all.parquet")
 
 
 if __name__ == "__main__":
