@@ -54,7 +54,6 @@ class ChartScenario:
             (self._upgrade_release, True),
             (self._reinstall_chart, True),
             (self._add_and_remove_node, False),
-            (self._check_no_disk_was_damaged, False),
             (self._replace_node_volume, False),
             (self._replace_etcd_volume, False),
             (self._recover_metadata, True),
@@ -157,10 +156,12 @@ class ChartScenario:
         assert "cannot run together" in output, output
         self._stop_pods("node")
         self._run_helm("upgrade", "image=forkline:next")
+        self._skip_takeover_wait()
 
     def _reinstall_chart(self) -> None:
         self._kubernetes.run_tool("helm", "uninstall", "forkline", "--wait", "--cascade=foreground")
-        self._run_helm("install", *VALUES)
+        self._run_helm("install", *VALUES, "secretName=forkline-secret-2")
+        self._skip_takeover_wait()
 
     def _add_and_remove_node(self) -> None:
         self._run_helm("upgrade", "node.replicas=4")
@@ -172,10 +173,8 @@ class ChartScenario:
         self._run_admin_command("cluster", "remove", "forkline-node-3", "--yes")
         self._run_kubectl("delete", "pvc", "data-forkline-node-3")
 
-    def _check_no_disk_was_damaged(self) -> None:
-        assert DAMAGE_MESSAGE not in self._read_node_logs()
-
     def _replace_node_volume(self) -> None:
+        assert DAMAGE_MESSAGE not in self._read_node_logs(), "an earlier phase has damaged a disk"
         self._delete_volume(NODES[0])
         self._wait_until_healthy()
         assert DAMAGE_MESSAGE in self._read_node_logs()
@@ -200,8 +199,15 @@ class ChartScenario:
         self._stop_pods("etcd")
         self._run_kubectl("delete", "pvc", *(f"data-{name}" for name in ETCD_MEMBERS))
         self._run_helm("upgrade", "node.env.FORKLINE_RECOVER_METADATA=1")
+        self._skip_takeover_wait()
         self._wait_until_healthy()
         self._run_helm("upgrade", "node.env.FORKLINE_RECOVER_METADATA=0")
+
+    def _skip_takeover_wait(self) -> None:
+        """End the 3 minutes of a read-only bucket, for which the power cut has waited in full."""
+        output = self._run_admin_command("cluster", "status", "--json", check=False)
+        assert "all nodes have rebooted" in output, output
+        self._run_admin_command("cluster", "promote")
 
     def _stop_pods(self, component: str) -> None:
         self._run_kubectl("scale", f"statefulset/forkline-{component}", "--replicas=0")
@@ -239,10 +245,10 @@ class ChartScenario:
         )
         return json.loads(self._run_admin_command("cluster", "status", "--wait", 240, "--json"))
 
-    def _run_admin_command(self, *arguments: object) -> str:
+    def _run_admin_command(self, *arguments: object, **options) -> str:
         container = self._workers[NODES[0]].container
         url = container.environment["FORKLINE_URL"]
-        return container.execute("forkline-admin", *arguments, "--url", url)
+        return container.execute("forkline-admin", *arguments, "--url", url, **options)
 
     def _read_node_logs(self) -> str:
         return "".join(self._workers[name].log_path.read_text() for name in NODES)

@@ -33,6 +33,7 @@ class Kubernetes:
         self.dns_delay_seconds = dns_delay_seconds
         self.boot_ids = {host: str(uuid.uuid4()) for host in HOST_ZONES}
         self.workers: dict[str, PodWorker] = {}  # the latest of each pod name
+        self.volume_devices: dict[Path, int] = {}
         self._token = secrets.token_hex(16)
         headers = {"Authorization": f"Bearer {self._token}"}
         self.api = httpx.Client(base_url=SERVER_URL, headers=headers, verify=False, timeout=30)
@@ -214,7 +215,17 @@ class PodWorker:
         file = self._kubernetes.directory / f"{claim['spec']['volumeName']}.ext4"
         if not file.exists():
             run_command("mkfs.ext4", "-q", "-E", "lazy_journal_init=1", file, "4G")
-        run_command("mount", "-o", "loop,noinit_itable", file, path)
+        devices = self._kubernetes.volume_devices
+        with contextlib.ExitStack() as stack:
+            while True:  # until the volume has another device number than at its last mount
+                run_command("mount", "-o", "loop,noinit_itable", file, path)
+                if path.stat().st_dev != devices.get(file):
+                    break
+                run_command("umount", path)
+                (placeholder := path.with_suffix(".placeholder")).write_bytes(bytes(512))
+                device = run_command("losetup", "--find", "--show", placeholder).strip()
+                stack.callback(run_command, "losetup", "--detach", device)
+        devices[file] = path.stat().st_dev
         self._mount_points.append(path)
         self._write_event(f"{file.name} is device {path.stat().st_dev}")
 

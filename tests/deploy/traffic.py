@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 
 import forkline
+from forkline.errors import UnavailableError
 
 THREAD_COUNT = 8
 RUN_ID = "open-throughout"
@@ -35,7 +36,8 @@ class Traffic:
             f"{name}: {len(latencies)} acknowledgements, {len(errors)} failed calls, "
             f"p99 {latencies[len(latencies) * 99 // 100]:.3f} s, slowest {latencies[-1]:.2f} s"
         )
-        assert may_fail or not errors, errors[:3]
+        unexpected = [e for e in errors if not (may_fail and isinstance(e, UnavailableError))]
+        assert not unexpected, unexpected[:3]
 
     def verify_records(self) -> None:
         self._stop.set()
