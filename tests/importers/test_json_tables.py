@@ -58,4 +58,4 @@ def test_invalid_line_is_named(tmp_path, line, message):
 @pytest.mark.parametrize("row", [b"{}", b'{"id": null, "score": null}'])
 def test_row_without_a_value_is_refused(row):
     with pytest.raises(InvalidRecordError, match="line 2: a row must have a test ID"):
-        read_json_table(b'{"id": "a", "score": 1}\n' + row, len)
+        read_json_table([b'{"id": "a", "score": 1}\n' + row], len)

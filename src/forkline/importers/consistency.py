@@ -72,6 +72,6 @@ def check_consistency(logs: Sequence[ImportedLog], options: ImportOptions) -> No
     if options.test_id is None and len(logs) > 1:
         _check_origins(logs)
         _check_sample_keys(logs)
-    if len(tables := list(dict.fromkeys(log.identities for log in logs if log.identities))) > 1:
-        _check_aliases(tables)
+    if len(readers := [log.read_identities for log in logs if log.read_identities]) > 1:
+        _check_aliases(tables := [read_identities() for read_identities in readers])
         _check_test_sets(tables)

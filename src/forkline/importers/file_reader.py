@@ -129,7 +129,7 @@ def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOption
         options.check_score_options("table")
         from forkline.importers.tables.json_tables import read_json_table
 
-        return read_json_table(b"".join(chunks), partial(count_known_columns, options=options))
+        return read_json_table(chunks, partial(count_known_columns, options=options))
     return record_files.parse_record_chunks(chunks)
 
 

@@ -95,7 +95,7 @@ class ImportedLog:
     partial_tags: Collection[str] = ()  # tags that a test without a score lacks
     scorer_options: dict[str, object] = field(default_factory=dict)  # by metric
     epoch_count: int | None = None  # if the expected score under `reducer` depends on it
-    identities: TableIdentities | None = None  # of the whole table
+    read_identities: Callable[[], TableIdentities] | None = None  # of the whole table
     reducer: str | None = None  # or the harness's filter: it defines the score of a test
     cluster_by: str | None = None
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]

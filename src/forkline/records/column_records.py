@@ -73,7 +73,8 @@ class ColumnWriter:
         metric_lists: Sequence[Sequence[tuple[str, int]]],
     ) -> None:
         keys = np.frombuffer(b"".join([key for key, _ in ids]), f"S{KEY_SIZE}")
-        order = keys.argsort(kind="stable")
+        order = keys.view(">u8")[::4].astype(np.uint64).argsort()
+        order = order[keys[order].argsort(kind="stable")]  # linear, unless many keys start alike
         self.ranks = np.empty(len(ids), np.int32)  # of the keys
         self.ranks[order] = np.arange(len(ids))
         names = [name for _, name in ids]

@@ -16,7 +16,7 @@ _HEX_DIGEST = re.compile(
     re.IGNORECASE | re.ASCII,
 )
 _SHA256_HEX = re.compile(r"[0-9a-f]{64}")
-_MAX_CACHED_LENGTH = 256
+_MAX_CACHED_LENGTH, _CACHE_SIZE = 256, 2**15
 # Keeps the ID "abc" distinct from the ID that is the SHA-256 digest of "abc".
 NAME_DOMAIN = b"forkline.id\0"
 
@@ -43,12 +43,12 @@ def resolve_id(evidence_id: str) -> tuple[bytes, str | None]:
     return compute_name_key(normalized_id), normalized_id
 
 
-_resolve_cached_id = functools.lru_cache(maxsize=2**15)(resolve_id)
+_resolve_cached_id = functools.lru_cache(maxsize=_CACHE_SIZE)(resolve_id)
 
 
 def resolve_ids(ids: Collection[str]) -> list[tuple[bytes, str | None]]:
     """Return `resolve_id` of each ID. Records share most IDs, so short ones are cached."""
-    is_short = max(map(len, ids), default=0) <= _MAX_CACHED_LENGTH
+    is_short = len(ids) <= _CACHE_SIZE and max(map(len, ids), default=0) <= _MAX_CACHED_LENGTH
     return list(map(_resolve_cached_id if is_short else resolve_id, ids))
 
 

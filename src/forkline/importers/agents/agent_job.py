@@ -69,11 +69,12 @@ class AgentJob:
 def parse_documents(data: bytes, document_type: type[T], subject: str) -> list[T]:
     """Return the JSON values in `data`. An error says that they are no valid `subject`."""
     documents = []
-    for position, value in iterate_json_values(data):
+    for line_number, value in iterate_json_values(data):
         try:
             documents.append(msgspec.convert(value, document_type))
         except msgspec.ValidationError as error:
-            raise InvalidRecordError(f"{position}: not a valid {subject}: {error}") from None
+            message = f"line {line_number}: not a valid {subject}: {error}"
+            raise InvalidRecordError(message) from None
     return documents
 
 

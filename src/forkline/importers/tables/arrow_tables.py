@@ -38,7 +38,8 @@ def _encode_array(array: Any) -> tuple[Array, Any]:
         codes[np.asarray(mask)] = np.asarray(compute.filter(indexes, mask)) + 1
     else:
         codes[:] = np.asarray(indexes) + 1
-    return codes, values
+    # A copy frees the spare capacity, which is that of the whole array.
+    return codes, values.take(np.arange(len(values)))
 
 
 class _ColumnReader:
@@ -47,6 +48,7 @@ class _ColumnReader:
     def __init__(self, data_type: Any) -> None:
         self._type = data_type.value_type if _Type.is_dictionary(data_type) else data_type
         self._is_flat = not (_Type.is_nested(self._type) or _Type.is_null(self._type))
+        self._is_dictionary = _Type.is_dictionary(data_type)
         self._batches: list[Any] = []
         # The library panics on an interval, at any depth, and Rust prints the panic.
         self._is_readable = "Interval(" not in str(data_type)
@@ -82,7 +84,8 @@ class _ColumnReader:
         else:
             column = Column(np.concatenate(parts), [None, *values.to_pylist()])
             column = column.map_values(bool if _Type.is_boolean(self._type) else strip_cell)
-        return column.take_rows(slice(None))  # A given dictionary may have unused values.
+        # A given dictionary may have unused values.
+        return column.take_rows(slice(None)) if self._is_dictionary else column
 
 
 def read_arrow_table(source: Any, subject: str = "table") -> Table:

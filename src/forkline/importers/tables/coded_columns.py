@@ -5,9 +5,9 @@ rows uses the codes. Neither creates a Python object for a row, or loads Numba.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import count
+from itertools import chain, count, islice
 from operator import is_
 from types import NoneType
 from typing import Any, TypeAlias
@@ -17,6 +17,16 @@ import numpy as np
 Array: TypeAlias = Any
 
 _MAX_KEY = 2**63
+_BATCH_ROW_COUNT = 2**15
+
+
+def gather(array: Array, indexes: Array) -> Array:
+    """Return `array[indexes]`. NumPy would first widen all `indexes` to 8 bytes in main memory."""
+    result = np.empty(len(indexes), array.dtype)
+    for start in range(0, len(indexes), _BATCH_ROW_COUNT):
+        batch = slice(start, start + _BATCH_ROW_COUNT)
+        array.take(indexes[batch], out=result[batch], mode="wrap")
+    return result
 
 
 @dataclass(frozen=True)
@@ -28,6 +38,10 @@ class NumberValues(Sequence[Any]):
 
     def __len__(self) -> int:
         return len(self.numbers)
+
+    def __iter__(self) -> Iterator[Any]:
+        numbers = self.numbers[1:].tolist()
+        return chain([None], map(self.convert, numbers) if self.convert else numbers)
 
     def __getitem__(self, index: Any) -> Any:
         number = self.numbers.item(index)
@@ -74,7 +88,7 @@ class Column:
 
     def iterate_values(self) -> Iterable[Any]:
         """Yield each distinct cell other than None."""
-        return map(self.values.__getitem__, range(1, len(self.values)))
+        return islice(self.values, 1, None)
 
     def list_cells(self, rows: Array) -> list[Any]:
         return list(map(self.values.__getitem__, self.codes[rows].tolist()))
@@ -89,7 +103,7 @@ class Column:
     def recode(self, cells_by_code: "Column") -> "Column":
         """Return the column in which a row with the code i has the cell `cells_by_code[i]`."""
         is_same = np.array_equal(cells_by_code.codes, np.arange(len(cells_by_code)))
-        codes = self.codes if is_same else cells_by_code.codes.take(self.codes)
+        codes = self.codes if is_same else gather(cells_by_code.codes, self.codes)
         return Column(codes, cells_by_code.values)
 
     def format_values(self, format_cell: Callable[[Any], str | None]) -> "Column":
@@ -99,29 +113,37 @@ class Column:
         numbers, convert, codes = values.numbers, values.convert, np.arange(len(values))
         zeros = np.flatnonzero(numbers[1:] == 0) + 1
         codes[np.isnan(numbers)], codes[zeros] = 0, zeros[:1]
-        texts = NumberValues(numbers, lambda x: format_cell(convert(x) if convert else x))
+        texts = NumberValues(
+            numbers, (lambda x: format_cell(convert(x))) if convert else format_cell
+        )
         return self.recode(Column(codes, texts).take_rows(slice(None)))
 
     def match_rows(self, predicate: Callable[[Any], object]) -> Array:
         """Return whether each row's cell, which may be None, satisfies `predicate`."""
         flags = np.fromiter(map(bool, map(predicate, self.values)), np.bool_)
-        return flags.take(self.codes) if flags[1:].any() else flags[0] & (self.codes == 0)
+        return gather(flags, self.codes) if flags[1:].any() else self.codes < int(flags[0])
 
     def take_rows(self, rows: Array) -> "Column":
         """Return the rows that a slice, a mask or an array of indexes selects."""
         codes, is_used = self.codes[rows], np.zeros(len(self.values), np.bool_)
         is_used[codes] = is_used[0] = True
         used, new_codes = np.flatnonzero(is_used), np.empty(len(is_used), self.codes.dtype)
+        if len(used) == len(is_used):
+            return Column(codes, self.values)
         new_codes[used] = np.arange(len(used))
+        codes = gather(new_codes, codes)
         if isinstance(values := self.values, NumberValues):
-            return Column(new_codes[codes], NumberValues(values.numbers[used], values.convert))
-        return Column(new_codes[codes], list(map(values.__getitem__, used.tolist())))
+            return Column(codes, NumberValues(values.numbers[used], values.convert))
+        return Column(codes, list(map(values.__getitem__, used.tolist())))
 
     def rank_values(self, key: Callable[[Any], Any] | None = None) -> Array:
         """Return each code's index among the sorted distinct values, or their keys. None is 0."""
         keys = list(map(key, self.iterate_values()) if key else self.iterate_values())
-        ranks = dict(zip(sorted(dict.fromkeys(keys)), count(1)))
-        return np.array([0, *map(ranks.__getitem__, keys)], self.codes.dtype)
+        order = sorted(range(len(keys)), key=keys.__getitem__)
+        is_new = mark_changes(np.fromiter(keys, object)[order]) if key else np.ones(len(keys), bool)
+        ranks = np.zeros(len(self.values), self.codes.dtype)
+        ranks[1:][order] = is_new.cumsum()
+        return ranks
 
     def count_keys(self, *others: "Column") -> int:
         """Return the number of distinct rows of this column and `others`."""
@@ -133,10 +155,18 @@ class Column:
 def concatenate_columns(columns: Iterable[Column]) -> Column:
     if len(columns := list(columns)) == 1:
         return columns[0]
-    merged = Column.from_cells([value for column in columns for value in column.values])
+    items = [column.values for column in columns if isinstance(column.values, NumberValues)]
+    kinds = {(item.convert, item.numbers.dtype) for item in items}
+    if len(items) == len(columns) and len(kinds) == 1 and items[0].convert:
+        numbers = np.concatenate([item.numbers[1:] for item in items])
+        numbers, codes = np.unique(numbers, return_inverse=True)
+        codes = np.insert(codes + 1, np.cumsum([0, *(len(x) - 1 for x in items[:-1])]), 0)
+        merged = Column(codes, NumberValues(np.insert(numbers, 0, 0), items[0].convert))
+    else:
+        merged = Column.from_cells([value for column in columns for value in column.values])
     parts, start = [merged.codes[:0]], 0
     for column in columns:
-        parts.append(merged.codes[start:].take(column.codes))
+        parts.append(gather(merged.codes[start:], column.codes))
         start += len(column.values)
     return Column(np.concatenate(parts), merged.values)
 
@@ -147,40 +177,39 @@ def combine_columns(columns: Sequence[Column], combine: Callable[..., Any]) -> C
         return columns[0].map_values(combine)
     groups, rows = group_rows(*(column.codes for column in columns))
     cells = Column.from_cells(list(map(combine, *(item.list_cells(rows) for item in columns))))
-    return Column(cells.codes.take(groups), cells.values)
+    return Column(gather(cells.codes, groups), cells.values)
 
 
 def _pack_keys(arrays: Sequence[Array]) -> tuple[Array, int]:
     """Return a new array that sorts as the rows of `arrays` do, and a bound on its elements."""
-    keys, size = None, 1
+    keys, size = np.zeros(len(arrays[0]), np.int32), 1
     for array in arrays:
         if not len(array) or (highest := int(array.max())) == array.min():
             continue
-        if size * (highest + 1) > _MAX_KEY:
-            distinct, keys = np.unique(np.asarray(keys), return_inverse=True)
+        if size * (highest + 1) >= _MAX_KEY:
+            distinct, keys = np.unique(keys, return_inverse=True)
             size = len(distinct)
-        if keys is None:
-            keys = array.astype(np.int64)
-        else:
-            keys *= highest + 1
-            keys += array
         size *= highest + 1
-    return np.zeros(len(arrays[0]), np.int64) if keys is None else keys, size
+        keys = keys.astype(np.int32 if size < 2**31 else np.int64, copy=False)
+        keys *= highest + 1
+        np.add(keys, array, out=keys, casting="unsafe")
+    return keys, size
 
 
 def sort_rows(*arrays: Array) -> Array:
     """Return the row indexes in the stable order of `arrays`, which hold integers from 0."""
     keys, size = _pack_keys(arrays)
     if (keys[1:] >= keys[:-1]).all():
-        return np.arange(len(keys))
+        return np.arange(len(keys), dtype=np.int32)
     if size << (bit_count := len(keys).bit_length()) > _MAX_KEY:
         return np.argsort(keys, kind="stable")
     # NumPy sorts plain integers with vector instructions, several times faster than `argsort`.
+    keys = keys.astype(np.int64, copy=False)
     keys <<= bit_count
     keys |= np.arange(len(keys), dtype=np.int32)
     keys.sort()
     keys &= (1 << bit_count) - 1
-    return keys
+    return keys.astype(np.int32)
 
 
 def mark_changes(*arrays: Array) -> Array:
@@ -209,13 +238,13 @@ def group_rows(*arrays: Array) -> tuple[Array, Array]:
     keys, size = _pack_keys(arrays)
     if size > 2 * row_count + 2**12:
         order = sort_rows(keys)
-        keys[order] = mark_changes(keys[order]).cumsum(dtype=np.int32)
+        keys[order] = mark_changes(gather(keys, order)).cumsum(dtype=np.int32)
         size = row_count + 1
     first_rows = np.full(size, row_count, np.int32)
     np.minimum.at(first_rows, keys, np.arange(row_count, dtype=np.int32))
     rows = np.sort(first_rows[first_rows < row_count])
     first_rows[keys[rows]] = np.arange(len(rows), dtype=np.int32)
-    return first_rows.take(keys), rows
+    return gather(first_rows, keys), rows
 
 
 def split_rows(*arrays: Array) -> Iterable[tuple[int, Array]]:
@@ -238,7 +267,7 @@ def find_group_values(groups: Column, column: Column) -> Array | None:
         keys, codes = keys[codes > 0], codes[codes > 0]
     values = np.zeros(len(groups.values), codes.dtype)
     values[keys] = codes
-    return values if np.array_equal(values.take(keys), codes) else None
+    return values if np.array_equal(gather(values, keys), codes) else None
 
 
 def find_smallest_values(groups: Column, column: Column) -> Array:
@@ -256,7 +285,7 @@ def hash_groups(groups: Array, codes: Array, group_count: int) -> Array:
         words *= np.uint64(factor)
         words ^= words >> np.uint64(31)
     sums = np.zeros(group_count, np.uint64)
-    np.add.at(sums, groups, words.take(codes))
+    np.add.at(sums, groups, gather(words, codes))
     return sums.view(np.int64)
 
 

@@ -16,6 +16,7 @@ from forkline.importers.tables.coded_columns import (
     Array,
     Column,
     count_keys,
+    gather,
     group_rows,
     hash_groups,
     mark_changes,
@@ -52,15 +53,16 @@ class TableAttempts:
         retry_cells = join_columns(all_rows, lambda rows: rows.read_texts(rows.columns.retry))
         numbers = np.array(list(map(parse_retries(all_rows).get, retry_cells.values)), object)
         self.retry_numbers, retry_ranks = np.unique(numbers, return_inverse=True)
-        self.retries = retry_ranks.astype(retry_cells.codes.dtype).take(retry_cells.codes)
+        self.retries = gather(retry_ranks.astype(retry_cells.codes.dtype), retry_cells.codes)
         self.tests, self.repeats = self.test_ids.codes, self.repeat_names.codes
         # The first row of each attempt, and that of each row's attempt.
-        self.rows = self.first_rows = np.arange(len(self.tests), dtype=np.int32)
+        self.rows: Array = np.arange(len(self.tests), dtype=np.int32)
+        self.first_rows = self.rows
         if any(rows.columns.metric is not None for rows in all_rows):
             is_whole = join_columns(all_rows, lambda rows: rows.metrics).codes == 0
             keys = self.workers, self.tests, self.repeats, retry_cells.codes, self.rows * is_whole
             attempts, rows = group_rows(*keys)
-            self.first_rows = rows.take(attempts)
+            self.first_rows = gather(rows, attempts)
             self.select(rows)
         ranks = rank_repeats(all_rows)
         self.ranks = self.repeat_names.rank_values(ranks.get)  # by the code of a repeat
@@ -69,10 +71,10 @@ class TableAttempts:
         if self.has_lists:
             order = self.repeat_names.rank_values(lambda name: (ranks[name], name))
             lists, _ = group_rows(self.workers, self.tests)
-            self.select(sort_rows(lists, order.take(self.repeats), self.retries))
+            self.select(sort_rows(lists, gather(order, self.repeats), self.retries))
         # The record of each attempt, and the worker and the execution of each record.
         self.records: Array | None = None
-        self.executions = [(index, Execution(None)) for index in range(len(self.worker_keys))]
+        self.executions = list(enumerate([Execution(None)] * len(self.worker_keys)))
 
     def _number_workers(self, joins_files: bool) -> Array:
         indexes: dict[tuple[WorkerKey, RowScores | None], int] = {}
@@ -85,14 +87,14 @@ class TableAttempts:
                 if len(indexes) > len(self.worker_keys):
                     self.worker_keys.append(TableWorker(key, table))
             dtype = np.min_scalar_type(len(indexes))
-            parts.append(np.array(numbers, dtype).take(table.rows.workers.codes))
+            parts.append(gather(np.array(numbers, dtype), table.rows.workers.codes))
         return np.concatenate(parts)
 
     def select(self, indexes: Array) -> None:
         """Keep the attempts that a mask or an array of indexes selects."""
         arrays = self.rows, self.workers, self.tests, self.repeats, self.retries
         self.rows, self.workers, self.tests, self.repeats, self.retries = (
-            array[indexes] for array in arrays
+            array[indexes] if indexes.dtype == bool else gather(array, indexes) for array in arrays
         )
 
     def find_lists(self) -> tuple[Array, Array]:
@@ -119,14 +121,14 @@ class _Trials:
             "/".join(filter(None, (*key.lineage, key.worker_id))) if has_own_trials else ""
             for key, _ in attempts.worker_keys
         )
-        scopes = self._scopes.codes.take(attempts.workers)
+        scopes = gather(self._scopes.codes, attempts.workers)
         self._trials, self._first_attempts = group_rows(scopes, tests, repeats)
 
     def are_planned(self, has_planned_repeats: bool) -> bool:
         """Return whether each attempt is one score of a trial that no score has caused."""
         attempts = self._attempts
         columns = [column for table in attempts.tables for column in table.columns]
-        if any((x.cells.counts != 1).take(x.codes).any() for x in columns):
+        if any(gather(x.cells.counts != 1, x.codes).any() for x in columns):
             return False
         tests, repeats = (x[self._first_attempts] for x in (attempts.tests, attempts.repeats))
         name_count, test_count = (

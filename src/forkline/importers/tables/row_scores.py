@@ -16,6 +16,7 @@ from forkline.importers.tables.coded_columns import (
     Array,
     Column,
     NumberValues,
+    gather,
     index_within_runs,
     split_rows,
 )
@@ -35,9 +36,10 @@ class ScoreCells(NamedTuple):
 
     def expand_cells(self, codes: Array) -> tuple[Array, Array]:
         """Return, for each number of the cells `codes`, its indexes in `codes` and in `numbers`."""
-        if (self.counts == 1).all():
-            return slice(None), codes
-        counts, starts = self.counts[codes], (self.counts.cumsum() - self.counts)[codes]
+        starts = (self.counts.cumsum() - self.counts).astype(np.min_scalar_type(len(self.numbers)))
+        if not gather(self.counts != 1, codes).any():
+            return slice(None), gather(starts, codes)
+        counts, starts = self.counts[codes], starts[codes]
         cells = np.arange(len(codes)).repeat(counts)
         return cells, starts[cells] + index_within_runs(counts)
 
@@ -156,12 +158,14 @@ class RowScores:
         all_rows, items = cells.expand_cells(column.codes)
         all_rows, all_scores = (
             np.arange(len(table), dtype=np.int32)[all_rows],
-            cells.numbers.astype(float).take(items),
+            gather(cells.numbers.astype(float), items),
         )
         for first, indexes in split_rows(metrics.codes[all_rows]):
             metric, rows, scores = metrics[all_rows[first]], all_rows[indexes], all_scores[indexes]
             self._check_summary_rows(rows, scores)
-            self.score_scales[metric] = _find_score_scale(column, column.codes[rows], scores, name)
+            self.score_scales[metric] = _find_score_scale(
+                column, gather(column.codes, rows), scores, name
+            )
             unscored_rows = rows[np.isnan(scores)]
             positions = list(map(table.get_position, unscored_rows[:MAX_LISTED_NAMES]))
             self.unscored_positions[metric] = format_names(positions, len(unscored_rows))
@@ -180,9 +184,8 @@ class RowScores:
             is_test = index in columns.tests and self.rows.header.names[index] != FILE_COLUMN
             if not (is_test or (is_label.any() and is_label[texts.codes[rows]].any())):
                 continue
-            if (
-                found := find_summary_row(texts.codes[rows], is_plain, is_label, scores)
-            ) is not None:
+            codes = gather(texts.codes, rows)
+            if (found := find_summary_row(codes, is_plain, is_label, scores)) is not None:
                 raise InvalidRecordError(
                     f"{self.rows.table.get_position(rows[found])}: the row with the "
                     f"{self.rows.header.names[index]} {texts[rows[found]] or ''!r:.100} looks like "

@@ -214,7 +214,7 @@ def _build_logs(
             key = table.rows.workers[0]
             worker_id = key.worker_id or f"table/{hash_content([key.lineage, key.model, {}])[:16]}"
             logs.append(log := _build_log(TableWorker(key, table), worker_id, tag_fields))
-        log.identities = read_identities(table.rows)
+        log.read_identities = functools.partial(read_identities, table.rows)
         if positions := table.unscored_positions.get(table.metric):
             log.diagnostics.append(f"rows have no score and count as missing: {positions}")
     return logs
@@ -268,12 +268,13 @@ def _read_record_cells(rows: TableRows, name: str) -> dict[Hashable, str | None]
 
 def _import_export(export: DetailedExport, rows: TableRows) -> list[ImportedLog]:
     """Return the logs of a table that `runs export` wrote, in which each worker is one record."""
-    scores = TableScores(attempts := TableAttempts([RowScores(rows)]))
+    attempts, evidence = TableAttempts([RowScores(rows)]), {}
     trials, late_run_ids = (_read_record_cells(rows, name) for name in ("trial", LATE_EXPORT_FIELD))
     keys, exported = [(x.worker_id, x.execution) for x, _ in attempts.worker_keys], []
     for index, key in enumerate(keys):
         details = export.details.get(key, ExportDetails())
-        scores.evidence |= {index: details.evidence} if details.evidence else {}
+        if details.evidence:
+            evidence[index] = details.evidence
         fields = {
             "late_run_id": late_run_ids.get(key),
             "exported_description": details.imported_from,
@@ -288,7 +289,7 @@ def _import_export(export: DetailedExport, rows: TableRows) -> list[ImportedLog]
         (worker, Execution(trials.get(keys[worker]), numbers.values[retry]))
         for worker, retry in zip(workers[firsts].tolist(), retries[firsts].tolist(), strict=True)
     ]
-    logs = _build_logs(scores, exported)
+    logs = _build_logs(TableScores(attempts, evidence), exported)
     export.rename_tags(logs[0].tag_fields)
     return logs
 
@@ -302,7 +303,7 @@ def _import_plain_tables(all_rows: Sequence[TableRows]) -> list[ImportedLog]:
     check_one_model(models, all_rows[0].options)
     tables = _remove_copies(list(map(RowScores, all_rows)))
     check_repeats([table.rows for table in tables])
-    return _build_logs(TableScores(arrange_attempts(tables)))
+    return _build_logs(TableScores(arrange_attempts(tables), {}))
 
 
 def _is_needed(table: Table, selected: TableRows) -> bool:

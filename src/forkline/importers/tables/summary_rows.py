@@ -15,7 +15,6 @@ SUMMARY_LABEL = re.compile(
     r"|итого|среднее|合计|总计|合計|平均)[\W_]*",
     re.IGNORECASE,
 )
-_LABEL_WITH_DIGITS = re.compile(" |rate|summe", re.IGNORECASE)  # Each such label has one of these.
 _DIGIT = re.compile(r"\d")
 _MAX_SUMMARY_ROW_COUNT = 8  # at each end of a table, for rows without a known label
 _MAX_UNUSUAL_SHARE = 0.2
@@ -108,7 +107,10 @@ def classify_ids(ids: Column) -> tuple[Array, Array]:
     """Return, for each value of `ids`, whether it has no digit and whether it is a label."""
     texts = ["", *ids.iterate_values()]
     is_plain = ~np.fromiter(map(bool, map(_DIGIT.search, texts)), np.bool_)
-    is_label = np.fromiter(map(bool, map(_LABEL_WITH_DIGITS.search, texts)), np.bool_) | is_plain
+    # A label with a digit has one of these. The full pattern takes ten times as long.
+    is_label = is_plain | [
+        " " in x or "rate" in x or "summe" in x for x in map(str.casefold, texts)
+    ]
     for code in np.flatnonzero(is_label):
         is_label[code] = len(texts[code]) <= 64 and SUMMARY_LABEL.fullmatch(texts[code]) is not None
     return is_plain, is_label

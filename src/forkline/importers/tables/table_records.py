@@ -21,6 +21,7 @@ from forkline.importers.tables.coded_columns import (
     Array,
     Column,
     combine_columns,
+    gather,
     group_rows,
     sort_rows,
 )
@@ -51,17 +52,14 @@ class TableEncoder:
         has_metric = np.zeros((len(logs), len(scores.metric_names)), np.bool_)
         for index, log in enumerate(logs):
             has_metric[index, [item.code for item in self._get_metrics(log).values()]] = True
-        records = (
-            scores.workers
-            if attempts.records is None
-            else attempts.records.take(scores.attempt_indexes)
-        )
-        self._order = sort_rows(records).astype(np.int32)
+        records = scores.records
+        self._order = sort_rows(records)
         if not has_metric[:, 1:].all():
             is_kept = has_metric[np.take(self._log_indexes, scores.workers), scores.metrics]
             self._order = self._order[is_kept[self._order]]
             records = records[is_kept]
-        self._counts = np.bincount(records, minlength=len(self._executions))
+        self._counts = np.zeros(len(self._executions), np.int64)
+        np.add.at(self._counts, records, 1)
         self._starts = self._counts.cumsum() - self._counts
         self._records = sorted(
             np.flatnonzero(self._counts).tolist(), key=lambda x: self._executions[x][0]
@@ -164,13 +162,17 @@ class TableEncoder:
 
         try:
             evidence = [validation.split_evidence(x, True) for x in self._scores.evidence.values()]
-            ids = Column.from_keys(chain(test_ids, *(x[2] for lists in evidence for x in lists)))
+            ids = Column(np.zeros(0), test_ids)
+            if evidence:
+                ids = Column.from_keys(chain(test_ids, *(x[2] for xs in evidence for x in xs)))
             codes = iter(ids.codes[len(test_ids) :].tolist())
             self._evidence = {  # by worker: the code and the negated kind mask of each ID
                 worker: [(next(codes), -mask) for _, mask, names in lists for _ in names]
                 for worker, lists in zip(self._scores.evidence, evidence, strict=True)
             }
-            columns = [Column.from_keys(map(x.get, test_ids)) for x in (*tags.values(), {})]
+            columns = [
+                Column.from_keys(map(x.get, test_ids)) for x in tags.values() or [dict[str, str]()]
+            ]
             encoded_tags = combine_columns(columns, encode_tags)
             metrics = [
                 sorted(

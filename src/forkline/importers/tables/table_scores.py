@@ -5,7 +5,7 @@ import json
 import math
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from json.encoder import encode_basestring_ascii as format_json_string
 
 import numpy as np
@@ -15,6 +15,8 @@ from forkline.importers.tables.coded_columns import (
     Array,
     Column,
     concatenate_columns,
+    count_keys,
+    gather,
     group_rows,
     mark_changes,
     sort_rows,
@@ -22,8 +24,8 @@ from forkline.importers.tables.coded_columns import (
 from forkline.importers.tables.columns import Evidence
 from forkline.importers.tables.row_attempts import TableAttempts
 from forkline.importers.tables.row_scores import ScoreCells
+from forkline.records.record_limits import MAX_METRICS_PER_RECORD
 
-_NULL_CELL, _ABSENT_CELL = range(2)
 _BATCH_SCORE_COUNT = 2**16
 
 
@@ -31,8 +33,11 @@ def _list_cells(attempts: TableAttempts) -> tuple[Array, Column, Array, ScoreCel
     """Return the attempt, the metric and the code of each score cell, and the cells by code."""
     indexes = np.full(len(attempts.first_rows), -1, np.int32)  # -1 if the attempt was removed
     indexes[attempts.rows] = np.arange(len(attempts.rows), dtype=np.int32)
-    indexes, cell_count = indexes.take(attempts.first_rows), 2
-    owners, metrics, codes, cells = [], [], [], [ScoreCells(np.array([1, 0]), np.array([math.nan]))]
+    indexes, cell_count = gather(indexes, attempts.first_rows), 2
+    # An absent cell has the code 1, which is a null, or in an export 0, which has no score.
+    is_plain = all(key.execution is None for key, _ in attempts.worker_keys)
+    owners, metrics, codes = [], [], []
+    cells = [ScoreCells(np.array([is_plain, 1]), np.full(1 + is_plain, math.nan))]
     for table in attempts.tables:
         own_indexes, indexes = np.split(indexes, [len(table.rows.table)])
         for column in table.columns:
@@ -46,13 +51,13 @@ def _list_cells(attempts: TableAttempts) -> tuple[Array, Column, Array, ScoreCel
 
 
 class TableScores:
-    """An element of `attempt_indexes`, `workers`, `tests`, `metrics` and `items` for each score.
+    """An element of `records`, `workers`, `tests`, `metrics` and `items` for each score.
 
     The scores of a worker are in the order of its attempts, for each metric. An attempt of a plain
     table without a cell of a metric has a null in it.
     """
 
-    def __init__(self, attempts: TableAttempts) -> None:
+    def __init__(self, attempts: TableAttempts, evidence: dict[int, Evidence]) -> None:
         owners, metrics, codes, cells = _list_cells(attempts)
         self.attempts, self.metric_names, metric_codes = attempts, metrics.values, metrics.codes
         indexes = {name: code for code, name in enumerate(metrics.values)}
@@ -63,22 +68,33 @@ class TableScores:
         self.is_plain = np.array([x.key.execution is None for x in attempts.worker_keys])
         if owners.min() < 0:
             owners, metric_codes, codes = (x[owners >= 0] for x in (owners, metric_codes, codes))
-        if len(metrics.values) == 2:
-            slots, attempt_indexes = owners, np.arange(len(attempts.tests), dtype=np.int32)
-            metric_codes = np.ones(len(attempt_indexes), np.uint8)
+        metric_count, attempt_count = len(metrics.values) - 1, len(attempts.tests)
+        if metric_count == 1 or (
+            metric_count <= MAX_METRICS_PER_RECORD
+            and count_keys(owners, metric_codes) == metric_count * attempt_count
+        ):  # Each attempt has every metric.
+            slots = owners * metric_count + (metric_codes - 1)
+            attempt_indexes = np.arange(attempt_count, dtype=np.int32).repeat(metric_count)
+            metric_codes = np.tile(np.arange(1, metric_count + 1, dtype=np.uint8), attempt_count)
         else:
             slots, attempt_indexes, metric_codes = self._allocate_slots(owners, metric_codes)
-        defaults = np.where(self.is_plain, _NULL_CELL, _ABSENT_CELL).astype(codes.dtype)
-        slot_codes = defaults.take(attempts.workers).take(attempt_indexes)
+        slot_codes = gather(
+            self.is_plain.astype(codes.dtype), gather(attempts.workers, attempt_indexes)
+        )
         slot_codes[slots] = codes
         slots, self.items = cells.expand_cells(slot_codes)  # indexes in `numbers`
-        self.attempt_indexes, self.metrics = attempt_indexes[slots], metric_codes[slots]
-        self.workers = attempts.workers.take(self.attempt_indexes)
-        self.tests = attempts.tests.take(self.attempt_indexes)
+        attempt_indexes, self.metrics = attempt_indexes[slots], metric_codes[slots]
+        self.workers = gather(attempts.workers, attempt_indexes)
+        self.records = self.workers
+        if attempts.records is not None:
+            dtype = np.min_scalar_type(len(attempts.executions))
+            self.records = gather(attempts.records.astype(dtype), attempt_indexes)
+        attempts.records = attempts.rows = attempts.first_rows = None  # frees 12 bytes a row
+        self.tests = gather(attempts.tests, attempt_indexes)
         self.given_numbers, self.numbers = cells.numbers, cells.numbers.astype(float, copy=False)
         self.logs: list[ImportedLog] = []  # by worker
         self.worker_ids: list[str] = []
-        self.evidence: dict[int, Evidence] = {}  # by worker
+        self.evidence = evidence  # by worker
 
     def _allocate_slots(self, owners: Array, metrics: Array) -> tuple[Array, Array, Array]:
         """Give each attempt a slot for each metric of its list.
@@ -87,7 +103,7 @@ class TableScores:
             The slot of each cell, and the attempt and the metric of each slot.
         """
         starts, lengths = self.attempts.find_lists()
-        lists: Array = np.arange(len(starts), dtype=np.int32).repeat(lengths).take(owners)
+        lists: Array = gather(np.arange(len(starts), dtype=np.int32).repeat(lengths), owners)
         workers = self.attempts.workers[starts]
         plain_lists: Array = np.flatnonzero(self.is_plain[workers]).astype(np.int32)
         lists = np.concatenate([lists, plain_lists])
@@ -108,11 +124,11 @@ class TableScores:
     def list_examples(self) -> Array:
         """Return, for each worker and metric, its first null, pass/fail score and other score."""
         kinds = np.isnan(self.numbers) + np.isin(self.numbers, (0, 1)) * np.uint8(2)
-        return group_rows(self.workers, self.metrics, kinds.take(self.items))[1]
+        return group_rows(self.workers, self.metrics, gather(kinds, self.items))[1]
 
     def index_tests(self, groups: Array) -> Callable[[int, int], list[str]]:
         """Return a function from a group of workers and a metric to their sorted test IDs."""
-        groups = groups.take(self.workers)
+        groups = gather(groups, self.workers)
         _, firsts = group_rows(groups, self.metrics, self.tests)
         keys = groups[firsts] * np.int64(len(self.metric_names)) + self.metrics[firsts]
         order = sort_rows(keys, self._test_ranks[self.tests[firsts]])
@@ -122,6 +138,7 @@ class TableScores:
             self.attempts.test_ids.values,
         )
 
+        @lru_cache(1)
         def list_tests(group: int, metric: int) -> list[str]:
             start, end = keys.searchsorted(group * len(self.metric_names) + metric + np.arange(2))
             return list(map(test_ids.__getitem__, tests[start:end].tolist()))
@@ -160,13 +177,15 @@ class TableScores:
                 digest.update((text if start else "{" + text.removeprefix("], ")).encode())
             digest.update(b"]}")
 
-        metric_ranks = Column(self.metrics, self.metric_names).rank_values().take(self.metrics)
+        metric_ranks = gather(Column(self.metrics, self.metric_names).rank_values(), self.metrics)
         scores = _split_rows(
-            self.workers, is_unnamed, metric_ranks, self._test_ranks.take(self.tests)
+            self.workers, is_unnamed, metric_ranks, gather(self._test_ranks, self.tests)
         )
         starts, lengths = attempts.find_lists()
-        has_name = np.logical_or.reduceat(names.match_rows(bool)[attempts.rows], starts)
-        named = np.flatnonzero(has_name.repeat(lengths))
+        has_name = np.logical_or.reduceat(
+            Column(attempts.repeats, names.values).match_rows(bool), starts
+        )
+        named = np.flatnonzero(has_name.repeat(lengths)).astype(np.int32)
         repeats = _split_rows(
             attempts.workers[named], is_unnamed, self._test_ranks[attempts.tests[named]]
         )

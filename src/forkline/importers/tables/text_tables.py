@@ -13,6 +13,7 @@ import numpy as np
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import format_names
+from forkline.importers.json_values import iterate_line_blocks
 from forkline.importers.tables.cells import FORMULA_PATTERN, Table
 from forkline.importers.tables.coded_columns import Column, concatenate_columns
 
@@ -31,20 +32,15 @@ def _convert_text_cell(cell: str) -> str | None:
 
 def _decode_lines(chunks: Iterable[bytes]) -> Iterator[list[str]]:
     """Yield the lines of UTF-8 text with their ends, in batches."""
-    pending, line_count = bytearray(), 0
-    for chunk in chain(filter(None, chunks), [b""]):
-        pending += chunk
-        end = pending.rfind(b"\n", -len(chunk)) + 1 if chunk else len(pending)
+    for line_count, block in iterate_line_blocks(chunks):
         try:
-            yield io.StringIO(pending[:end].decode(), newline="").readlines()
+            yield io.StringIO(block.decode(), newline="").readlines()
         except UnicodeDecodeError as error:
-            line_count += pending.count(b"\n", 0, error.start)
+            line_number = line_count + block.count(b"\n", 0, error.start) + 1
             raise InvalidRecordError(
-                f"line {line_count + 1}: the text is not UTF-8 ({error.reason}); "
+                f"line {line_number}: the text is not UTF-8 ({error.reason}); "
                 "save the table as UTF-8"
             ) from None
-        line_count += pending.count(b"\n", 0, end)
-        del pending[:end]
 
 
 def _iterate_header_candidates(
