@@ -8,6 +8,7 @@ import pytest
 import forkline
 from forkline.errors import InvalidRecordError
 from forkline.importers import ImportOptions
+from forkline.importers.tables import arrow_tables
 
 FRAME = pd.DataFrame(
     {
@@ -65,3 +66,20 @@ def test_where_selects_a_model_and_metric_a_column():
 def test_invalid_table_is_refused(table, message):
     with pytest.raises(InvalidRecordError, match=message):
         forkline.pool(table)
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (pa.array([1, 1500, 1999], pa.timestamp("ns")), ["00:00", "00:00.000001", "00:00.000001"]),
+        (pa.array([1, 2, 2], pa.duration("s")), ["0:00:01", "0:00:02", "0:00:02"]),
+        (pa.array([["a", "b"], ["b", "a"], []]), ["['a', 'b']", "['b', 'a']", "[]"]),
+        (pa.array([2**64 - 1, 0, 0], pa.uint64()), ["18446744073709551615", "0", "0"]),
+    ],
+)
+def test_cells_of_each_type_become_tags(cells, expected, monkeypatch):
+    monkeypatch.setattr(arrow_tables, "_BATCH_ROW_COUNT", 1)
+    table = pa.table({"id": ["a1", "a2", "a3"], "score": [1, 0, 1], "kind": cells})
+    [stored] = forkline.read_records(table, ImportOptions(tag_columns=["kind"]))
+    tags = [tags["kind"] for _, tags in sorted(forkline.Record.from_stored(stored).tags.items())]
+    assert [text.removeprefix("1970-01-01 00:") for text in tags] == expected

@@ -59,3 +59,20 @@ def test_invalid_line_is_named(tmp_path, line, message):
 def test_row_without_a_value_is_refused(row):
     with pytest.raises(InvalidRecordError, match="line 2: a row must have a test ID"):
         read_json_table([b'{"id": "a", "score": 1}\n' + row], len)
+
+
+@pytest.mark.parametrize("chunk_size", [1, 20, 1000])
+def test_rows_and_their_lines_do_not_depend_on_the_chunks(chunk_size):
+    text = b'{"id":"a:","score":1}\n\n{"id":"b","score":NaN}\n{"id":"c","x":2}\n{"id":\n"d"}'
+    chunks = [text[start : start + chunk_size] for start in range(0, len(text), chunk_size)]
+    table = read_json_table(chunks, len)
+    cells = [column.list_cells(slice(None)) for column in table.columns]
+    assert str(cells) == "[['a:', 'b', 'c', 'd'], [1, nan, None, None], [None, None, 2, None]]"
+    assert list(map(table.get_position, range(4))) == ["line 1", "line 3", "line 4", "line 5"]
+
+
+@pytest.mark.parametrize("test_id", [b"b", b"\\u003a"])
+def test_repeated_key_is_refused_in_a_later_chunk(test_id):
+    chunks = [b'{"id":"a","score":1}\n', b'{"id":"%s","score":0,"score":1}\n' % test_id]
+    with pytest.raises(InvalidRecordError, match=r"line 2: .* the key 'score' twice"):
+        read_json_table(chunks, len)

@@ -13,6 +13,7 @@ from forkline.analysis.table_export import write_score_table
 from forkline.importers import FileSet, log_records, read_records
 from forkline.importers.imported_log import hash_content
 from forkline.importers.tables import table_scores
+from forkline.importers.tables.table_records import TableEncoder
 from forkline.records import canonical, record_limits
 
 
@@ -108,3 +109,13 @@ def test_derived_worker_id_is_the_hash_of_the_scores_as_json(batch_score_count, 
     digest = hash_content([[], None, scores, {key: ["seed=1", "seed=2"] for key in "éa"}])
     records = map(Record.from_stored, read_records(table, None, print))
     assert {record.worker_id for record in records} == {f"table/{digest[:16]}"}
+
+
+def test_records_past_the_output_buffer_of_one_call_are_written(monkeypatch):
+    test_ids = [f"{index}".rjust(1000, "x") for index in range(100)]
+    rows = [{"worker": w, "id": key, "score": 1} for w in range(200) for key in test_ids]
+    monkeypatch.setattr(log_records, "MIN_COMPILED_SCORE_COUNT", 0)
+    monkeypatch.delattr(TableEncoder, "_encode_record")
+    records = list(read_records(pa.Table.from_pylist(rows)))
+    assert sum(map(len, records)) > record_limits.MAX_RECORD_SIZE
+    assert [Record.from_stored(item).worker_id for item in records] == list(map(str, range(200)))

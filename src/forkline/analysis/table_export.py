@@ -6,14 +6,14 @@ import hashlib
 import io
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import chain, starmap
+from itertools import chain, repeat, starmap
 from operator import itemgetter
-from typing import IO, BinaryIO, TypeAlias
+from typing import IO, Any, BinaryIO, TypeAlias
 
 import msgspec
 
-from forkline.analysis.score_rows import ScoredFields, decode_scored_fields, iterate_repeats
-from forkline.analysis.table_files import ScoreTable, write_table
+from forkline.analysis.score_rows import ScoredFields, decode_scored_fields, list_row_columns
+from forkline.analysis.table_files import RowBlock, ScoreTable, write_table
 from forkline.errors import ConflictError, InvalidRequestError
 from forkline.gates.completeness import Completeness
 from forkline.importers.definition_checks import check_pooled_scores
@@ -59,13 +59,13 @@ def _list_other_evidence(record: ScoredFields) -> dict[str, list[str]] | list[st
     return {kind: ids for kind, ids in record.evidence.items() if kind != "test_case"}
 
 
-def _iterate_rows(
+def _iterate_blocks(
     lines: Iterable[bytes],
     has_declarations: bool,
     has_metadata: bool,
     tag_names: list[str],
     declared_tags: dict[str, str] | None,
-) -> Iterator[tuple[object, ...]]:
+) -> Iterator[RowBlock]:
     """Unless `declared_tags` is None, the last column is `DETAILS_COLUMN`."""
     execution_counts: Counter[str] = Counter()
     for record in map(decode_scored_fields, lines):
@@ -82,17 +82,16 @@ def _iterate_rows(
             own_names = *EXPORT_FIELDS, IMPORT_FIELD
             metadata = {key: x for key, x in record.metadata.items() if key not in own_names}
             shared_cells.append(msgspec.json.encode(metadata).decode())
-        details: list[str | None] = []
+        test_ids, metrics, repeats, scores = list_row_columns(record)
+        scores = [None if score is None else float(score) for score in scores]
+        tags: list[Any] = list(map(record.tags.get, test_ids, repeat({}))) if tag_names else []
+        columns = [*worker, test_ids, metrics, repeats, scores, *shared_cells]
+        columns += (list(map(dict.get, tags, repeat(name))) for name in tag_names)
         if declared_tags is not None:
             description = read_import_description(record.metadata, record.scores)
             fields = ExportDetails(_list_other_evidence(record), declared_tags, description)
-            details = [msgspec.json.encode(fields).decode()]
-        for test_id, metric, scores in iterate_repeats(record):
-            tags = list(map(record.tags.get(test_id, {}).get, tag_names))
-            for repeat, score in enumerate(scores):
-                cell = None if score is None else float(score)
-                yield *worker, test_id, metric, repeat, cell, *shared_cells, *tags, *details
-                details = [None] * len(details)
+            columns.append([msgspec.json.encode(fields).decode(), *repeat(None, len(scores) - 1)])
+        yield RowBlock(len(scores), columns)
 
 
 class _ExportSummary:
@@ -101,6 +100,7 @@ class _ExportSummary:
     def __init__(self, lines: Iterable[bytes]) -> None:
         self.tag_values: dict[str, dict[str, str]] = defaultdict(dict)  # by name and test
         self.conflicting_tags: set[str] = set()
+        self._last_tags: dict[str, dict[str, str]] = {}  # by test
         self.counts: Counter[bool] = Counter()  # of the records with and without scores
         self.marks: dict[str, str] = {}
         self.has_declarations = self.has_other_evidence = self._has_altered_text = False
@@ -120,11 +120,14 @@ class _ExportSummary:
         record = decode_scored_fields(line)
         self._hash.update(line)
         if record.scores:
-            self._row_count += sum(len(scores) for _, _, scores in iterate_repeats(record))
+            self._row_count += len(list_row_columns(record)[0])
         metadata, texts = record.metadata, [record.worker_id, *record.scores]
         texts += filter(None, [record.trial])
         self.has_declarations |= bool(record.trial or record.retry)
         for test_id, tags in record.tags.items():
+            if self._last_tags.get(test_id) == tags:
+                continue
+            self._last_tags[test_id] = tags
             for name, value in tags.items():
                 texts += name, value
                 if self.tag_values[name].setdefault(test_id, value) != value:
@@ -136,7 +139,7 @@ class _ExportSummary:
         if OPTIONS_EXPORT_FIELD in marks:
             self.marks[OPTIONS_EXPORT_FIELD] = marks[OPTIONS_EXPORT_FIELD]
         self.has_other_evidence |= bool(record.scores and _list_other_evidence(record))
-        self._has_altered_text |= any(not text or text != text.strip() for text in texts)
+        self._has_altered_text |= not all(texts) or list(map(str.strip, texts)) != texts
         self.imports.add_record(
             record.worker_id, record.scores, metadata, record.trial, record.retry
         )
@@ -185,14 +188,15 @@ def _build_run_table(
             declared_tags[column] = name
     has_details = bool(declared_tags or summary.imports) or summary.has_other_evidence
     header += [DETAILS_COLUMN] * has_details
-    rows = _iterate_rows(
+    blocks = _iterate_blocks(
         read_lines(),
         summary.has_declarations,
         is_among_runs,
         tag_names,
         declared_tags if has_details else None,
     )
-    return ScoreTable([*header, *marks], ((*row, *marks.values()) for row in rows))
+    blocks = (RowBlock(count, [*columns, *marks.values()]) for count, columns in blocks)
+    return ScoreTable([*header, *marks], blocks)
 
 
 def write_score_table(
@@ -241,13 +245,13 @@ def join_run_tables(
             column = f"label_{column}"
         header.append(column)
 
-    def iterate_rows(run: RunInfo, table: ScoreTable) -> Iterator[tuple[object, ...]]:
+    def iterate_blocks(run: RunInfo, table: ScoreTable) -> Iterator[RowBlock]:
         start = run.run_id, *map(run.labels.get, labels)
         indexes = (table.header.index(name) if name in table.header else -1 for name in names)
         select_cells = itemgetter(*indexes)
-        return (start + select_cells((*row, None)) for row in table.rows)
+        return (RowBlock(count, start + select_cells((*x, None))) for count, x in table.blocks)
 
-    return ScoreTable(header + names, chain.from_iterable(starmap(iterate_rows, tables)))
+    return ScoreTable(header + names, chain.from_iterable(starmap(iterate_blocks, tables)))
 
 
 class ExportSpool:

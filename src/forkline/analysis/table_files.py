@@ -1,11 +1,12 @@
 """Rows of scores as CSV, TSV, Parquet or an Arrow table."""
 
-import csv
+import functools
 import gzip
 import io
+import re
 import tempfile
-from collections.abc import Iterable, Iterator
-from itertools import chain, islice
+from collections.abc import Iterator, Sequence
+from itertools import chain, repeat
 from typing import TYPE_CHECKING, Any, BinaryIO, NamedTuple
 
 from forkline.importers.tables.cells import FORMULA_PATTERN
@@ -14,25 +15,41 @@ if TYPE_CHECKING:
     from arro3.core import RecordBatch, Schema, Table
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
-ROWS_PER_BATCH = 2**16
+ROWS_PER_BATCH = _CACHED_CELL_COUNT = 2**16
 _END_OF_STREAM_BYTES = 8  # of Arrow's IPC stream format, which is a schema, batches and that marker
+
+
+class RowBlock(NamedTuple):
+    """The rows of one record. A column is a list of cells, or the one cell of all rows."""
+
+    row_count: int
+    columns: Sequence[Any]
 
 
 class ScoreTable(NamedTuple):
     """A table whose rows can be read once."""
 
     header: list[str]
-    rows: Iterator[tuple[object, ...]]
+    blocks: Iterator[RowBlock]
 
 
-def _guard_formula(cell: object) -> object:
-    return f"'{cell}" if isinstance(cell, str) and FORMULA_PATTERN.match(cell) else cell
+def _write_text(table: ScoreTable, stream: Any, delimiter: str) -> None:
+    """Write the dialect of `csv.writer`, which would scan each shared cell again for each row."""
+    needs_quotes = re.compile(f'[{delimiter}"\r\n]').search
 
+    @functools.lru_cache(_CACHED_CELL_COUNT, typed=True)
+    def format_cell(cell: object) -> str:
+        if not isinstance(cell, str):
+            return "" if cell is None else str(cell)
+        text = f"'{cell}" if FORMULA_PATTERN.match(cell) else cell
+        return '"' + text.replace('"', '""') + '"' if needs_quotes(text) else text
 
-def _write_text(rows: Iterable[Iterable[object]], stream: Any, delimiter: str) -> None:
-    text = io.TextIOWrapper(stream, "utf-8", newline="")
-    csv.writer(text, delimiter=delimiter).writerows(map(_guard_formula, row) for row in rows)
-    text.detach()
+    for count, columns in chain([RowBlock(1, table.header)], table.blocks):
+        texts = (
+            map(format_cell, cells) if type(cells) is list else repeat(format_cell(cells), count)
+            for cells in columns
+        )
+        stream.write("\r\n".join([*map(delimiter.join, zip(*texts, strict=True)), ""]).encode())
 
 
 def _build_schema(header: list[str]) -> "Schema":
@@ -46,10 +63,16 @@ def _build_schema(header: list[str]) -> "Schema":
 def _iterate_batches(table: ScoreTable, schema: "Schema") -> Iterator["RecordBatch"]:
     from arro3.core import Array, RecordBatch
 
-    while rows := list(islice(table.rows, ROWS_PER_BATCH)):
-        columns = zip(zip(*rows, strict=True), schema.types, strict=True)
-        arrays = [Array(list(cells), data_type) for cells, data_type in columns]
-        yield RecordBatch.from_arrays(arrays, schema=schema)
+    while True:
+        columns: list[list[object]] = [[] for _ in table.header]
+        for count, block_columns in table.blocks:
+            for cells, added in zip(columns, block_columns, strict=True):
+                cells += added if type(added) is list else [added] * count
+            if len(columns[0]) >= ROWS_PER_BATCH:
+                break
+        if not columns[0]:
+            return
+        yield RecordBatch.from_arrays(list(map(Array, columns, schema.types)), schema=schema)
 
 
 def build_arrow_table(table: ScoreTable) -> "Table":
@@ -83,12 +106,12 @@ def _write_parquet(table: ScoreTable, stream: BinaryIO) -> None:
 
 def write_table(table: ScoreTable, stream: BinaryIO, file_name: str) -> None:
     """Write `table` in the format that `file_name` implies, which has one of `TABLE_SUFFIXES`."""
-    file_name, rows = file_name.lower(), chain([table.header], table.rows)
+    file_name = file_name.lower()
     delimiter = "\t" if file_name.removesuffix(".gz").endswith(".tsv") else ","
     if file_name.endswith(".parquet"):
         _write_parquet(table, stream)
     elif file_name.endswith(".gz"):
         with gzip.GzipFile("", "wb", compresslevel=3, fileobj=stream, mtime=0) as compressed:
-            _write_text(rows, compressed, delimiter)
+            _write_text(table, compressed, delimiter)
     else:
-        _write_text(rows, stream, delimiter)
+        _write_text(table, stream, delimiter)

@@ -168,8 +168,8 @@ def _export_to_file(client: "Client", run: "RunInfo", late: bool, output: Path) 
 
 def _export_many_runs(client: "Client", runs: "list[RunInfo]", output: Path, as_json: bool) -> None:
     from forkline.analysis.table_export import ExportSpool, join_run_tables
-    from forkline.analysis.table_files import write_table
-    from forkline.cli.progress_bar import show_progress, track_rows
+    from forkline.analysis.table_files import RowBlock, write_table
+    from forkline.cli.progress_bar import show_progress
 
     def download_run(run: "RunInfo") -> int:
         count = 0
@@ -179,15 +179,18 @@ def _export_many_runs(client: "Client", runs: "list[RunInfo]", output: Path, as_
                 count += len(lines)
         return count
 
+    def track_rows(blocks: Iterator[RowBlock], row_count: int = 0) -> Iterator[RowBlock]:
+        for block in blocks:
+            set_progress(row_count := row_count + block.row_count)
+            yield block
+
     directory = output.resolve().parent
     with _replace_file(output) as stream, tempfile.TemporaryFile(dir=directory) as file:
         spool = ExportSpool(file)
         count = sum(_retry_download(functools.partial(download_run, run)) for run in runs)
         with show_progress(f"Writing {output}", unit="rows") as set_progress:
             table = join_run_tables(spool.exports, print_diagnostic)
-            write_table(
-                table._replace(rows=track_rows(table.rows, set_progress)), stream, output.name
-            )
+            write_table(table._replace(blocks=track_rows(table.blocks)), stream, output.name)
     document = {"run_ids": [run.run_id for run in runs], "record_count": count, "path": str(output)}
     message = (
         f"Wrote {format_count(count, 'record')} of {format_count(len(runs), 'run')} to {output}."

@@ -4,11 +4,8 @@ import contextlib
 import sys
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
-from typing import TypeVar
 
 from forkline.cli.text import escape_text
-
-T = TypeVar("T")
 
 _IS_SHOWN = ContextVar("is_progress_shown", default=False)
 
@@ -43,11 +40,3 @@ def show_progress(
             yield lambda count: progress.update(task, completed=count)
         finally:
             _IS_SHOWN.reset(token)
-
-
-def track_rows(rows: Iterator[T], set_progress: Callable[[int], None]) -> Iterator[T]:
-    """Yield `rows`, and report their count now and then."""
-    for count, row in enumerate(rows):
-        if not count % 2**14:
-            set_progress(count)
-        yield row

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from itertools import chain
+from itertools import chain, pairwise
 from typing import Any
 
 import msgspec
@@ -123,13 +123,15 @@ class ColumnWriter:
         """
         kinds, *sections = zip(*frames, strict=True)
         texts, ends = _pack_texts(list(chain(*zip(*sections, strict=True)))), np.zeros_like(counts)
-        records = np.array(kinds), counts, texts
+        records = np.array(kinds), np.insert(counts.cumsum(), 0, 0), texts
+        elements = ranks, metrics, values
         memory = thread_memory.workspace, thread_memory.output
-        _write_records(self._tables, records, (ranks, metrics, values), *memory, ends)
-        view, ends = thread_memory.output_view, ends.tolist()
-        return [
-            bytes(view[start:end]) or None for start, end in zip([0, *ends], ends, strict=False)
-        ]
+        view, results = thread_memory.output_view, list[bytes | None]()
+        while (first := len(results)) < len(frames):
+            end = _write_records(self._tables, records, elements, first, *memory, ends)
+            offsets = pairwise([0, *ends[first:end].tolist()])
+            results += [bytes(view[start:end]) or None for start, end in offsets]
+        return results
 
 
 @compile_inline_helper
@@ -276,19 +278,21 @@ def _write_record(
 
 @compile_kernel
 def _write_records(
-    tables: Any, records: Any, elements: Any, workspaces: Any, output: Bytes, ends: Any
-) -> None:
-    """Write a record buffer, and the end of each record. One that is declined takes no space."""
-    (kinds, counts, texts), (ranks, metrics, values), start, size = records, elements, 0, 0
-    for index in range(len(kinds)):
-        end = start + counts[index]
+    tables: Any, records: Any, elements: Any, index: int, workspaces: Any, output: Bytes, ends: Any
+) -> int:
+    """Write a record buffer from the record `index` on, and return the first that is not in it.
+
+    `ends` receives the end of each record. One that is declined takes no space.
+    """
+    (kinds, bounds, texts), (ranks, metrics, values), size = records, elements, 0
+    # A stored record is less than three times as large as the bound on its export.
+    while index < len(kinds) and size + 3 * record_limits.MAX_RECORD_SIZE <= len(output):
+        start, end, frame = bounds[index], bounds[index + 1], (kinds[index], texts, 3 * index)
         own_elements = ranks[start:end], metrics[start:end], values[start:end]
-        # A stored record is less than three times as large as the bound on its export.
-        if size + 3 * record_limits.MAX_RECORD_SIZE <= len(output):
-            frame = kinds[index], texts, 3 * index
-            size += _write_record(tables, frame, own_elements, workspaces[0], output[size:])
-        start, ends[index] = end, size
+        size += _write_record(tables, frame, own_elements, workspaces[0], output[size:])
+        ends[index], index = size, index + 1
     write_record_ids(output, size, workspaces[0].jobs, output, 0)
+    return index
 
 
 def load_kernels() -> None:

@@ -10,10 +10,22 @@ from arro3.io import read_parquet
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.tables.cells import Table, UnreadableCell, strip_cell
-from forkline.importers.tables.coded_columns import Array, Column, NumberValues, concatenate_columns
+from forkline.importers.tables.coded_columns import (
+    Array,
+    Column,
+    NumberValues,
+    concatenate_columns,
+    group_rows,
+    hash_groups,
+    index_within_runs,
+)
 
 _BATCH_ROW_COUNT = 2**16
 _Type = core.DataType
+_CODABLE_TYPE_CHECKS = (
+    *(_Type.is_string, _Type.is_large_string, _Type.is_string_view, _Type.is_decimal),
+    *(_Type.is_integer, _Type.is_floating, _Type.is_boolean, _Type.is_timestamp, _Type.is_date),
+)
 
 
 @contextlib.contextmanager
@@ -24,6 +36,11 @@ def _convert_arrow_errors(subject: str) -> Iterator[None]:
         raise
     except BaseException as error:  # The library raises plain exceptions, and panics.
         raise InvalidRecordError(f"not a readable {subject}: {error!s:.500}") from error
+
+
+def _is_codable(data_type: Any) -> bool:
+    """Return whether the library casts `data_type` to a dictionary. Other cells become objects."""
+    return any(check(data_type) for check in _CODABLE_TYPE_CHECKS)
 
 
 def _encode_array(array: Any) -> tuple[Array, Any]:
@@ -42,12 +59,40 @@ def _encode_array(array: Any) -> tuple[Array, Any]:
     return codes, values.take(np.arange(len(values)))
 
 
+def _read_other_array(array: Any) -> Column:
+    """Convert one of each set of equal lists of flat values, and every other cell."""
+    groups = rows = np.arange(len(array))
+    is_list = _Type.is_list(array.type) or _Type.is_large_list(array.type)
+    if is_list and not array.null_count and _is_codable(array.type.value_type):
+        lengths = np.diff(np.asarray(core.list_offsets(array)))
+        codes, _ = _encode_array(core.list_flatten(array))
+        items, _ = group_rows(codes, index_within_runs(lengths))
+        hashes = hash_groups(rows.repeat(lengths), items, len(array))
+        _, rows, groups = np.unique(hashes, return_index=True, return_inverse=True)
+    cells = Column.from_cells(array.take(rows).to_pylist())
+    return Column(cells.codes[groups], cells.values)
+
+
+def _read_times(codes: Array, values: Any) -> Column:
+    """Return a column that converts a time only if a rule reads it. Most only compare codes."""
+    numbers, data_type = np.asarray(values.cast(_Type.int64())), values.type
+    step = 1000 if data_type.time_unit == "ns" else 1  # `datetime` has no nanoseconds.
+    numbers, new_codes = np.unique(numbers // step * step, return_inverse=True)
+
+    def convert_number(number: int) -> object:
+        return core.Array([number], _Type.int64()).cast(data_type).to_pylist()[0]
+
+    convert_number(numbers.item(0)), convert_number(numbers.item(-1))  # raises if out of range
+    times = NumberValues(np.insert(numbers, 0, 0), convert_number)
+    return Column(np.insert(new_codes + 1, 0, 0)[codes], times)
+
+
 class _ColumnReader:
     """Codes the batches of one column. Only the distinct cells of a flat type become objects."""
 
     def __init__(self, data_type: Any) -> None:
         self._type = data_type.value_type if _Type.is_dictionary(data_type) else data_type
-        self._is_flat = not (_Type.is_nested(self._type) or _Type.is_null(self._type))
+        self._is_codable = _is_codable(self._type)
         self._is_dictionary = _Type.is_dictionary(data_type)
         self._batches: list[Any] = []
         # The library panics on an interval, at any depth, and Rust prints the panic.
@@ -58,14 +103,14 @@ class _ColumnReader:
         with contextlib.suppress(InvalidRecordError), _convert_arrow_errors("column"):
             if was_readable:
                 self._batches.append(
-                    _encode_array(array) if self._is_flat else Column.from_cells(array.to_pylist())
+                    _encode_array(array) if self._is_codable else _read_other_array(array)
                 )
                 self._is_readable = True
 
     def build_column(self, row_count: int) -> Column:
         with contextlib.suppress(InvalidRecordError), _convert_arrow_errors("column"):
             if self._is_readable or not row_count:
-                is_coded = self._is_flat and row_count
+                is_coded = self._is_codable and row_count
                 return self._merge_batches() if is_coded else concatenate_columns(self._batches)
         numbers = np.arange(-1, row_count)
         return Column(numbers[1:] + 1, NumberValues(numbers, UnreadableCell))
@@ -81,6 +126,8 @@ class _ColumnReader:
         if _Type.is_integer(self._type) or _Type.is_floating(self._type):
             numbers = np.insert(np.asarray(values), 0, 0)
             column = Column(np.concatenate(parts), NumberValues(numbers))
+        elif _Type.is_timestamp(self._type) and len(values) > _BATCH_ROW_COUNT:
+            column = _read_times(np.concatenate(parts), values)
         else:
             column = Column(np.concatenate(parts), [None, *values.to_pylist()])
             column = column.map_values(bool if _Type.is_boolean(self._type) else strip_cell)

@@ -182,7 +182,8 @@ def combine_columns(columns: Sequence[Column], combine: Callable[..., Any]) -> C
 
 def _pack_keys(arrays: Sequence[Array]) -> tuple[Array, int]:
     """Return a new array that sorts as the rows of `arrays` do, and a bound on its elements."""
-    keys, size = np.zeros(len(arrays[0]), np.int32), 1
+    keys: Array = np.zeros(len(arrays[0]), np.int32)
+    size = 1
     for array in arrays:
         if not len(array) or (highest := int(array.max())) == array.min():
             continue

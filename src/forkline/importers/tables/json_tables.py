@@ -91,7 +91,7 @@ def read_json_table(
         )
     header, columns = [], []
     for name in names:
-        pieces = (x.pop(name, None) or Column.from_constant(None, len(rows)) for rows, x in parts)
+        pieces = (x.get(name) or Column.from_constant(None, len(rows)) for rows, x in parts)
         for column_name, column in _split_column(name, concatenate_columns(pieces)):
             header.append(column_name)
             columns.append(column.map_values(strip_cell))

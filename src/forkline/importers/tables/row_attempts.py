@@ -57,7 +57,7 @@ class TableAttempts:
         self.tests, self.repeats = self.test_ids.codes, self.repeat_names.codes
         # The first row of each attempt, and that of each row's attempt.
         self.rows: Array = np.arange(len(self.tests), dtype=np.int32)
-        self.first_rows = self.rows
+        self.first_rows: Array = self.rows
         if any(rows.columns.metric is not None for rows in all_rows):
             is_whole = join_columns(all_rows, lambda rows: rows.metrics).codes == 0
             keys = self.workers, self.tests, self.repeats, retry_cells.codes, self.rows * is_whole

@@ -124,7 +124,7 @@ class RowScores:
             ]
 
         # A finite number stands for itself, unless `score_values` gives it another meaning.
-        if isinstance(values, NumberValues):
+        if isinstance(values, NumberValues) and not values.convert:
             numbers = values.numbers.astype(float)
         else:
             numbers = np.fromiter(map(_read_number, values), float)

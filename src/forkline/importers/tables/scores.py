@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.imported_log import BOOLEAN_WORDS, convert_score
@@ -56,10 +56,11 @@ def is_missing_score(cell: object, score_values: Mapping[str, float | None]) -> 
     return is_score(cell, score_values) and math.isnan(parse_score(cell, "", score_values))
 
 
-def check_decimal_marks(cells: Iterable[object], column: str) -> None:
+def check_decimal_marks(cells: Collection[object], column: str) -> None:
     """Refuse a number such as 2.100 in a column whose other cells have decimal commas."""
-    texts = {cell.removesuffix("%").strip() for cell in cells if type(cell) is str}
+    texts = (cell.removesuffix("%").strip() for cell in cells if type(cell) is str and "," in cell)
     comma_text = min(filter(_COMMA_NUMBER.fullmatch, texts), default=None)
+    texts = (cell.removesuffix("%").strip() for cell in cells if type(cell) is str)
     if comma_text and (text := min(filter(_THOUSANDS_POINT.fullmatch, texts), default=None)):
         raise InvalidRecordError(
             f"{column} {text!r} may have a thousands separator, because {comma_text!r} has a "

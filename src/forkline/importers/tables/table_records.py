@@ -21,7 +21,6 @@ from forkline.importers.tables.coded_columns import (
     Array,
     Column,
     combine_columns,
-    gather,
     group_rows,
     sort_rows,
 )
