@@ -3,12 +3,9 @@
 The tables of one import are read together, because a test's rows may lie in any of them.
 """
 
-import functools
-import math
 from collections import defaultdict
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Hashable, Sequence
 from itertools import chain
-from typing import Any
 
 import numpy as np
 
@@ -19,12 +16,9 @@ from forkline.importers.imported_log import (
     DiagnosticHandler,
     Execution,
     ImportedLog,
-    TagFields,
-    hash_content,
 )
 from forkline.importers.tables.cells import Table, format_cell
 from forkline.importers.tables.coded_columns import (
-    Array,
     Column,
     concatenate_columns,
     count_keys,
@@ -33,12 +27,12 @@ from forkline.importers.tables.coded_columns import (
 from forkline.importers.tables.columns import ExportDetails, TableHeader
 from forkline.importers.tables.export_details import DetailedExport
 from forkline.importers.tables.repeats import check_repeats
-from forkline.importers.tables.row_attempts import TableAttempts, TableWorker, arrange_attempts
+from forkline.importers.tables.row_attempts import TableAttempts, arrange_attempts
 from forkline.importers.tables.row_scores import RowScores
 from forkline.importers.tables.row_selection import has_match, select_rows
+from forkline.importers.tables.table_logs import build_logs
 from forkline.importers.tables.table_rows import TableRows, join_keys
-from forkline.importers.tables.table_scores import TableMetric, TableScores
-from forkline.importers.tables.tags import read_identities, read_tag_fields
+from forkline.importers.tables.table_scores import TableScores
 from forkline.records.export_ids import ExportCounter
 from forkline.records.export_mark import (
     ID_EXPORT_FIELD,
@@ -56,7 +50,8 @@ def _list_content_columns(table: RowScores) -> list[Column]:
     columns = [rows.read_texts(index) for _, index in sorted(rows.free_columns.items())]
     for metrics, codes, (counts, numbers) in table.columns:
         cells = map(repr, map(np.ndarray.tolist, np.split(numbers, counts.cumsum()[:-1])))
-        columns += metrics, Column(codes, counts).recode(Column.from_keys(cells))
+        texts = Column.from_keys(cells)
+        columns += metrics, Column(texts.codes[codes], texts.values)
     return rows.list_attempt_columns() + columns
 
 
@@ -81,143 +76,6 @@ def _remove_copies(tables: Sequence[RowScores]) -> list[RowScores]:
             candidates.append(table)
             originals.append(table)
     return originals
-
-
-def _list_unscored_tests(attempts: TableAttempts) -> list[str]:
-    """Return the tests of which no row has a score in the selected metric, not even a retry."""
-    scored = set[str]()
-    for table in attempts.tables:
-        for metrics, codes, cells in table.columns:
-            rows, items = cells.expand_cells(codes)
-            is_scored = metrics.match_rows({table.metric}.__contains__)[rows]
-            is_scored &= ~np.isnan(cells.numbers.astype(float))[items]
-            rows = np.arange(len(codes))[rows][is_scored]
-            scored.update(table.rows.test_ids.take_rows(rows).values)
-    return [key for key in attempts.test_ids.iterate_values() if key not in scored]
-
-
-def _find_partial_fields(scores: TableScores, tag_fields: TagFields) -> dict[int, set[str]]:
-    """Return, by worker, the fields that a test lacks which has no score on any worker."""
-    test_ids, fields = scores.attempts.test_ids.values, defaultdict(set)
-    for name, texts in tag_fields.texts_by_name.items():
-        if len(texts) < len(test_ids) - 1:
-            is_lacking = ~np.fromiter(map(texts.__contains__, test_ids), np.bool_)
-            rows = np.flatnonzero(is_lacking.take(scores.tests))
-            workers = scores.workers[rows]
-            rows = rows[
-                (scores.metrics[rows] == scores.selected_metrics[workers])
-                & scores.is_plain[workers]
-            ]
-            is_lacking[scores.tests[rows[~np.isnan(scores.numbers[scores.items[rows]])]]] = False
-            for worker in np.unique(scores.workers[rows[is_lacking[scores.tests[rows]]]]).tolist():
-                fields[worker].add(name)
-    return fields
-
-
-def _build_log(worker: TableWorker, worker_id: str, tag_fields: TagFields) -> ImportedLog:
-    key, table = worker
-    rows, metric = table.rows, table.metric
-    score_name = rows.header.normalized_names[rows.columns.scores[0]]
-    return ImportedLog(
-        worker_id=worker_id,
-        kind="table",
-        metric=metric,
-        scores={},
-        tag_fields=tag_fields,
-        lineage=key.lineage,
-        model=key.model,
-        is_worker_named=key.worker_id is not None,
-        source_metrics={metric: score_name} if rows.columns.metric is None else {},
-        offered_metrics=table.offered_metrics,
-        score_scale=table.score_scales.get(metric),
-        execution=key.execution,
-        file_name=rows.table.file_name,
-    )
-
-
-def _group_workers(
-    scores: TableScores,
-    examples: Array,
-    tag_fields: TagFields,
-    exported: Sequence[Mapping[str, Any]],
-) -> list[ImportedLog]:
-    """Return a log for each group of workers that only their IDs, lineages and scores separate."""
-    workers, hashes = scores.attempts.worker_keys, scores.hash_workers()
-    partial_fields = _find_partial_fields(scores, tag_fields)
-    # 0 without any score, 1 without the selected metric, 2 if that has only nulls, or else 3.
-    owners, levels = scores.workers[examples], np.zeros(len(workers), np.int64)
-    is_selected = scores.metrics[examples] == scores.selected_metrics[owners]
-    np.maximum.at(
-        levels, owners, 1 + is_selected * (2 - np.isnan(scores.numbers[scores.items[examples]]))
-    )
-    logs: dict[Hashable, ImportedLog] = {}
-    marked_tables = set[RowScores]()
-    for index, ((key, table), level) in enumerate(zip(workers, levels.tolist(), strict=True)):
-        worker_id = key.worker_id or f"table/{hashes[index][0][:16]}"
-        fields = {**exported[index]} if exported else {}
-        fields |= (
-            {"partial_tags": frozenset(partial_fields[index])} if index in partial_fields else {}
-        )
-        group: Hashable = (
-            (table, key.model, bool(key.lineage), key.execution is None, level),
-            (worker_id == table.rows.options.worker_id, repr(fields) if fields else None),
-        )
-        # Only the records of a file's first worker get its marks.
-        is_first = index == 0 or (level and table not in marked_tables)
-        if is_first or key.worker_id is None or fields.get("late_run_id"):
-            group = index
-            marked_tables.update([table] if level else ())
-        if (log := logs.get(group)) is None:
-            log = logs[group] = _build_log(workers[index], worker_id, tag_fields)
-            vars(log).update(
-                fields, table_scores=scores, replicate_keys=hashes.get(index, ((), ()))[1]
-            )
-        scores.logs.append(log)
-        scores.worker_ids.append(worker_id)
-    return list(logs.values())
-
-
-def _build_logs(
-    scores: TableScores, exported: Sequence[Mapping[str, Any]] = ()
-) -> list[ImportedLog]:
-    """Return the logs of `scores`. `exported` has further fields of a log for each worker."""
-    attempts, examples = scores.attempts, scores.list_examples()
-    all_rows = [table.rows for table in attempts.tables]
-    unscored_tests = _list_unscored_tests(attempts) if all_rows[0].options.where else []
-    tag_fields = read_tag_fields(all_rows, unscored_tests)
-    logs = _group_workers(scores, examples, tag_fields, exported)
-    logs[0].gaps = attempts.gaps
-    groups = Column.from_keys(map(id, scores.logs)).codes - 1
-    index_tests = functools.cache(functools.partial(scores.index_tests, groups))
-
-    def list_tests(group: int, metric: int) -> list[str]:
-        return index_tests()(group, metric)
-
-    owners, numbers = groups[scores.workers[examples]], scores.numbers[scores.items[examples]]
-    kinds = np.isnan(numbers), np.isin(numbers, (0, 1))
-    for row in group_rows(owners, scores.metrics[examples], *kinds)[1]:
-        group, code, number = (
-            owners.item(row),
-            scores.metrics.item(examples[row]),
-            numbers.item(row),
-        )
-        item: Any = TableMetric(code, functools.partial(list_tests, group, code), [])
-        item = logs[group].scores.setdefault(scores.metric_names[code], item)
-        item.examples.append(None if math.isnan(number) else number)
-    first_logs = {
-        x.table: log for x, log in zip(attempts.worker_keys[::-1], scores.logs[::-1], strict=True)
-    }
-    for table in attempts.tables:
-        # A worker has the definition of its first table. Any other gets a log without scores, so
-        # that the checks of definitions and identities see every file.
-        if (log := first_logs.get(table)) is None:
-            key = table.rows.workers[0]
-            worker_id = key.worker_id or f"table/{hash_content([key.lineage, key.model, {}])[:16]}"
-            logs.append(log := _build_log(TableWorker(key, table), worker_id, tag_fields))
-        log.read_identities = functools.partial(read_identities, table.rows)
-        if positions := table.unscored_positions.get(table.metric):
-            log.diagnostics.append(f"rows have no score and count as missing: {positions}")
-    return logs
 
 
 def _read_export_marks(table: Table, name: str) -> list[str]:
@@ -250,7 +108,8 @@ def _describe_partial_exports(tables: Sequence[Table]) -> list[str]:
     if parts:
         marks, *keys = map(concatenate_columns, zip(*parts, strict=True))
         for export_id in {item for mark in marks.iterate_values() for item in mark.split()}:
-            rows = marks.match_rows(lambda mark, id_=export_id: id_ in (mark or "").split())  # type: ignore[misc]
+            own_marks = {mark for mark in marks.iterate_values() if export_id in mark.split()}
+            rows = marks.match_rows(own_marks.__contains__)
             counter.add_count(export_id, count_keys(*(column.codes[rows] for column in keys)))
     return sentences + counter.describe_partial_exports()
 
@@ -275,11 +134,7 @@ def _import_export(export: DetailedExport, rows: TableRows) -> list[ImportedLog]
         details = export.details.get(key, ExportDetails())
         if details.evidence:
             evidence[index] = details.evidence
-        fields = {
-            "late_run_id": late_run_ids.get(key),
-            "exported_description": details.imported_from,
-        }
-        exported.append({name: value for name, value in fields.items() if value})
+        exported.append((late_run_ids.get(key), details.imported_from))
     starts, lengths = attempts.find_lists()
     numbers = Column.from_keys(map(int, attempts.retry_numbers))
     workers, retries = attempts.workers[starts], numbers.codes[attempts.retries[starts]]
@@ -289,7 +144,7 @@ def _import_export(export: DetailedExport, rows: TableRows) -> list[ImportedLog]
         (worker, Execution(trials.get(keys[worker]), numbers.values[retry]))
         for worker, retry in zip(workers[firsts].tolist(), retries[firsts].tolist(), strict=True)
     ]
-    logs = _build_logs(TableScores(attempts, evidence), exported)
+    logs = build_logs(TableScores(attempts, evidence), exported)
     export.rename_tags(logs[0].tag_fields)
     return logs
 
@@ -303,7 +158,7 @@ def _import_plain_tables(all_rows: Sequence[TableRows]) -> list[ImportedLog]:
     check_one_model(models, all_rows[0].options)
     tables = _remove_copies(list(map(RowScores, all_rows)))
     check_repeats([table.rows for table in tables])
-    return _build_logs(TableScores(arrange_attempts(tables), {}))
+    return build_logs(TableScores(arrange_attempts(tables), {}))
 
 
 def _is_needed(table: Table, selected: TableRows) -> bool:

@@ -97,7 +97,7 @@ class TableEncoder:
         """Return what the kernel did not write: a small table's record, or its error or halves."""
         scores, (worker, execution) = self._scores, self._executions[record]
         rows = self._order[self._starts[record] :][: self._counts[record]]
-        metrics, _ = group_rows(scores.metrics[rows])
+        metrics, firsts = group_rows(scores.metrics[rows])
         tests = scores.tests[rows[sort_rows(metrics)]]
         log = replace(
             scores.logs[worker],
@@ -105,10 +105,10 @@ class TableEncoder:
             lineage=scores.attempts.worker_keys[worker].key.lineage,
             evidence=scores.evidence.get(worker, []),
         )
-        names, codes = defaultdict(list), Column(scores.metrics[rows], scores.metric_names).codes
+        names = defaultdict(list)
         for name, item in self._get_metrics(log).items():
             names[item.code].append(name)
-        metric_count = sum(len(names[code]) for code in set(codes.tolist()))
+        metric_count = sum(len(names[code]) for code in scores.metrics[rows[firsts]].tolist())
 
         def encode_part(tests: Array, description: dict[str, Any]) -> bytes:
             is_selected = np.zeros(len(scores.attempts.test_ids.values), np.bool_)
@@ -117,10 +117,8 @@ class TableEncoder:
             is_whole = metric_count <= record_limits.MAX_METRICS_PER_RECORD
             if len(part) > record_limits.MAX_SCORES_PER_RECORD and is_whole and len(tests) > 1:
                 raise LimitExceededError("too many scores")  # `encode_halves` handles it.
-            counts = np.array([len(part)])
-            if stored := self._write_records([record], counts, part, description.get("test_count"))[
-                0
-            ]:
+            counts, test_count = np.array([len(part)]), description.get("test_count")
+            if stored := self._write_records([record], counts, part, test_count)[0]:
                 return stored
             log.scores, test_ids = {}, scores.attempts.test_ids.values
             for code, test, number in zip(
@@ -153,15 +151,12 @@ class TableEncoder:
 
         def encode_tags(*texts: str | None) -> bytes | None:
             members = {name: text for name, text in zip(tags, texts, strict=False) if text}
-            return (
-                msgspec.msgpack.encode(validate_test_tags("tags", members), order="sorted")
-                if members
-                else None
-            )
+            members = validate_test_tags("tags", members)
+            return msgspec.msgpack.encode(members, order="sorted") if members else None
 
         try:
             evidence = [validation.split_evidence(x, True) for x in self._scores.evidence.values()]
-            ids = Column(np.zeros(0), test_ids)
+            ids = Column(np.zeros(0), test_ids)  # The tests keep their codes.
             if evidence:
                 ids = Column.from_keys(chain(test_ids, *(x[2] for xs in evidence for x in xs)))
             codes = iter(ids.codes[len(test_ids) :].tolist())
@@ -198,9 +193,8 @@ class TableEncoder:
             return declined
         frames, evidence = [], list[tuple[int, int, int]]()
         try:
-            for index, (worker, (trial, retry)) in enumerate(
-                map(self._executions.__getitem__, records)
-            ):
+            for index, record in enumerate(records):
+                worker, (trial, retry) = self._executions[record]
                 path = self._encode_lineage(scores.attempts.worker_keys[worker].key.lineage)
                 path = [*path, validation.validate_name("worker_id", scores.worker_ids[worker])]
                 declaration = b""
