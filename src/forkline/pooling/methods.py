@@ -14,7 +14,12 @@ from forkline.pooling.means.explanation import explain_means
 from forkline.pooling.means.imputation import ReportedMeans
 from forkline.pooling.means.mean_comparison import compare_means
 from forkline.pooling.means.mean_run import MeanRun, pool_means
-from forkline.pooling.paired.run_summary import RunSummary, summarize_run
+from forkline.pooling.paired.run_summary import (
+    IndexRequiredError,
+    RunSummary,
+    depends_on_other_run,
+    summarize_run,
+)
 from forkline.pooling.paired.score_comparison import compare_scores, pair_runs, rank_tied_records
 from forkline.pooling.queries import (
     RecordColumns,
@@ -161,6 +166,32 @@ def compute_comparison(
     return (yield from compare_means(runs[0], runs[1], union, options))
 
 
+def compute_summary(columns: RecordColumns, options: PoolingOptions) -> Rounds[RunSummary | None]:
+    """Return one run's input to `compare_summaries`, or None if its comparisons need its index.
+
+    `options` are those of `PoolingOptions.select_summary`.
+    """
+    metric = _choose_metric(options, columns)
+    run = yield from _design_scored_run(columns, options, metric)
+    if not run or any(map(depends_on_other_run, run.designs.values())):
+        return None
+    if (yield from _report_no_estimate(columns, options, metric, run)):
+        return None
+    return (yield from _get_summary((yield from _pool_by_test(run, columns)), columns.cache))
+
+
+def compare_summaries(a: RunSummary, b: RunSummary, options: PoolingOptions) -> Rounds[Comparison]:
+    """Return the value of `compute_comparison`, from the answers of a `MatrixPair`.
+
+    Raises:
+        IndexRequiredError: Only `compute_comparison` can compare these runs.
+        InvalidRequestError: The runs have no common metric.
+    """
+    if not a.result.metric == b.result.metric == _choose_metric(options, a, b):
+        raise IndexRequiredError
+    return (yield from compare_scores(a, b, options))
+
+
 def _compare_by_test(
     a: RecordColumns, b: RecordColumns, options: PoolingOptions
 ) -> Rounds[Comparison]:
@@ -202,12 +233,12 @@ def _is_scored(columns: RecordColumns) -> bool:
     return not columns.metrics.unscored_record_count
 
 
-def _choose_metric(options: PoolingOptions, *runs: RecordColumns) -> str:
+def _choose_metric(options: PoolingOptions, *runs: RecordColumns | RunSummary) -> str:
     """Return `options.metric`, or else the default among the metrics that are about as common.
 
     A few records with a further metric therefore cannot take the headline.
     """
-    counts = [columns.metrics.attempted_test_counts for columns in runs]
+    counts = [(x if isinstance(x, RunSummary) else x.metrics).attempted_test_counts for x in runs]
     if options.metric is not None or not counts[0]:
         return options.metric or DEFAULT_METRIC
     common = {name: min(run.get(name, 0) for run in counts) for name in counts[0]}

@@ -25,7 +25,7 @@ from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
 from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
 from forkline.records.set_digest import hash_sorted_ids
-from forkline.results import SurveySummary
+from forkline.results import Result, SurveySummary
 
 
 class RecordSurvey(msgspec.Struct, frozen=True):
@@ -85,6 +85,14 @@ def count_retry_workers(columns: RecordColumns) -> Rounds[int]:
     (positions, copies), test_counts = columns.copies.list_copies(), np.empty_like(columns.retries)
     test_counts[positions] = copies[:, TEST_COUNT]
     return _count_other_workers(columns, (yield from find_first_executions(columns, test_counts)))
+
+
+def add_sample_ratio(result: Result, columns: RecordColumns) -> Result:
+    """Return the `result` of `columns` with its `max_sample_ratio`."""
+    if not len(counts := columns.sample_counts):
+        return result
+    ratio = int(counts.max()) * len(counts) / sum(counts.tolist())
+    return msgspec.structs.replace(result, max_sample_ratio=ratio)
 
 
 def _count_other_workers(columns: RecordColumns, is_first: Array) -> int:

@@ -11,9 +11,18 @@ T = TypeVar("T")
 
 
 class Memo(Generic[T]):
-    """Keys must determine their values. A failure is shared but not kept."""
+    """Keys must determine their values. A failure is shared but not kept.
 
-    def __init__(self, expiry_seconds: float, max_value_count: int) -> None:
+    `get_share` returns the share of the capacity that a value takes. The shares sum to at most 1.
+    """
+
+    def __init__(
+        self,
+        expiry_seconds: float,
+        max_value_count: int,
+        get_share: Callable[[T], float] | None = None,
+    ) -> None:
+        self._get_share, self._shares = get_share, dict[Hashable, float]()
         self._expiry_seconds = expiry_seconds
         self._max_value_count = max_value_count
         self._tasks: dict[Hashable, asyncio.Task[T]] = {}
@@ -22,6 +31,9 @@ class Memo(Generic[T]):
 
     def __len__(self) -> int:
         return len(self._tasks)
+
+    def __contains__(self, key: Hashable) -> bool:
+        return key in self._tasks
 
     async def get(self, key: Hashable, compute: Callable[[], Coroutine[Any, Any, T]]) -> T:
         """Return the value of `key`, calling `compute` only if no other caller has."""
@@ -49,6 +61,7 @@ class Memo(Generic[T]):
         """Forget the value of `key`, if it has one."""
         if key in self._timers:
             self._timers.pop(key).cancel()
+            self._shares.pop(key, None)
             del self._tasks[key], self._callers[key]
 
     def discard_values(self) -> None:
@@ -63,5 +76,7 @@ class Memo(Generic[T]):
         self._timers[key] = task.get_loop().call_later(
             self._expiry_seconds, self.discard_value, key
         )
-        if len(self._timers) > self._max_value_count:
+        if self._get_share and key not in self._shares:
+            self._shares[key] = self._get_share(task.result())
+        while len(self._timers) > self._max_value_count or sum(self._shares.values()) > 1:
             self.discard_value(next(iter(self._timers)))

@@ -84,16 +84,16 @@ def load_kernels() -> None:
     explain({"worker_id": str(w), "scores": {str(n): n > w for n in range(8)}} for w in range(3))
     # Records with equal means are ranked by their overlaps.
     explain({"worker_id": str(w), "scores": {str(n): n != w for n in range(8)}} for w in range(3))
-    # The clusters of a comparison are nested in its branches.
+    # The clusters of a comparison are nested in its branches, whose forks are uneven.
     runs = [
         [
             {
                 "worker_id": str(worker),
-                "lineage": [str(worker % 4)],
+                "lineage": [str(worker % 4), str(worker < 4)],
                 "scores": {f"{worker} {test}": worker % 2 * gap + test / 10 for test in range(4)},
                 "tags": {f"{worker} {test}": {"tag": str(worker)} for test in range(4)},
             }
-            for worker in range(8)
+            for worker in range(12)
         ]
         for gap in (1, 2)
     ]

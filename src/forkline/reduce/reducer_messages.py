@@ -42,6 +42,19 @@ class ComputeDocument(PeerRequest, frozen=True):
     allows_superset: bool = False  # as in `Reducers.poll_result`
 
 
+class ReadSummary(PeerRequest, frozen=True):
+    """Reply: the content of the callee's intact summary file that has `key`."""
+
+    key: bytes
+
+
+class WriteSummary(PeerRequest, frozen=True):
+    """Sent to an archiver. Reply: None."""
+
+    key: bytes
+    content: bytes
+
+
 class PrepareSeal(PeerRequest, frozen=True):
     """A hint, as in `Reducers.prepare_seal`. Reply: None."""
 

@@ -29,6 +29,8 @@ from forkline.reduce.partitions.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
 from forkline.reduce.partitions.tree import TreeNode
 from forkline.reduce.scheduling import DeadlineExecutor, ReduceQueues
 from forkline.reduce.stream_reader import StreamReader
+from forkline.reduce.summaries.run_summaries import RunSummaries
+from forkline.reduce.summaries.summary_files import SummaryFiles
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION
 from forkline.rpc.liveness import Ping
 from forkline.rpc.shared_listener import SharedListener
@@ -38,6 +40,7 @@ from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint,
 INDEX_BUDGET_FRACTION = 0.5
 # Freed index memory is kept for reuse, in addition to the indexes' budget.
 POOL_BUDGET_FRACTION = 0.125
+SUMMARY_BUDGET_FRACTION = 0.25  # in addition too
 MAX_POOL_BYTES = 2**29
 EVICTION_INTERVAL_SECONDS = 0.2
 EVICTION_SECONDS_PER_INDEX = 0.0005  # a pass visits every index, so many lengthen the interval
@@ -71,7 +74,10 @@ async def run_reducer(
     reductions = Reductions(reader, cache, tree, queues, roots, settings.reduce_fan_in)
     rosters = RunRosters(reader, cache, queues, reductions)
     stored_ids = StoredIdLister(context, slot, reader, dispatcher, queues)
-    root = Root(reader, stored_ids, cache, queues, reductions, rosters)
+    files = SummaryFiles(context, dispatcher)
+    summary_bytes = int(budget_bytes * SUMMARY_BUDGET_FRACTION / settings.reducer_count)
+    summaries = RunSummaries(reductions, rosters, queues, files, summary_bytes)
+    root = Root(reader, stored_ids, cache, queues, reductions, rosters, summaries)
     progress = ProgressCounter(
         reader, cache, queues, settings.max_open_runs, rosters.count_cells, root.count_retry_workers
     )
@@ -94,6 +100,7 @@ async def run_reducer(
         reducer_messages.ListRecordIds: root.list_record_ids,
         reducer_messages.FindMissing: root.find_missing,
         reducer_messages.CountProgress: progress.count_progress,
+        reducer_messages.ReadSummary: files.read_summary,
         reducer_messages.ReadRoster: rosters.read_roster,
         reducer_messages.SurveySelection: root.gates.survey_selection,
         reducer_messages.FindMissingWorkers: rosters.find_missing_workers,
@@ -120,13 +127,15 @@ async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
     """Serve as this node's archiver."""
     _configure_threads(ThreadPoolExecutor(ARCHIVER_THREAD_COUNT))
     storage = LocalStorage(context)
-    reader = StreamReader(context, storage, Dispatcher(context))
+    dispatcher = Dispatcher(context)
+    reader = StreamReader(context, storage, dispatcher)
     min_free_bytes = int(context.settings.reserved_disk_bytes * REPAIR_RESERVE_FRACTION)
     archiver = ArchiveBuilder(storage, reader, min_free_bytes)
     handlers: Handlers = {
         Ping: storage.answer_ping,
         reducer_messages.BuildArchive: archiver.build_archive,
         reducer_messages.VerifyArchive: archiver.verify_archive,
+        reducer_messages.WriteSummary: SummaryFiles(context, dispatcher).write_summary,
         reducer_messages.CountExport: archiver.count_export,
         reducer_messages.OpenExport: archiver.open_export,
         reducer_messages.ReadExport: archiver.read_export,

@@ -292,6 +292,19 @@ class StartScrub(PeerRequest, frozen=True):
 # Requests from the reducers and the archiver of the same node, which read its files directly.
 
 
+class ScanSummaries(PeerRequest, frozen=True):
+    """This node's archiver has written the summary file `name`. Reply: None."""
+
+    name: str
+
+
+class FetchSummary(PeerRequest, frozen=True):
+    """Reply: the content of an intact summary file in the object store, or None."""
+
+    stream_id: str
+    key: bytes
+
+
 class Locate(PeerRequest, frozen=True):
     """Find `batches` on this node's disk, pulling missing ones from `sources`. Reply: `Location`.
 

@@ -54,11 +54,11 @@ class ArchiveTier:
         self.listeners: list[Callable[[str], None]] = []
         self._replica = replica
         self._witness = witness
-        self._store = store
+        self.store = store
         self.layout = layout = ObjectLayout(replica.context.cluster_id)
         objects = ArchiveObjects(replica, store, layout, verifier, transfer)
         ownership = ObjectOwnership(replica.context, store, layout, process)
-        self._monitor = monitor = ObjectStoreMonitor(replica.context, store, layout, ownership)
+        self.monitor = monitor = ObjectStoreMonitor(replica.context, store, layout, ownership)
         self._reconciler = ObjectReconciler(
             replica, runs, producer, objects, monitor, self._follow_attempt
         )
@@ -72,15 +72,15 @@ class ArchiveTier:
     def get_handlers(self) -> Handlers:
         """`Locate` replaces the handler of `Replica`."""
         return {
-            ClaimObjects: self._monitor.take_ownership,
+            ClaimObjects: self.monitor.take_ownership,
             Locate: self.locate_stream,
-            **SegmentService(self._store).get_handlers(),
+            **SegmentService(self.store).get_handlers(),
             CheckUploader: self._reconciler.check_uploader,
         }
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._monitor.run())
+            group.create_task(self.monitor.run())
             group.create_task(repeat_forever(self.cache.evict_archives, INTERVAL_SECONDS))
             group.create_task(repeat_forever(self.scrubber.scrub_objects, INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._copier.copy_objects, INTERVAL_SECONDS))
@@ -110,8 +110,8 @@ class ArchiveTier:
     def get_status(self) -> ObjectStoreStatus:
         queue = self._reconciler.queue
         return ObjectStoreStatus(
-            error=self._monitor.error
-            or self._monitor.write_refusal
+            error=self.monitor.error
+            or self.monitor.write_refusal
             or next(iter(queue.errors.values()), None)
             or self._backup.error
             or self._copier.error,
@@ -124,9 +124,9 @@ class ArchiveTier:
 
     async def read_result(self, stored: StoredObject) -> bytes:
         """Return the sealed reply in an object's description, without downloading its records."""
-        self._monitor.require_no_error()
+        self.monitor.require_no_error()
         with suppress(CorruptDataError):
-            if description := await read_description(self._store.read_object(stored.key)):
+            if description := await read_description(self.store.read_object(stored.key)):
                 return bytes(description.result)
         raise UnavailableError(
             f"the object {stored.key!r} is missing, or has no intact description"

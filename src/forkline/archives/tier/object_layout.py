@@ -29,5 +29,8 @@ class ObjectLayout:
         run_hash = hashlib.sha256(run_id.encode()).hexdigest()[:32]
         return f"{self._root}/archives/{run_hash}/{stream_number}"
 
+    def format_summary_key(self, stream_id: str, name: str) -> str:
+        return f"{self.format_stream_directory(stream_id)}/{name}"
+
     def format_archive_key(self, stream_id: str, upload_id: bytes) -> str:
         return f"{self.format_stream_directory(stream_id)}/{upload_id.hex()}.archive"

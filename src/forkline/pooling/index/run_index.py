@@ -76,7 +76,7 @@ class RunSnapshot:
         if isinstance(query, PairedQuery):
             return MatrixPair([MatrixBuilder(self.scores.selection)]).answer_query(query)
         if isinstance(query, MatricesQuery):
-            return MatrixBuilder(self.scores.selection).collect_matrices(query.matrices)
+            return MatrixBuilder(self.scores.selection).collect_matrices(query)
         if isinstance(query, MergedQuery):
             return self.scores.answer_query(query)
         return self.evidence.answer_query(query)

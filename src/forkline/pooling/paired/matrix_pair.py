@@ -7,7 +7,8 @@ from typing import Any
 import numpy as np
 from msgspec import structs
 
-from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.intrinsics import compile_kernel, prefetch
+from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import moment_answers as answers
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
@@ -191,7 +192,7 @@ def _sum_groups(tests: _PairedTests, side: int, query: queries.CellSumsQuery) ->
     scales = centering.mean, own_mean, 1 / centering.unit, centering.scale, matrix.unit
     sums = np.zeros((query.group_count, queries.CELL_COUNT + 1), np.int64)
     arrays, sign = (cells.starts, cells.groups, shares, cells.distances), 1.0 - 2 * side
-    noise = _sum_cells(arrays, tests.rows[side], columns, (*map(float, scales), sign), sums)
+    noise = _sum_cells(arrays, tests.rows[side], columns, (*map(float, scales), sign), sums.ravel())
     return GroupMoments(sums.T.copy(), *noise)
 
 
@@ -212,7 +213,7 @@ def _sum_joint_weights(
 def _count_branch_pairs(tests: _PairedTests) -> KeyedSums:
     (a, b), (rows_a, rows_b) = (matrix.factors[0] for matrix in tests.matrices), tests.rows
     starts_a, starts_b = a.starts.take(rows_a), b.starts.take(rows_b)
-    is_pair = a.starts.take(rows_a + 1) - starts_a + b.starts.take(rows_b + 1) - starts_b == 2
+    is_pair = (a.starts[1:][rows_a] - starts_a == 1) & (b.starts[1:][rows_b] - starts_b == 1)
     keys = a.groups[starts_a[is_pair]].astype(np.int64) << 32 | b.groups[starts_b[is_pair]]
     return KeyedSums.count_keys(keys)
 
@@ -263,30 +264,44 @@ def _measure_cells(rows: Any, means: Any, worker_counts: Any, extents: Any, unit
     return count, lowest, highest, distance
 
 
+@compile_inline_helper
+def _prefetch_cells(cells: Any, rows: Any, index: Any) -> None:
+    """Prefetch the cells of the rows after `rows[index]`, which are in no order."""
+    if index + 12 < len(rows):
+        prefetch(cells[0], rows[index + 12])
+        start = np.int64(cells[0][rows[index + 5]])
+        for offset in start, start + 12:
+            prefetch(cells[1], offset)
+            prefetch(cells[2], offset)
+            prefetch(cells[3], offset)
+
+
 @compile_kernel
-def _sum_cells(cells: Any, rows: Any, columns: Any, scales: Any, sums: Any) -> Any:
-    """Fill the transpose of `GroupMoments.sums`, and return its other fields.
+def _sum_cells(cells: Any, rows: Any, columns: Any, scales: Any, totals: Any) -> Any:
+    """Fill `totals` with the columns of `GroupMoments.sums`, and return its other fields.
 
     A higher cell of the second run lowers the difference, so its `sign` is -1.
     """
     (starts, groups, shares, distances), (values, weights, own_means) = cells, columns
     mean, own_mean, inverse_unit, scale, distance_unit, sign = scales
     cell_squares, noise_squares, max_cell_weight = 0, 0, 0.0
+    distance_factor = distance_unit * inverse_unit
     for index, row in enumerate(rows):
-        residual = (values[index] - mean) * inverse_unit
-        own_residual, squares, noise = (own_means[index] - own_mean) * inverse_unit, 0.0, 0.0
+        _prefetch_cells(cells, rows, index)
+        weight, residual = weights[index], (values[index] - mean) * inverse_unit
+        own_residual, factor = (own_means[index] - own_mean) * inverse_unit, weight * scale
+        squares, noise, max_share = 0.0, 0.0, np.float32(0)
         for cell in range(np.uint64(starts[row]), np.uint64(starts[row + 1])):
-            group, weight = groups[cell], weights[index] * shares[cell]
-            distance = distances[cell] * distance_unit * inverse_unit
-            sums[group, 0] += int(weight * scale)
-            sums[group, 1] += int(weight * scale * (residual + sign * distance))
-            sums[group, 2] += int(weight * scale * (own_residual + distance))
-            sums[group, queries.CELL_COUNT] += 1
-            squares += weight * weight
-            noise += weight * weight * (residual * residual + distance * distance)
-            max_cell_weight = max(max_cell_weight, weight)
-        cell_squares += int(squares * scale)
-        noise_squares += int(noise * scale)
+            start, share = np.uint64(4 * groups[cell]), np.float64(shares[cell])
+            distance, max_share = distances[cell] * distance_factor, max(max_share, shares[cell])
+            totals[start] += int(factor * share)
+            totals[start + np.uint64(1)] += int(factor * share * (residual + sign * distance))
+            totals[start + np.uint64(2)] += int(factor * share * (own_residual + distance))
+            totals[start + np.uint64(queries.CELL_COUNT)] += 1
+            squares, noise = squares + share * share, noise + share * share * (distance * distance)
+        cell_squares += int(factor * weight * squares)
+        noise_squares += int(factor * weight * (noise + squares * residual * residual))
+        max_cell_weight = max(max_cell_weight, weight * max_share)
     return cell_squares, noise_squares, max_cell_weight
 
 

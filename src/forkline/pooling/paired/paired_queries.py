@@ -75,9 +75,10 @@ class PairedQuery(MergedQuery, frozen=True):
 
 
 class MatricesQuery(MergedQuery, frozen=True):
-    """Answered by the `RunMatrices` of a run that has one partition."""
+    """The `RunMatrices` of a run that has one partition, or None if they exceed `max_bytes`."""
 
     matrices: list[MatrixName]
+    max_bytes: int
 
     def merge_answers(self, answers: Sequence[Any]) -> Any:
         [answer] = answers

@@ -2,8 +2,7 @@
 
 import math
 import os
-from collections.abc import Iterator
-from functools import partial
+from itertools import zip_longest
 
 import numpy as np
 from msgspec import Struct, structs
@@ -88,16 +87,28 @@ class RunSummary(Struct, frozen=True):
     result: Result
     attempted_test_counts: dict[str, int]  # by metric
     metrics: dict[str, ComparedMetric]
-    needs_index: bool  # the other run decides its hypotheses, or which of its repeats count
     named_tests: MatrixName  # has a value for each test that a record or the roster names
     test_mean: float  # with equal weights
     test_stddev: float
     floor_ratio: float  # the width of the floor interval, over that of the interval
 
-    def iterate_hypotheses(self) -> Iterator[HypothesisSummary]:
-        for metric in self.metrics.values():
-            for hypotheses in metric.variants:
-                yield from hypotheses
+    def list_matrices(self) -> list[MatrixName]:
+        variants = [item for metric in self.metrics.values() for item in metric.variants]
+        return [*(item.matrix for hypotheses in variants for item in hypotheses), self.named_tests]
+
+    def omit_sources(self) -> "RunSummary":
+        """Return this summary without its arrays by record, once its matrices are built."""
+
+        def omit_source(item: HypothesisSummary) -> HypothesisSummary:
+            return structs.replace(item, matrix=MatrixName(item.matrix.token))
+
+        metrics = {
+            name: structs.replace(item, variants=[[*map(omit_source, x)] for x in item.variants])
+            for name, item in self.metrics.items()
+        }
+        return structs.replace(
+            self, metrics=metrics, named_tests=MatrixName(self.named_tests.token)
+        )
 
 
 def summarize_run(pooled: PooledRun) -> Rounds[RunSummary]:
@@ -105,8 +116,8 @@ def summarize_run(pooled: PooledRun) -> Rounds[RunSummary]:
 
     def summarize_metric(name: str) -> Rounds[ComparedMetric]:
         metric, variants = pooled.metrics[name], []
-        for design in list_designs(metric):
-            variants.append((yield from summarize_design(design)))
+        for design, fit in zip_longest(list_designs(metric), metric.fits):
+            variants.append((yield from summarize_design(design, fit)))
         return ComparedMetric(metric.design.scale, metric.design.scores.traits, variants)
 
     columns, fit = pooled.run.columns, pooled.covered.fit
@@ -120,17 +131,17 @@ def summarize_run(pooled: PooledRun) -> Rounds[RunSummary]:
         pooled.result,
         dict(columns.metrics.attempted_test_counts),
         metrics,
-        any(
-            design.hypotheses[0].is_ranked_by_names
-            or design.scores.selection.max_attempt_count
-            or design.selected.planned_selection.max_attempt_count
-            for design in pooled.run.designs.values()
-        ),
         named_tests,
         fit.totals.compute_mean(),
         compute_test_stddev(fit),
         (fit.floor_interval.upper - fit.floor_interval.lower) / fit.width,
     )
+
+
+def depends_on_other_run(design: MetricDesign) -> bool:
+    """Return whether a comparison may change the hypotheses of `design`, or its repeats."""
+    selections = design.scores.selection, design.selected.planned_selection
+    return design.hypotheses[0].is_ranked_by_names or any(x.max_attempt_count for x in selections)
 
 
 def compute_test_stddev(fit: ScoreFit) -> float:
@@ -143,17 +154,23 @@ def list_designs(metric: PooledMetric) -> list[MetricDesign]:
     return [metric.design, *metric.impute_range_ends()]
 
 
-def summarize_design(design: MetricDesign) -> Rounds[list[HypothesisSummary]]:
-    """Return the summary of each hypothesis of `design`."""
-    return gather_rounds(map(partial(summarize_hypothesis, design), design.hypotheses))
+def summarize_design(
+    design: MetricDesign, fit: ScoreFit | None = None
+) -> Rounds[list[HypothesisSummary]]:
+    """Return the summary of each hypothesis of `design`. `fit` is that of the first, if known."""
+    pairs = zip_longest(design.hypotheses, [fit])
+    return gather_rounds(summarize_hypothesis(design, *pair) for pair in pairs)
 
 
-def summarize_hypothesis(design: MetricDesign, hypothesis: Hypothesis) -> Rounds[HypothesisSummary]:
+def summarize_hypothesis(
+    design: MetricDesign, hypothesis: Hypothesis, fit: ScoreFit | None = None
+) -> Rounds[HypothesisSummary]:
     """Describe the factors of `hypothesis`. A partition builds the matrix when a query needs it."""
     records, branches, bounds = hypothesis.records, hypothesis.factors[0], hypothesis.retry_bounds
     sample = design.sample.regroup(branches.grouping)
     run = FittedRun(hypothesis.factors, design.scale, hypothesis.branch_copy_counts)
-    [fit] = yield from fit_samples([sample], run, design.options.confidence, Detail.INTERVAL)
+    if not fit:
+        [fit] = yield from fit_samples([sample], run, design.options.confidence, Detail.INTERVAL)
     unsliced: Totals
     [unsliced] = yield [TotalsQuery(structs.replace(sample, where={}, cluster_by=None))]
     totals = fit.totals if fit else unsliced

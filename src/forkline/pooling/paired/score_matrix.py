@@ -1,20 +1,20 @@
 """One partition's scores of a run, as sparse matrices of tests and groups."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
-from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
-from forkline.pooling.index.grouped_scores import get_table
+from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros, hash_array
+from forkline.pooling.index.grouped_scores import GroupedScores, get_table
+from forkline.pooling.index.score_index import KEY_COUNT
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.index.tag_table import TagColumn, mark_keys, pack_values
-from forkline.pooling.paired.paired_queries import MatrixName, MatrixSource
-from forkline.pooling.scores.score_queries import MAX_SLICED_TAG_COUNT
+from forkline.pooling.paired.paired_queries import MatricesQuery, MatrixName, MatrixSource
+from forkline.pooling.scores.score_queries import MAX_SLICED_TAG_COUNT, Grouping
 from forkline.pooling.structure.key_groups import sort_rows
 from forkline.pooling.undeclared.retry_answers import get_carried_totals
 from forkline.records.kernels.message_pack import read_string
@@ -93,6 +93,18 @@ class RunMatrices(Struct, frozen=True):
         return self.matrices[name.token]
 
 
+class _CellMultipliers(NamedTuple):
+    """The keys that the records of group g list are from `starts[g]` to `starts[g + 1]`."""
+
+    starts: Array
+    keys: Array
+    means: Array
+
+    @property
+    def nbytes(self) -> int:
+        return 12 * int(self.starts[-1])
+
+
 class MatrixBuilder:
     """Derives matrices from an index, and caches them in its snapshot."""
 
@@ -121,9 +133,14 @@ class MatrixBuilder:
         assert source
         return self._scores.cache.get_or_build(name.token, lambda: self._build_matrix(source))
 
-    def collect_matrices(self, names: list[MatrixName]) -> RunMatrices:
-        """Return the answer to a `MatricesQuery`."""
-        return RunMatrices(self.get_rows(names[0]), {x.token: self.get_matrix(x) for x in names})
+    def collect_matrices(self, query: MatricesQuery) -> RunMatrices | None:
+        """Return the answer to `query`."""
+        result = RunMatrices(self.get_rows(query.matrices[0]), {})
+        for name in query.matrices:
+            result.matrices[name.token] = self.get_matrix(name)
+            if result.nbytes > query.max_bytes:
+                return None
+        return result
 
     def count_held_rows(self, name: MatrixName, rows: Array) -> Array:
         """Return how many of `rows` each record has a score for."""
@@ -175,22 +192,20 @@ class MatrixBuilder:
         order = sort_rows(np.arange(grouping.group_count), factor.columns)
         slot_weights = np.array(() if factor.slot_weights is None else factor.slot_weights, float)
         groups = order, np.array(factor.columns), slot_weights, max_copy_counts
-        records = np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0)
         has_siblings = is_branches and source.multipliers is not None
-        if has_siblings and source.multipliers is not None and len(source.multipliers):
-            indexes = sort_rows(np.arange(len(grouping.groups)), grouping.groups)
-            bounds = np.append(0, np.bincount(grouping.groups).cumsum())
-            records = bounds, scores.rows[grouping.positions[indexes]], source.multipliers[indexes]
+        multipliers = self._get_multipliers(
+            table, grouping, source.multipliers if is_branches else None
+        )
         limits = table.max_cell_counts.clip(max=factor.columns.max() + 1)
         starts = limits.cumsum(dtype=np.int64) - limits
         summed = starts, starts.copy(), allocate_empty((int(limits.sum()), 4), float)
-        scratch = allocate_zeros((scores.key_count * bool(len(records[0])), 3), float)
+        siblings = *multipliers, np.empty(scores.key_count * len(multipliers.starts[:1]))
         tests = branches.averages.means, branches.averages.group_counts
         with table.open_cells() as cells:
-            _transpose_cells(cells, groups, (records, scratch), tests, summed)
+            _transpose_cells(cells, groups, siblings, tests, summed)
         size = int((summed[1] - starts).sum())
         result = FactorCells(
-            np.empty(len(self._keys) + 1, np.int64),
+            np.empty(len(self._keys) + 1, np.uint32),
             np.empty(size, np.uint32),
             np.empty(size, np.float32),
             np.empty(size, np.float32),
@@ -200,6 +215,40 @@ class MatrixBuilder:
         _pack_cells(summed, self._keys, 1 / source.unit, is_branches, output, extents)
         return result, sibling_shares
 
+    def _get_multipliers(
+        self, table: GroupedScores, grouping: Grouping, values: Array | None
+    ) -> _CellMultipliers:
+        """Average the records' `values` by cell. Metrics with equal nulls share the result."""
+        if values is None or not len(values):
+            return _CellMultipliers(np.empty(0, np.int64), np.empty(0, np.uint32), np.empty(0))
+
+        def average_values() -> _CellMultipliers:
+            scores, order = self._scores, sort_rows(np.arange(len(values)), grouping.groups)
+            bounds = np.append(0, np.bincount(grouping.groups).cumsum())
+            rows = scores.rows[grouping.positions[order]]
+            size = min(
+                grouping.group_count * scores.key_count,
+                int(scores.log.segments[table.entries.state.segments[rows], KEY_COUNT].sum()),
+            )
+            cells = _CellMultipliers(
+                np.empty_like(bounds),
+                allocate_empty((size + 1,), np.uint32),
+                allocate_empty((size,), float),
+            )
+            scratch = allocate_zeros((scores.key_count, 2), float)
+            _average_records(
+                table.entries.get_reader(), (bounds, rows, values[order]), scratch, cells
+            )
+            return cells
+
+        key = (
+            "multipliers",
+            grouping.digest,
+            grouping.selection.executions.digest,
+            hash_array(values),
+        )
+        return self._scores.sample_cache.get_or_build(key, average_values)
+
 
 @compile_kernel
 def _locate_names(names: Any, starts: Any, spans: Any) -> None:
@@ -208,44 +257,46 @@ def _locate_names(names: Any, starts: Any, spans: Any) -> None:
             spans[row, 0], spans[row, 1] = read_string(names, int(starts[row]), len(names))
 
 
-@compile_inline_helper
-def _sum_multipliers(reader: Any, records: Any, group: Any, sums: Any) -> None:
-    """Set the row of `sums` of each key of `group` to group + 1, its multipliers and its records.
-
-    Consecutive records with the same common keys add to those once.
-    """
-    (bounds, rows, multipliers), common_sum, common_count = records, 0.0, 0.0
-    for index in range(bounds[group], bounds[group + 1]):
-        access.prefetch_records(reader, rows, index, False)
-        size, is_repeated = access.find_common_keys(reader, rows, index, bounds[group + 1])
-        common_sum, common_count = common_sum + multipliers[index], common_count + 1
-        for i in range(access.load_keys(reader, rows[index], size * is_repeated)):
-            key, is_common = reader.keys[i], i < size and not is_repeated
-            if sums[key, 0] != group + 1:
-                sums[key, 0], sums[key, 1], sums[key, 2] = group + 1, 0, 0
-            sums[key, 1] += common_sum if is_common else multipliers[index]
-            sums[key, 2] += common_count if is_common else 1
-        if not is_repeated:
-            common_sum = common_count = 0.0
+@compile_kernel
+def _average_records(reader: Any, records: Any, sums: Any, cells: Any) -> None:
+    """Fill `cells`. Consecutive records with the same common keys add to those once."""
+    (bounds, rows, values), common_sum, common_count = records, 0.0, 0.0
+    cells.starts[0] = count = 0
+    for group in range(len(bounds) - 1):
+        for index in range(bounds[group], bounds[group + 1]):
+            access.prefetch_records(reader, rows, index, False)
+            size, is_repeated = access.find_common_keys(reader, rows, index, bounds[group + 1])
+            common_sum, common_count = common_sum + values[index], common_count + 1
+            for i in range(access.load_keys(reader, rows[index], size * is_repeated)):
+                key, is_common = reader.keys[i], i < size and not is_repeated
+                cells.keys[count], count = key, count + (sums[key, 1] == 0)
+                sums[key, 0] += common_sum if is_common else values[index]
+                sums[key, 1] += common_count if is_common else 1
+            if not is_repeated:
+                common_sum = common_count = 0.0
+        for cell in range(cells.starts[group], count):
+            key = cells.keys[cell]
+            cells.means[cell], sums[key, 0], sums[key, 1] = sums[key, 0] / sums[key, 1], 0, 0
+        cells.starts[group + 1] = count
 
 
 @compile_kernel
 def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed: Any) -> None:
     """Append each cell to the list of its test, or add it to the last one of the same column."""
-    (order, columns, slot_weights, max_copy_counts), (records, multiplier_sums) = groups, siblings
+    order, columns, slot_weights, max_copy_counts = groups
+    multiplier_starts, multiplier_keys, mean_multipliers, multipliers = siblings
     (means, branch_counts), (starts, ends, sums) = tests, summed
     keys, loaded = cells.entries.keys, cells.entries.columns
     for group in order:
-        if len(multiplier_sums):
-            _sum_multipliers(cells.entries, records, group, multiplier_sums)
+        if len(multipliers):
+            for cell in range(multiplier_starts[group], multiplier_starts[group + 1]):
+                multipliers[multiplier_keys[cell]] = mean_multipliers[cell]
         for i in range(access.load_group(cells, group)):
             key, value, weight = keys[i], loaded[access.VALUE, i], loaded[access.WEIGHT, i]
             if not (weight > 0 and branch_counts[key]):
                 continue
             share = weight * slot_weights[group] if len(slot_weights) else 1 / branch_counts[key]
-            sibling_share = share
-            if len(multiplier_sums):
-                sibling_share *= multiplier_sums[key, 1] / multiplier_sums[key, 2]
+            sibling_share = share * multipliers[key] if len(multipliers) else share
             distance = 0.0 if access.is_at_mean(value, means[key]) else value - means[key]
             if not distance and branch_counts[key] <= max_copy_counts[group] > 1:
                 share = 1.0
@@ -253,10 +304,10 @@ def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed:
             if end == starts[key] or sums[end - 1, _COLUMN] != columns[group]:
                 sums[end, _COLUMN], ends[key] = columns[group], end + 1
                 sums[end, _SHARE] = sums[end, _DISTANCE_SUM] = sums[end, _SIBLING_SHARE] = 0.0
-            cell = np.uint64(ends[key] - 1)
-            sums[cell, _SHARE] += share
-            sums[cell, _DISTANCE_SUM] += share * distance
-            sums[cell, _SIBLING_SHARE] += sibling_share
+            last = np.uint64(ends[key] - 1)
+            sums[last, _SHARE] += share
+            sums[last, _DISTANCE_SUM] += share * distance
+            sums[last, _SIBLING_SHARE] += sibling_share
 
 
 @compile_kernel

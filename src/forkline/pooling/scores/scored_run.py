@@ -1,7 +1,7 @@
 """Pools a run whose records all have scores, and builds its `Result`."""
 
 import math
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import get_args
@@ -45,7 +45,9 @@ from forkline.schema import PoolingOptions
 
 # Over the metrics that share their rounds. The root and the partitions hold the arrays of them all.
 _MAX_GATHERED_RECORD_COUNT, _MAX_GATHERED_SCORE_COUNT = 2**18, 2**20
-_DECLARATIONS_WEIGHT, _POOLED_RUN_WEIGHT = 256, 96  # in a `RoundsCache`; they have arrays by record
+_MAX_KEPT_FIT_COUNT = 8  # With more metrics, a summary fits them again.
+# In a `RoundsCache`. These values have arrays by record.
+_DECLARATIONS_WEIGHT, _POOLED_RUN_WEIGHT, _FIT_WEIGHT = 256, 96, 8
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,8 @@ class PooledMetric:
     design: MetricDesign
     summary: MetricSummary
     lacks_scores: bool
+    # Those that are kept: of the reported scores, and of the designs of `impute_range_ends`.
+    fits: Sequence[ScoreFit] = ()
 
     def impute_range_ends(self) -> list[MetricDesign]:
         """Return the designs with the missing scores at each end of the range, if any."""
@@ -137,8 +141,10 @@ def pool_metrics(
 
     def pool_metric(name: str) -> Rounds[PooledMetric | None]:
         design = run.designs[name]
-        summary = yield from cache.get_or_run(_build_key(design), _summarize_metric(design))
-        return PooledMetric(design, *summary) if summary else None
+        keeps_fit = len(run.designs) <= _MAX_KEPT_FIT_COUNT
+        rounds, key = _summarize_metric(design, keeps_fit), (_build_key(design), keeps_fit)
+        fields = yield from cache.get_or_run(key, rounds, _FIT_WEIGHT if keeps_fit else 1)
+        return PooledMetric(design, *fields) if fields else None
 
     return map_metrics(pool_metric, names, run.columns)
 
@@ -167,14 +173,18 @@ def _build_key(design: MetricDesign) -> Hashable:
     return design.scores.metric, repr(options), design.scale, design.selected.planned_selection
 
 
-def _summarize_metric(design: MetricDesign) -> Rounds[tuple[MetricSummary, bool] | None]:
+def _summarize_metric(
+    design: MetricDesign, keeps_fit: bool
+) -> Rounds[tuple[MetricSummary, bool, list[ScoreFit]] | None]:
     tags = yield from find_cluster_tags(design.sample, design.scores.traits)
     [covered] = yield from cover_samples(design, [design.sample], ClusterTags(tags.drawn))
-    return (yield from _build_summary(design, covered.fit)) if covered else None
+    if not covered:
+        return None
+    return *(yield from _build_summary(design, covered.fit)), [covered.fit] * keeps_fit
 
 
 def _build_summary(design: MetricDesign, fit: ScoreFit) -> Rounds[tuple[MetricSummary, bool]]:
-    """Return the last two fields of `PooledMetric`. Without valid weights, there is no share."""
+    """Return `PooledMetric.summary` and `lacks_scores`. Invalid weights give no share."""
     share, lacks_scores = None, False
     if design.selected.may_lack_scores:
         sample = design.planned_sample.reselect(
@@ -275,6 +285,7 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
         undeclared_cluster_tag=covered.cluster_tag,
     )
     fits = [item.fit for item in (covered, *imputed_fits)]
+    metrics[run.metric] = replace(headline, fits=fits)
     result = yield from add_design(result, run.columns, design, fits)
     return PooledRun(run, metrics, tags, covered, imputed_fits, statistics, result)
 

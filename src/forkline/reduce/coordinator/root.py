@@ -20,7 +20,7 @@ from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.pooling import methods
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.queries import RecordColumns, Rounds, route_queries
-from forkline.pooling.record_survey import RecordSurvey, count_retry_workers
+from forkline.pooling.record_survey import RecordSurvey, add_sample_ratio, count_retry_workers
 from forkline.pooling.roster_status import (
     keep_own_workers,
 )
@@ -54,6 +54,7 @@ from forkline.reduce.scheduling import (
     ReduceQueues,
 )
 from forkline.reduce.stream_reader import StreamReader
+from forkline.reduce.summaries.run_summaries import RunSummaries, is_worth_preparing
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
 from forkline.results import Comparison, Explanation, Result
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING
@@ -81,12 +82,14 @@ class Root:
         queues: ReduceQueues,
         reductions: Reductions,
         rosters: RunRosters,
+        summaries: RunSummaries,
     ) -> None:
         self._reader = reader
         self._stored_ids = stored_ids
         self._cache = cache
         self._reductions = reductions
         self._rosters = rosters
+        self._summaries = summaries
         self._counts: Memo[RecordCounts] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._part_counts: Memo[list[RecordCounts]] = Memo(expiry_seconds=3600, max_value_count=256)
         self._retry_worker_counts: Memo[int] = Memo(expiry_seconds=3600, max_value_count=4096)
@@ -94,7 +97,7 @@ class Root:
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
         self._comparisons: Memo[_SurveyedComparison] = Memo(expiry_seconds=3600, max_value_count=32)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
-        self.gates = RunGates(self._pool_selections, reductions)
+        self.gates = RunGates(self._pool_selections, reductions, summaries)
         self._polls = PollMerger()
         self._queues = queues
         self._advance_reduces: dict[str, asyncio.Task[None]] = {}  # by stream ID
@@ -216,6 +219,9 @@ class Root:
         elif state == "sealed" and not request.options:
             result = await self._verify_counts(selection, self._get_sealed_result(selection))
             self._cache.mark_sealed(selection.stream.stream_id)
+            if is_worth_preparing(result):
+                part_ids = await asyncio.gather(*map(self._stored_ids.get_ids, selection.parts))
+                self._summaries.prepare_summary(selection, part_ids)
         else:
             result = await self._get_result(selection, options, "poll")
         if options != run_options:  # the run's own metric may have yet to be reported
@@ -299,7 +305,7 @@ class Root:
         stored = len(record_ids) // RECORD_ID_SIZE, hash_sorted_ids(record_ids)
         if (indexed := (counts.record_count, counts.record_set_digest)) != stored:
             self._cache.discard_indexes(selection.stream.stream_id)
-            for owner in self, self._rosters, self._stored_ids, self.gates:
+            for owner in self, self._rosters, self._stored_ids, self._summaries, self.gates:
                 for memo in vars(owner).values():
                     if isinstance(memo, Memo):
                         memo.discard_values()
@@ -415,14 +421,20 @@ class Root:
             item = yield from methods.compute_comparison(
                 _request_layout(columns_a, a), _request_layout(columns_b, b), union_columns, options
             )
-            result_a = yield from route_queries(0, _add_worker_counts(item.a, columns_a, own))
-            result_b = yield from route_queries(1, _add_worker_counts(item.b, columns_b, b))
+            result_a, result_b = map(add_sample_ratio, (item.a, item.b), columns)
             survey_a = yield from route_queries(0, survey_run(a, columns_a))
             survey_b = yield from route_queries(1, survey_run(b, columns_b))
             return replace(item, a=result_a, b=result_b), [survey_a, survey_b]
 
         run_comparison = functools.partial(self._reductions.run_paired_method, method=compare)
-        return await self._reductions.run_reduction("comparison", options, [a, b], run_comparison)
+        item, surveys = await self._summaries.compare_selections([a, b], options) or (
+            await self._reductions.run_reduction("comparison", options, [a, b], run_comparison)
+        )
+        result_a, result_b = (
+            _omit_retry_workers(result, run, survey.summary.retry_worker_count)
+            for result, run, survey in zip((item.a, item.b), (own, b), surveys, strict=True)
+        )
+        return replace(item, a=result_a, b=result_b), surveys
 
 
 def _compute_key(options: PoolingOptions, *selections: Selection) -> Hashable:
@@ -435,14 +447,17 @@ def _request_layout(columns: RecordColumns, selection: Selection) -> RecordColum
 
 
 def _add_worker_counts(result: Result, columns: RecordColumns, run: Selection) -> Rounds[Result]:
+    if result.record_count and run.config.expected_workers and not run.roster:
+        result = _omit_retry_workers(result, run, (yield from count_retry_workers(columns)))
+    return add_sample_ratio(result, columns)
+
+
+def _omit_retry_workers(result: Result, run: Selection, retry_worker_count: int) -> Result:
     """Without a roster, a worker that has only repeated others would replace a missing one."""
-    if not len(counts := columns.sample_counts):
+    if not (retry_worker_count and run.config.expected_workers) or run.roster:
         return result
-    expected_count = run.config.expected_workers
-    if expected_count and not run.roster and (count := (yield from count_retry_workers(columns))):
-        missing_count = max(0, expected_count - result.worker_count + count)
-        result = replace(result, missing_worker_count=missing_count or None)
-    return replace(result, max_sample_ratio=int(counts.max()) * len(counts) / sum(counts.tolist()))
+    missing_count = max(0, run.config.expected_workers - result.worker_count + retry_worker_count)
+    return replace(result, missing_worker_count=missing_count or None)
 
 
 def _get_state(selection: Selection) -> ResultState:

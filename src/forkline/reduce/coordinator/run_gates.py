@@ -17,6 +17,7 @@ from forkline.pooling.record_survey import RecordSurvey, add_import_checks, comp
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.memo import Memo
 from forkline.reduce.reducer_messages import EvaluateGate, SurveySelection
+from forkline.reduce.summaries.run_summaries import RunSummaries
 from forkline.replication.reducers import GateRequest, Selection
 from forkline.results import Comparison, Result, SurveySummary
 from forkline.schema import MethodOptions, PoolingOptions
@@ -32,6 +33,7 @@ class RunGates:
     # A comparison comes with the surveys of its runs.
     pool_selections: Callable[[Sequence[Selection], PoolingOptions], Awaitable[SurveyedDocument]]
     reductions: Reductions
+    summaries: RunSummaries
 
     def __post_init__(self) -> None:
         self._surveys: Memo[RecordSurvey] = Memo(expiry_seconds=600, max_value_count=32)
@@ -98,13 +100,17 @@ class RunGates:
         return (await self._get_survey(selection, selection.config)).summary
 
     async def _get_survey(self, selection: Selection, options: MethodOptions) -> RecordSurvey:
-        operation = functools.partial(
-            self.reductions.run_method, method=lambda columns: survey_run(selection, *columns)
-        )
-        return await self._surveys.get(
-            (options.fixed_kinds, selection.compute_key(), selection.stream.is_final),
-            lambda: self.reductions.run_reduction("survey", options, [selection], operation),
-        )
+        async def compute() -> RecordSurvey:
+            has_own_kinds = options.fixed_kinds == selection.config.fixed_kinds
+            if has_own_kinds and (survey := await self.summaries.find_survey(selection)):
+                return survey
+            operation = functools.partial(
+                self.reductions.run_method, method=lambda columns: survey_run(selection, *columns)
+            )
+            return await self.reductions.run_reduction("survey", options, [selection], operation)
+
+        key = options.fixed_kinds, selection.compute_key(), selection.stream.is_final
+        return await self._surveys.get(key, compute)
 
 
 def survey_run(selection: Selection, columns: RecordColumns) -> Rounds[RecordSurvey]:

@@ -79,6 +79,10 @@ class RunRosters:
             lambda: self._describe_work(selection, lambda work, _: work.compute_status()),
         )
 
+    async def set_status(self, selection: Selection, status: RosterStatus) -> None:
+        """Take the value of `get_status` from a summary, so that it needs no index."""
+        await self._statuses.get(selection.compute_key(), lambda: asyncio.sleep(0, status))
+
     async def _describe_work(
         self,
         selection: Selection,

@@ -6,6 +6,7 @@ import logging
 from msgspec.structs import replace
 
 from forkline.archives.archive_manager import ArchiveManager
+from forkline.archives.summary_keeper import SummaryKeeper
 from forkline.archives.tier.archive_tier import ArchiveTier
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.concurrency import Jobs, limit_duration, retry_until_available, wait_unless_stopped
@@ -210,7 +211,10 @@ async def _serve_and_maintain(
             await retry_until_available(lambda: _load_first_metadata(reconciler))
         homes = lifecycle.runs.homes
         handoffs = Handoffs(homes, replica, witness, Jobs(group))
+        summaries = SummaryKeeper(replica, archiver.tier)
+        reconciler.poller.listeners.append(summaries.track_run)
         services = (
+            summaries,
             ChangeFeed(replica, reconciler.poller),
             WitnessService(replica, witness, reconciler.poller),
             RunRecall(replica.context, witness, homes, lifecycle.quorums),
@@ -237,6 +241,7 @@ async def _serve_and_maintain(
             group.create_task(witness.run())
             group.create_task(handoffs.run())
             group.create_task(retention.run())
+            group.create_task(summaries.run())
             group.create_task(replacer.run())
             group.create_task(monitor.run())
             group.create_task(Balancer(lifecycle, Jobs(group)).run())
