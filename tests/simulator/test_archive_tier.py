@@ -6,12 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.archives import run_queue
-from forkline.archives.tier import object_ownership
+from forkline.archives.tier import metadata_backup, object_ownership
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.errors import ObjectStoreError
+from forkline.metadata import change_log
 from forkline.metadata.model import decode_value, encode_value
+from forkline.schema import RunConfig
 from forkline.service.cluster_service import ClusterService
-from tests.simulator import progress
+from tests.simulator import progress, simulation
+from tests.simulator.client import RunClient
 from tests.simulator.cluster import RESERVED_DISK_BYTES
 from tests.simulator.disk import CAPACITY_BYTES
 from tests.simulator.object_store import LAYOUT, ObjectServer
@@ -348,3 +351,26 @@ def test_lag_of_the_metadata_outlasts_a_restart_and_another_node_ends_it():
         first.start()
 
     run_script(steps, archive_cache_bytes=0)
+
+
+def test_changes_that_fill_several_segments_leave_no_old_value_in_the_newest():
+    async def steps(script):
+        cluster, machine = script.cluster, script.cluster.machines[0]
+        await seal_and_upload(script)
+        for index in range(8):  # the order of those segments is random
+            clients = [RunClient(cluster, f"{name}-{index}", RunConfig()) for name in "abc"]
+            assert await clients[2].create_run(machine) == "ok"
+            await asyncio.sleep(1)
+            cluster.bucket.refused_operations = {"write"}
+            for client in clients[:2]:
+                assert await client.create_run(machine) == "ok"
+            for client in clients:
+                assert await client.delete_run(machine) == "ok"
+            await asyncio.sleep(1)
+            cluster.bucket.refused_operations = set()
+            await wait_until_idle(script)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(simulation.REDUCED_CONSTANTS, (change_log, "MAX_CHANGE_COUNT"), 100)
+        patch.setitem(simulation.REDUCED_CONSTANTS, (metadata_backup, "MAX_TAIL_RUN_COUNT"), 100)
+        run_script(steps, archive_cache_bytes=0)

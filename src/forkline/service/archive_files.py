@@ -28,6 +28,7 @@ from forkline.service.lifecycle import (
 from forkline.service.restoration import check_result
 
 CHUNK_BYTES = 2**20  # a larger message would delay the appends on its connection
+MAX_CONCURRENT_CHUNKS = 2  # one is sent while the other is synced
 
 
 async def locate_archive(lifecycle: Lifecycle, run_id: str, kind: StreamKind) -> tuple[str, Stream]:
@@ -74,9 +75,14 @@ async def write_upload(
 ) -> None:
     """Store a part of an archive on the run's home group, which becomes its replicas."""
     home = await _find_home(lifecycle, run_id)
-    for start in range(0, len(data), CHUNK_BYTES):
-        request = WriteUpload(upload_id, offset + start, data[start : start + CHUNK_BYTES])
-        await _call_home(lifecycle.context, home, request)
+    slots = asyncio.Semaphore(MAX_CONCURRENT_CHUNKS)
+
+    async def write_chunk(start: int) -> None:
+        async with slots:
+            request = WriteUpload(upload_id, offset + start, data[start : start + CHUNK_BYTES])
+            await _call_home(lifecycle.context, home, request)
+
+    await asyncio.gather(*map(write_chunk, range(0, len(data), CHUNK_BYTES)))
 
 
 async def restore_archived_run(

@@ -88,7 +88,7 @@ class MetadataBackup:
     async def copy_metadata(self) -> None:
         """Write the changes, and continue a pass."""
         if (rank := self._get_rank()) >= WRITER_COUNT:
-            self._covered_at = self._awaited = None
+            self.error = self._covered_at = self._awaited = None
             return
         try:
             while await self._take_step(rank):
@@ -179,13 +179,17 @@ class MetadataBackup:
             )
         if position.is_complete:
             position = replace(position, covered_at=self._context.get_unix_time())
-        new_tail = None
+        # These segments sort alike, so none may have an old value of a run that another has.
+        changed_ids, new_tail = set(changes.run_ids), None
+        kept = (
+            {key: run for key, run in tail.runs.items() if key not in changed_ids} if tail else {}
+        )
         for start in range(0, len(changes.run_ids), MAX_SEGMENT_RUN_COUNT):
             run_ids = changes.run_ids[start : start + MAX_SEGMENT_RUN_COUNT]
             if len(changed := await self._registry.find_runs(run_ids)) < len(run_ids):
                 raise UnavailableError("the metadata store has lost a run that has changed")
             await self._runs.witness_newest(changed)
-            runs = (tail.runs if tail and not start else {}) | {run.run_id: run for run in changed}
+            runs = ({} if start else kept) | {run.run_id: run for run in changed}
             new_tail = _Tail(await self._write_segment(position, list(runs.values())), runs)
         await self._commit_position(position)
         self._tail = new_tail if new_tail and len(new_tail.runs) < MAX_TAIL_RUN_COUNT else None
