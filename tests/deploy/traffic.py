@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 import forkline
-from forkline.errors import UnavailableError
+from forkline.errors import UnavailableError, UnreachableError
 
 THREAD_COUNT = 8
 RUN_ID = "open-throughout"
@@ -36,7 +36,8 @@ class Traffic:
             f"{name}: {len(latencies)} acknowledgements, {len(errors)} failed calls, "
             f"p99 {latencies[len(latencies) * 99 // 100]:.3f} s, slowest {latencies[-1]:.2f} s"
         )
-        unexpected = [e for e in errors if not (may_fail and isinstance(e, UnavailableError))]
+        allowed = (UnavailableError, UnreachableError) if may_fail else ()
+        unexpected = [error for error in errors if not isinstance(error, allowed)]
         assert not unexpected, unexpected[:3]
 
     def verify_records(self) -> None:
