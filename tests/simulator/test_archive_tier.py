@@ -360,17 +360,17 @@ def test_changes_that_fill_several_segments_leave_no_old_value_in_the_newest():
         for index in range(8):  # the order of those segments is random
             clients = [RunClient(cluster, f"{name}-{index}", RunConfig()) for name in "abc"]
             assert await clients[2].create_run(machine) == "ok"
-            await asyncio.sleep(1)
-            cluster.bucket.refused_operations = {"write"}
+            while clients[2].run_id not in cluster.bucket.read_backup():
+                await asyncio.sleep(0.1)
             for client in clients[:2]:
                 assert await client.create_run(machine) == "ok"
             for client in clients:
                 assert await client.delete_run(machine) == "ok"
-            await asyncio.sleep(1)
-            cluster.bucket.refused_operations = set()
             await wait_until_idle(script)
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setitem(simulation.REDUCED_CONSTANTS, (change_log, "MAX_CHANGE_COUNT"), 100)
         patch.setitem(simulation.REDUCED_CONSTANTS, (metadata_backup, "MAX_TAIL_RUN_COUNT"), 100)
+        patch.setitem(simulation.REDUCED_CONSTANTS, (metadata_backup, "INTERVAL_SECONDS"), 1)
+        patch.setitem(simulation.REDUCED_CONSTANTS, (metadata_backup, "TAKEOVER_SECONDS"), 5)
         run_script(steps, archive_cache_bytes=0)
