@@ -8,7 +8,7 @@ from forkline.archives.archive_placement import get_replica_rank
 from forkline.archives.archive_transfer import CHECK_TIMEOUT_SECONDS
 from forkline.archives.descriptions import read_file_description
 from forkline.archives.run_queue import RunQueue
-from forkline.errors import UnavailableError
+from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Run, StoredObject
 from forkline.replication.replica import Replica
 from forkline.replication.result_reader import ReadResult
@@ -37,6 +37,8 @@ class ResultArchiver:
         self, replica: Replica, witness: Witness, runs: ConfirmedRuns, manager: ArchiveManager
     ) -> None:
         self.queue = RunQueue()
+        # This node's own turns, until a retry fails too: a replica that is down must return first.
+        self.pending_ids: set[str] = set()
         self._context = replica.context
         self._archives = replica.archives
         self._witness = witness
@@ -49,7 +51,7 @@ class ResultArchiver:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             for _ in range(WORKER_COUNT):
-                group.create_task(self.queue.run_worker(self._abridge_result))
+                group.create_task(self.queue.run_worker(self._process_run))
 
     def track_run(self, run: Run) -> None:
         """Queue `run` if its result can be abridged. `run` can be outdated."""
@@ -57,6 +59,7 @@ class ResultArchiver:
             stream = self._context.directory.reassign_stream(run, run.primary_stream)
             if (rank := get_replica_rank(self._context, stream)) < len(stream.replicas):
                 self.queue.add_run(run.run_id, run.version, rank * TAKEOVER_SECONDS)
+                self.pending_ids.update([] if rank else [run.run_id])
 
     async def check_result(self, request: CheckResult) -> bool:
         run = request.run
@@ -77,6 +80,15 @@ class ResultArchiver:
         if result is None or not _has_digest(result, run):
             raise UnavailableError(f"{self._context.settings.name} has no intact copy of it")
         return result
+
+    async def _process_run(self, run_id: str) -> None:
+        try:
+            await self._abridge_result(run_id)
+        except ForklineError:
+            if self.queue.is_retry(run_id):
+                self.pending_ids.discard(run_id)
+            raise
+        self.pending_ids.discard(run_id)
 
     async def _abridge_result(self, run_id: str) -> None:
         """An archive with other bytes, as after a repeated seal, leaves the result whole."""

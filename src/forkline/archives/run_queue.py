@@ -44,6 +44,9 @@ class RunQueue:
     def __contains__(self, run_id: str) -> bool:
         return run_id in self._runs
 
+    def is_retry(self, run_id: str) -> bool:
+        return self._runs[run_id].retry_seconds > 0
+
     def get_version(self, run_id: str) -> int:
         """Return the highest version with which a queued run was added, or else -1."""
         return self._runs[run_id].version if run_id in self._runs else -1

@@ -329,7 +329,8 @@ class Reconciler:
             catch_up_stream_count=self._catch_up.blocking_stream_count,
             may_hold_last_copy=self._may_hold_last_copy(),
             missing_archive_count=len(self._missing_archives),
-            pending_run_count=len(self._pending_versions),
+            pending_run_count=len(self._pending_versions)
+            + len(self._results.pending_ids.difference(self._pending_versions)),
             pending_runs=self._list_pending_runs(),
             has_checked_archives=self._has_swept_without(request.removed_names)
             and request.membership_key in (None, self._membership_key),
