@@ -4,7 +4,8 @@
 
 Each trial is a new process on one core. Imports, the loading of kernels and, for a data frame, the
 loading of the table precede the timing. DuckDB computes only the estimate and its standard error
-by clusters and by branches. It checks no row, and computes no record ID.
+by clusters and by branches. It checks no row, and computes no record ID. In the layout
+`worker-trials` it averages a worker's trials first, so nulls give it a slightly different estimate.
 """
 
 import argparse
