@@ -357,6 +357,29 @@ def test_backlog_of_reads_ends_in_order_and_delays_no_seal_or_count(monkeypatch,
     assert steps[steps.index("urgent") :][:11].count("urgent") == 10  # beside a step that had begun
 
 
+def test_seal_gets_half_of_a_reducer_that_lists_saturate(monkeypatch):
+    clock = SimpleNamespace(seconds=1.0)
+    monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    queues, step_counts = ReduceQueues(), {"seal": 0, "count": 0}
+
+    def run_step(name):
+        time.sleep(0.001)  # lets the event loop submit the next counts
+        clock.seconds += 0.01
+        step_counts[name] += 1
+
+    async def count_repeatedly(seal):
+        while not seal.done() and step_counts["count"] < 500:
+            await run_steps(queues, ("progress", "small"), functools.partial(run_step, "count"), 1)
+
+    async def run():
+        step = functools.partial(run_step, "seal")
+        seal = asyncio.create_task(run_steps(queues, ("seal", "indexed"), step, 100))
+        await asyncio.gather(seal, *(count_repeatedly(seal) for _ in range(8)))
+
+    run_on_executor(run)
+    assert step_counts["count"] < 1.5 * step_counts["seal"]
+
+
 def test_only_seals_and_counts_run_at_the_niceness_of_the_process():
     queues, niceness = ReduceQueues(), {}
 

@@ -25,7 +25,9 @@ from forkline.rpc.waiting_callers import IS_CALLER_WAITING, SharedCallers, requi
 
 P = ParamSpec("P")
 T = TypeVar("T")
-Purpose = Literal["poll", "seal", "comparison", "survey", "progress", "tail", "advance", "standby"]
+Purpose = Literal[
+    "poll", "seal", "comparison", "survey", "progress", "lookup", "tail", "advance", "standby"
+]
 # The cost of a reduce: milliseconds, tenths of a second, seconds to rebuild an index, or more.
 CostClass = Literal["small", "indexed", "unindexed", "partitioned"]
 Lane = tuple[Purpose | None, CostClass]
@@ -38,6 +40,7 @@ MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
     "comparison": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
     "survey": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
     "progress": {"small": 16, "indexed": 4, "unindexed": 1, "partitioned": 1},
+    "lookup": {"small": 1024},  # the size of a stream, which selects the queue of a reduce
     "tail": {"indexed": 2},
     "standby": {"indexed": 1},
     "advance": {"small": 2, "indexed": 2, "unindexed": 1, "partitioned": 1},
@@ -52,6 +55,7 @@ SLACK_SECONDS: dict[Lane, float] = {
     ("survey", "small"): -0.15,
     ("survey", "indexed"): -0.15,
     ("progress", "small"): -0.15,
+    ("lookup", "small"): -0.15,
     ("poll", "small"): 0.02,
     ("poll", "indexed"): 0.05,
     # These shorten a seal, so they precede the reads: indexing a run's last records, and summing.
@@ -62,9 +66,6 @@ SLACK_SECONDS: dict[Lane, float] = {
     ("tail", "indexed"): 0.3,
     ("standby", "indexed"): 1.0,
 }
-# A progress count takes a few milliseconds, so for this long after its admission it precedes even
-# the operations whose deadlines have passed.
-PROGRESS_PRECEDENCE_SECONDS = 0.25
 DEFAULT_SLACK_SECONDS = 0.1
 # The further slack of a large read, or of indexing ahead, during a large seal or gate, and that of
 # a small read unless the seal or gate must first build an index.
@@ -107,7 +108,7 @@ class _Operation:
         self.is_large_decision = self.is_decision and self.cost_class in ("indexed", "unindexed")
 
     def choose_niceness(self, *, is_method: bool) -> int:
-        if self.is_decision or self.purpose == "advance" or self.lane == ("progress", "small"):
+        if self.is_decision or SLACK_SECONDS.get(self.lane, 0) < 0:
             return 0
         # Others wait for the lock of an index, so a read that only extends one is not delayed.
         is_long = is_method or self.cost_class in ("unindexed", "partitioned")
@@ -123,11 +124,7 @@ class _Operation:
             return SMALL_READ_YIELD_SECONDS * (self.purpose == "poll" and "indexed" in decisions)
         return YIELD_SECONDS
 
-    def get_slack_seconds(self, now: float) -> float:
-        if self.lane == ("progress", "small") and (
-            now < self.admitted_at + PROGRESS_PRECEDENCE_SECONDS
-        ):
-            return -math.inf
+    def get_slack_seconds(self) -> float:
         return SLACK_SECONDS.get(self.lane, DEFAULT_SLACK_SECONDS) + self.get_yield_seconds()
 
 
@@ -245,13 +242,13 @@ class _Job:
     def __post_init__(self) -> None:
         self.sponsor = self.operation  # whose lane and position it has
 
-    def update_sponsor(self, now: float) -> None:
+    def update_sponsor(self) -> None:
         """A job that may hold the lock of an index has the priority of those that need it."""
         self.sponsor = own = self.operation
         if self.may_hold_lock:
             others = [item for item in own.running if item.stream_id == own.stream_id]
             if len(others) > 1:
-                self.sponsor = min(others, key=lambda item: item.get_slack_seconds(now))
+                self.sponsor = min(others, key=_Operation.get_slack_seconds)
 
 
 @dataclass
@@ -314,18 +311,18 @@ class DeadlineExecutor(ThreadPoolExecutor):
             min_time = now - MAX_STEP_SECONDS * max(1, running_count) ** 2
             jobs = [job for job in self._jobs if (job.resumed_at or now) > min_time]
             for job in jobs:
-                job.update_sponsor(now)
+                job.update_sponsor()
             if len(jobs) < len(self._jobs):  # what yields must not take the interpreter lock either
                 max_time = now + SMALL_READ_YIELD_SECONDS / 2
                 jobs = [
                     job
                     for job in jobs
                     if not job.sponsor.get_yield_seconds()
-                    or self._compute_deadline(job.sponsor, now) < max_time
+                    or self._compute_deadline(job.sponsor) < max_time
                 ]
             jobs.sort(key=lambda job: (job.sponsor.queued_at, job.sponsor is not job.operation))
             firsts = list({job.sponsor.lane: job for job in reversed(jobs)}.values())
-            firsts.sort(key=lambda job: self._compute_deadline(job.sponsor, now))
+            firsts.sort(key=lambda job: self._compute_deadline(job.sponsor))
             jobs = [job for job in jobs if job.operation is firsts[0].operation]
             # Long jobs of one operation, such as the two indexes of a comparison, run in pairs.
             for job in jobs[: 1 + any(job.used_seconds > QUANTUM_SECONDS for job in jobs)]:
@@ -338,9 +335,9 @@ class DeadlineExecutor(ThreadPoolExecutor):
                         new_jobs.append(job)
             return new_jobs
 
-    def _compute_deadline(self, operation: _Operation, now: float) -> float:
+    def _compute_deadline(self, operation: _Operation) -> float:
         queued_at = max(self._lanes[operation.lane].queued_at, operation.admitted_at)
-        return queued_at + operation.get_slack_seconds(now)
+        return queued_at + operation.get_slack_seconds()
 
     def _suspend_job(self, job: _Job) -> None:
         """Charge its lane and its operation for its last step. The caller holds `_lock`."""

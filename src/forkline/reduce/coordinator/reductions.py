@@ -112,7 +112,7 @@ class Reductions:
 
     async def count_stored(self, selection: Selection) -> int:
         async def count() -> int:
-            async with self._queues.admit("progress", "small", selection.stream.stream_id):
+            async with self._queues.admit("lookup", "small", selection.stream.stream_id):
                 return await self._reader.count_records(selection)
 
         return await self._stored_counts.get(selection.compute_key(), count)
