@@ -61,11 +61,12 @@ Running the trend again after each checkpoint is a further multiplicity, which w
 
 ## Speed
 
-Three nodes of 3 cores, 30 tied runs of the shape `single-task`, so 435 pairs:
+The target is 5 s for 30 runs of 40,000 workers. These are tied runs of the shape `single-task`, so 435 pairs, on three nodes. The first ranking misses it:
 
 | State | First ranking | Again |
 |---|--:|--:|
 | Each comparison loads two indexes, on a saturated machine | Stopped after 400 s | |
-| Stored summaries; the gate on each run alone still builds its index | 8.8 s | 2.8 s |
+| Stored summaries; the gate on each run alone still builds its index. Nine cores of their own | 8.8 s | 2.8 s |
+| That gate reads the summary too. Twelve cores of a saturated machine | 11.9 s | 5.2 s |
 
 A pair costs 16 ms in a reducer and 3.5 ms in the ingress. Offline, keeping each run's index between gates took a trend of 50 steps and 100,000 rows from 13.6 s to 6.7 s of CPU time.
