@@ -31,10 +31,10 @@ from forkline.pooling.scores.sibling_weights import SiblingTree
 from forkline.pooling.structure.key_groups import number_labels
 from forkline.results import Result
 
-# In a run with more scores, a factor's groups are merged into this many of equal size, so that a
+# In a run with more scores, a factor's groups are merged into this many, so that a
 # matrix is much smaller than the index. Merged groups are independent too.
 _MAX_UNMERGED_SCORE_COUNT, _MERGED_GROUP_COUNT = 2**20, 1024
-_MAX_MERGED_SHARE = 4 / _MERGED_GROUP_COUNT  # A heavier group prevents equal sizes.
+_MAX_MERGED_SHARE = 4 / _MERGED_GROUP_COUNT  # A heavier group would vary more than merged ones.
 
 
 class IndexRequiredError(Exception):
@@ -228,13 +228,21 @@ def _name_matrix(source: MatrixSource) -> MatrixName:
 
 
 def _merge_groups(factor: Factor, record_weights: Floats, is_large: bool) -> Integers:
-    """Return the column of each group."""
-    if is_large and len(factor.labels) > _MERGED_GROUP_COUNT:
-        weights = sum_by_group(factor.record_groups, record_weights)
-        if weights.max() <= _MAX_MERGED_SHARE:
-            centers = weights.cumsum() - weights / 2
-            return number_labels((centers * _MERGED_GROUP_COUNT).astype(np.int64))[1]
-    return np.arange(len(factor.labels))
+    """Return the column of each group.
+
+    It follows from the group's tests, so that groups which two runs have alike are nested in a
+    comparison. Otherwise the terms of both runs would count their effects.
+    """
+    groups, records = np.arange(len(factor.labels)), factor.records
+    if not (is_large and len(groups) > _MERGED_GROUP_COUNT):
+        return groups
+    if sum_by_group(factor.record_groups, record_weights).max() > _MAX_MERGED_SHARE:
+        return groups
+    hashes = np.full(len(groups), 2**32)
+    np.minimum.at(hashes, factor.record_groups, records.columns.test_set_hashes[records.positions])
+    order = np.argsort(hashes, kind="stable")
+    hashes[order] += groups - hashes[order].searchsorted(hashes[order])  # separates equal hashes
+    return number_labels(hashes % _MERGED_GROUP_COUNT)[1]
 
 
 def _locate_cells(
@@ -278,7 +286,7 @@ def _summarize_siblings(
         return _name_matrix(source), None  # The siblings are the branches, and have one test each.
     branches, parts = factors[0], factors[0].split_groups(factors[-1])
     assert parts.siblings
-    rows, is_merged = fit.details.terms.convert_sums(part_sums), columns[-1] < len(columns) - 1
+    rows, is_merged = fit.details.terms.convert_sums(part_sums), columns.max() < len(columns) - 1
     equal = tree = None
     if is_merged or len(parts.branches) > len(columns):
         equal = parts.siblings.equalize_siblings(rows, parts.branches)
@@ -292,7 +300,7 @@ def _summarize_siblings(
         ratios = _divide(sum_by_group(parts.branches, rows[WEIGHT]), equal.branch_sums[WEIGHT])
         multipliers = multipliers * ratios[parts.branches]
     name = _name_matrix(structs.replace(source, multipliers=multipliers[parts.record_parts]))
-    query = CellSumsQuery(sums.sample, sums.centerings[0], 0, int(columns[-1]) + 1, True)
+    query = CellSumsQuery(sums.sample, sums.centerings[0], 0, int(columns.max()) + 1, True)
     [answer] = yield [PairedQuery([name], 0, query)]
     exact_sums = np.array([sum_by_group(columns, row) for row in equal.branch_sums])
     exact, paired = (_divide(x[RESIDUAL_SUM], x[WEIGHT]) for x in (exact_sums, answer.sums))

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros, hash_array
 from forkline.pooling.index.grouped_scores import GroupedScores, get_table
@@ -286,12 +286,14 @@ def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed:
     order, columns, slot_weights, max_copy_counts = groups
     multiplier_starts, multiplier_keys, mean_multipliers, multipliers = siblings
     (means, branch_counts), (starts, ends, sums) = tests, summed
-    keys, loaded = cells.entries.keys, cells.entries.columns
+    keys, loaded, last_column = cells.entries.keys, cells.entries.columns, -1
     for group in order:
         if len(multipliers):
             for cell in range(multiplier_starts[group], multiplier_starts[group + 1]):
                 multipliers[multiplier_keys[cell]] = mean_multipliers[cell]
-        for i in range(access.load_group(cells, group)):
+        count, column = access.load_group(cells, group), columns[group]
+        for i in range(count):
+            prefetch(sums, 4 * ends[keys[min(i + 12, count - 1)]])
             key, value, weight = keys[i], loaded[access.VALUE, i], loaded[access.WEIGHT, i]
             if not (weight > 0 and branch_counts[key]):
                 continue
@@ -300,14 +302,14 @@ def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed:
             distance = 0.0 if access.is_at_mean(value, means[key]) else value - means[key]
             if not distance and branch_counts[key] <= max_copy_counts[group] > 1:
                 share = 1.0
-            end = ends[key]
-            if end == starts[key] or sums[end - 1, _COLUMN] != columns[group]:
-                sums[end, _COLUMN], ends[key] = columns[group], end + 1
-                sums[end, _SHARE] = sums[end, _DISTANCE_SUM] = sums[end, _SIBLING_SHARE] = 0.0
-            last = np.uint64(ends[key] - 1)
-            sums[last, _SHARE] += share
-            sums[last, _DISTANCE_SUM] += share * distance
-            sums[last, _SIBLING_SHARE] += sibling_share
+            end, terms = ends[key], (share, share * distance, sibling_share)
+            if column == last_column and end > starts[key] and sums[end - 1, _COLUMN] == column:
+                for index, term in enumerate(terms):
+                    sums[end - 1, _SHARE + index] += term
+            else:
+                sums[end, _COLUMN], ends[key] = column, ends[key] + 1
+                sums[end, _SHARE], sums[end, _DISTANCE_SUM], sums[end, _SIBLING_SHARE] = terms
+        last_column = column
 
 
 @compile_kernel

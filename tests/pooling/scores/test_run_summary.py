@@ -1,0 +1,76 @@
+"""What a summary omits of a run changes its comparisons little."""
+
+import numpy as np
+import pytest
+
+from forkline import compare
+from forkline.pooling.comparison import compare_stored
+from forkline.pooling.paired import run_summary
+from forkline.pooling.pool import encode_records
+from forkline.schema import PoolingOptions
+from tests.pooling.scores.score_builders import build_record, get_width, name_scores
+
+
+@pytest.fixture
+def merge_groups(monkeypatch):
+    """A function after whose call small runs merge their groups into 64."""
+
+    def lower_limits():
+        monkeypatch.setattr(run_summary, "_MAX_UNMERGED_SCORE_COUNT", 0)
+        monkeypatch.setattr(run_summary, "_MERGED_GROUP_COUNT", 64)
+        monkeypatch.setattr(run_summary, "_MAX_MERGED_SHARE", 4 / 64)
+
+    return lower_limits
+
+
+def draw_workers(seed, sizes, effects):
+    """Return workers without a lineage. Each has `sizes` private tests of unequal difficulty."""
+    rng, difficulties = np.random.default_rng(seed), np.random.default_rng(9).normal(0, 3, 40)
+    return [
+        build_record(n, name_scores(rng.normal(difficulties[:size] + effect, 0.2).tolist(), 40 * n))
+        for n, (size, effect) in enumerate(zip(sizes, effects, strict=True))
+    ]
+
+
+def test_merged_groups_keep_the_effects_of_workers(merge_groups):
+    effects = np.random.default_rng(0).normal(0, 1, (2, 640))
+    runs = [draw_workers(seed, [20] * 640, effects[seed]) for seed in range(2)]
+    expected = compare(*runs)
+
+    merge_groups()
+    actual = compare(*runs)
+
+    assert actual.difference == expected.difference
+    assert actual.interval != expected.interval
+    assert get_width(actual.interval) == pytest.approx(get_width(expected.interval), rel=0.25)
+
+
+def test_merged_groups_cover_equal_weights_if_good_workers_are_larger(merge_groups):
+    effects = np.tile([-1, 1], 320)
+    sizes = 20 + 10 * effects
+    merge_groups()
+
+    comparison = compare(draw_workers(0, sizes, effects), draw_workers(1, sizes, 0 * effects))
+
+    assert comparison.difference == pytest.approx(0.5, abs=0.02)
+    assert -0.2 < comparison.interval.lower < 0
+
+
+def test_a_heavy_group_prevents_merging(merge_groups):
+    sizes, effects = [40] + [1] * 200, np.random.default_rng(0).normal(0, 1, 201)
+    runs = draw_workers(0, sizes, effects), draw_workers(1, sizes, 0 * effects)
+    expected = compare(*runs)
+
+    merge_groups()
+
+    assert compare(*runs) == expected
+
+
+def test_headline_alone_has_the_same_interval_and_keeps_the_runs_at_the_default_confidence():
+    runs = [[*encode_records(draw_workers(seed, [5] * 20, [seed] * 20))] for seed in range(2)]
+
+    actual = compare_stored(*runs, PoolingOptions(confidence=0.999, headline_only=True))
+
+    assert actual.interval == compare_stored(*runs, PoolingOptions(confidence=0.999)).interval
+    assert actual.a == compare_stored(*runs, PoolingOptions()).a
+    assert (actual.b_higher_count, actual.b_higher_tests) == (100, [])
