@@ -4,7 +4,8 @@ import pytest
 
 import forkline
 from forkline.backup import archive_restorer, prune_backups, restore_backup, write_backup
-from forkline.errors import ConflictError, CorruptDataError
+from forkline.backup.backup_store import open_backup_store
+from forkline.errors import ConflictError, CorruptDataError, InvalidRequestError
 from tests.archives.s3_server import run_s3_server
 from tests.cli.test_backup import describe_cluster
 from tests.cli.test_interrupted_restore import LATE_RECORDS, RECORDS, InterruptionError, create_run
@@ -100,3 +101,12 @@ def test_pruning_keeps_the_last_backup_of_a_run_that_the_cluster_has_lost(open_c
     assert write_backup(emptied, tmp_path).failures.keys() == {"a"}
     with pytest.raises(ConflictError, match="'a'"):
         prune_backups(tmp_path, 1)
+
+
+@pytest.mark.parametrize(
+    "url", ["ftp://host/path", "s3://user:secret@bucket", "s3://bucket/a?secret"]
+)
+def test_invalid_url_is_refused_without_its_text(url):
+    with pytest.raises(InvalidRequestError, match="s3://, gs://") as error:
+        open_backup_store(url)
+    assert "secret" not in str(error.value)

@@ -3,12 +3,13 @@
 import contextlib
 import fcntl
 import os
+import re
 import secrets
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol
 
-from forkline.errors import ConflictError, CorruptDataError
+from forkline.errors import ConflictError, CorruptDataError, InvalidRequestError
 
 ARCHIVE_DIRECTORY = "archives"
 LOCK_NAME = "backup.lock"
@@ -44,6 +45,12 @@ class BackupStore(Protocol):
 def open_backup_store(location: str | Path) -> BackupStore:
     if "://" not in str(location):
         return DirectoryStore(Path(location))
+    if not re.fullmatch(r"(s3|gs|az)://[\w.-]+(/[\w./=-]*)?", str(location)):
+        # The value is not quoted, because a query or a user name can hold a credential.
+        raise InvalidRequestError(
+            "a backup's URL must be s3://, gs:// or az://, a bucket, and optionally a path of "
+            "letters, digits and ./=_-"
+        )
     from forkline.backup.bucket_store import BucketStore  # loads obstore
 
     return BucketStore(str(location))
