@@ -5,6 +5,8 @@ import msgspec
 MIB = 2**20
 GIB = 2**30
 
+OBJECT_STORE_URL_PATTERN = r"(s3|gs|az)://[a-z0-9][a-z0-9._-]*(/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*/?"
+
 
 class TlsSettings(msgspec.Struct, frozen=True, kw_only=True):
     """Paths of PEM files."""

@@ -1,5 +1,8 @@
 """Backups that copy archive files and only the changes, in a directory or a bucket."""
 
+import tarfile
+from pathlib import Path
+
 import pytest
 
 import forkline
@@ -7,9 +10,10 @@ from forkline.backup import archive_restorer, prune_backups, restore_backup, wri
 from forkline.backup.backup_store import open_backup_store
 from forkline.errors import ConflictError, CorruptDataError, InvalidRequestError
 from tests.archives.s3_server import run_s3_server
+from tests.cli.backup_helpers import read_manifest
 from tests.cli.test_backup import describe_cluster
 from tests.cli.test_interrupted_restore import LATE_RECORDS, RECORDS, InterruptionError, create_run
-from tests.cluster.helpers import wait_until
+from tests.cluster.helpers import export_raw, wait_until
 
 WORKER_IDS = [record["worker_id"] for record in RECORDS]
 
@@ -110,3 +114,18 @@ def test_invalid_url_is_refused_without_its_text(url):
     with pytest.raises(InvalidRequestError, match="s3://, gs://") as error:
         open_backup_store(url)
     assert "secret" not in str(error.value)
+
+
+def test_backup_of_0_4_0_is_restored_continued_and_pruned(open_client, tmp_path):
+    client, directory = open_client(), tmp_path / "backup"
+    with tarfile.open(Path(__file__).parent / "fixtures" / "backup-0.4.0.tar.xz") as archive:
+        archive.extractall(directory)
+    entries = read_manifest(directory / "manifest-000001.jsonl").entries
+    summary = restore_backup(client, directory)
+    assert summary.run_counts == {"sealed": 3, "open": 1, "deleted": 1}
+    for run_id in "plain", "roster", "late":
+        assert client.export_result(run_id).decode() == entries[run_id].result
+        assert len(export_raw(client, run_id)) == 6
+    assert (client.get_run("plain").is_pinned, client.count_late_records("late")) == (True, 2)
+    assert not write_backup(client, directory).failures
+    assert prune_backups(directory, 1) == (1, 0)

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Protocol
 
 from forkline.errors import ConflictError, CorruptDataError, InvalidRequestError
+from forkline.settings import OBJECT_STORE_URL_PATTERN
 
 ARCHIVE_DIRECTORY = "archives"
 LOCK_NAME = "backup.lock"
@@ -45,7 +46,7 @@ class BackupStore(Protocol):
 def open_backup_store(location: str | Path) -> BackupStore:
     if "://" not in str(location):
         return DirectoryStore(Path(location))
-    if not re.fullmatch(r"(s3|gs|az)://[\w.-]+(/[\w./=-]*)?", str(location)):
+    if not re.fullmatch(OBJECT_STORE_URL_PATTERN, str(location)):
         # The value is not quoted, because a query or a user name can hold a credential.
         raise InvalidRequestError(
             "a backup's URL must be s3://, gs:// or az://, a bucket, and optionally a path of "

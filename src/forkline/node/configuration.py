@@ -12,11 +12,10 @@ import msgspec
 
 from forkline.errors import ConfigurationError
 from forkline.rpc.shared_listener import MAX_PROCESS_COUNT
-from forkline.settings import GIB, NodeSettings, TlsSettings
+from forkline.settings import GIB, OBJECT_STORE_URL_PATTERN, NodeSettings, TlsSettings
 
 NODE_NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
 # Not file://: an eviction relies on the durability of the store.
-OBJECT_STORE_URL_PATTERN = r"(s3|gs|az)://[a-z0-9][a-z0-9._-]*(/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*/?"
 MIN_SECRET_LENGTH = 16
 MAX_DEFAULT_CORE_COUNT = 8
 MAX_DEFAULT_REDUCER_COUNT = 8
