@@ -40,7 +40,6 @@ from forkline.pooling.index.record_chunk import (
     RecordChunk,
 )
 from forkline.pooling.kinds import SHARED_SEED
-from forkline.records.kernels.message_pack import locate_string
 from forkline.records.kernels.score_access import expand_column, load_layout, read_column
 from forkline.records.record_layout import (
     ALL_KINDS_MASK,
@@ -123,14 +122,6 @@ class ScoreLog:
         """Return a metric's name in UTF-8, or a test's tags in MessagePack."""
         start, end = self.text_spans[index]
         return self.text_bytes[start:end].tobytes()
-
-    def get_test_id(self, key: int) -> str:
-        """Return the text of a test's ID."""
-        index = self.test_ids[key]
-        if not self.name_starts[index]:
-            return str(self.id_words[index].tobytes().hex())
-        start, end = locate_string(self.names, int(self.name_starts[index]))
-        return self.names[start:end].tobytes().decode()
 
     def find_subject(self, metric: str) -> int:
         """Return the subject of the segments of `metric`, or a number that no segment has."""

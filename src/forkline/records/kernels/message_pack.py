@@ -4,7 +4,7 @@ A reader never reads at or past `end`. For a malformed value it returns an offse
 it also accepts as input, so a caller can read a sequence of values and check only the last offset.
 """
 
-from forkline.compiled.intrinsics import Bytes, compile_kernel, copy_text, load_byte, store_byte
+from forkline.compiled.intrinsics import Bytes, copy_text, load_byte, store_byte
 from forkline.compiled.kernel_helpers import compile_inline_helper
 
 NIL = 0xC0
@@ -32,12 +32,6 @@ def read_string(data: Bytes, offset: int, end: int) -> tuple[int, int]:
         if tag == _STRING_16 and offset + 2 < end:
             return offset + 3, offset + 3 + _read_big_endian(data, offset + 1, 2)
     return end + 1, end + 1
-
-
-@compile_kernel
-def locate_string(data: Bytes, offset: int) -> tuple[int, int]:
-    """Call `read_string` from Python."""
-    return read_string(data, offset, len(data))
 
 
 @compile_inline_helper
