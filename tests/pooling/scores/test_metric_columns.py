@@ -5,6 +5,7 @@ import tracemalloc
 import weakref
 
 import numpy as np
+import pytest
 
 from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
@@ -81,3 +82,22 @@ def test_record_in_which_one_of_several_tests_counts_has_a_precision():
     run = reduction.run_rounds(design_run(reduction.columns, PoolingOptions(), "score"))
     column = reduction.run_rounds(run.designs["score"].scores.load_column())
     assert column.compute_precisions(0, first_only=False).tolist() == [16 / 3] * 2
+
+
+@pytest.mark.parametrize(
+    ("second_scores", "is_shared"),
+    [
+        ({"a": None, "b": [0.5, 2], "c": 3}, True),
+        ({"a": 3, "b": [0.5, 2], "c": None}, False),
+        ({"a": None, "b": 3, "c": [0.5, 2]}, False),
+        ({"b": [0.5, 2], "c": 3}, False),
+    ],
+)
+def test_metrics_share_their_counts_only_if_their_attempts_and_nulls_are_equal(
+    second_scores, is_shared
+):
+    scores = {"a": {"first": None}, "b": {"first": [0, 1]}, "c": {"first": 1}}
+    for test, score in second_scores.items():
+        scores[test]["second"] = score
+    metrics = LocalReduction(encode_records([{"worker_id": "w", "scores": scores}])).columns.metrics
+    assert (metrics.identify_attempts("first") == metrics.identify_attempts("second")) == is_shared

@@ -130,3 +130,15 @@ def test_rates_do_not_depend_on_their_batches(monkeypatch):
     monkeypatch.setattr(pass_rates, "_MAX_CLUSTER_SUM_COUNT", 100)
 
     assert pool(records, cluster_by="repo").repeated_pass_rates == expected
+
+
+def test_rate_of_only_the_lightest_tests_has_an_interval():
+    scores = {"heavy": 1} | name_scores([[0, 1], [1, 1]] * 500)
+    tags = {test: {"weight": "1e9" if test == "heavy" else "1"} for test in scores}
+
+    [rate] = pool(
+        [build_record(0, scores, tags=tags)], weight_by="weight", repeats="planned"
+    ).repeated_pass_rates
+
+    assert rate.pass_hat_k.interval.lower < 0.5 < rate.pass_hat_k.interval.upper
+    assert rate.pass_hat_k.estimate == pytest.approx(0.5)

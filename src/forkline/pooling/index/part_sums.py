@@ -189,19 +189,24 @@ def _gather_common_keys(keys: Any, segment: Any, columns: Any, common: Any) -> i
     for i in range(size):
         key = keys[np.uint64(start + i)]
         floats[0, count], floats[1, count] = factors[key], offsets[key]
-        floats[2, count], integers[0, count], integers[1, count] = (
-            inverse_units[labels[key]],
-            i,
-            labels[key],
-        )
+        floats[2, count] = inverse_units[labels[key]]
+        integers[0, count], integers[1, count] = i, labels[key]
         count += is_dense or factors[key] > 0
     return -1 if is_dense else count
 
 
 @compile_helper
-def _add_any_record(reader: Any, row: Any, columns: Any, totals: Any) -> None:
+def _add_any_record(reader: Any, row: Any, columns: Any, is_dense: bool, totals: Any) -> None:
     (factors, offsets, labels, inverse_units), loaded = columns, reader.columns
-    for i in range(access.load_scores(reader, row, 0)):
+    count, weight_sum, residual_sum = access.load_scores(reader, row, 0), 0, 0
+    if is_dense and len(inverse_units) == 1:
+        for i in range(count):
+            key = reader.keys[i]
+            residual = (loaded[access.VALUE, i] - offsets[key]) * inverse_units[0]
+            terms = _compute_terms(factors[key] * loaded[access.WEIGHT, i], residual)
+            weight_sum, residual_sum = weight_sum + terms[0], residual_sum + terms[1]
+        totals[0], totals[1], count = weight_sum, residual_sum, 0
+    for i in range(count):
         key = reader.keys[i]
         if factors[key]:
             residual = (loaded[access.VALUE, i] - offsets[key]) * inverse_units[labels[key]]
@@ -219,13 +224,8 @@ def _sum_records(source: Any, records: Any, columns: Any, scratch: Any, output: 
     label's inverse unit. With the branch -1, those weights are of a slot.
     """
     (reader, cells, slice_keys, sole_rows), (totals, sums) = source, output
-    log, null, rows, weights, common = (
-        reader.log,
-        access.get_null_entry(reader),
-        records[0],
-        columns[0],
-        scratch[1:],
-    )
+    log, rows, weights, null = reader.log, records[0], columns[0], access.get_null_entry(reader)
+    factors, common, loaded = scratch[0], scratch[1:], cells.entries
     loaded_branch, common_start, count = -1, -2, 0
     for index, row in enumerate(rows):
         is_sparse = count >= 0 and _MAX_VECTOR_SPARSITY * count < common[0].shape[1]
@@ -237,11 +237,8 @@ def _sum_records(source: Any, records: Any, columns: Any, scratch: Any, output: 
                     prefetch(log.values, later[log_fields.VALUES_START] + position)
                 else:
                     prefetch(log.passes, later[log_fields.PASSES_START] + position)
-        segment, code, branch = (
-            log.segments[reader.segments[row]],
-            reader.codes[row],
-            records[1, index],
-        )
+        segment, code = log.segments[reader.segments[row]], reader.codes[row]
+        branch = records[1, index]
         tie_count, is_simple = code >> access.TIES_SHIFT, access.is_simple(reader, code)
         if not tie_count and not code & access.HAS_TIE_LIST:
             continue
@@ -250,17 +247,12 @@ def _sum_records(source: Any, records: Any, columns: Any, scratch: Any, output: 
         if branch != loaded_branch:
             loaded_branch, common_start = branch, -2
             for i in range(access.load_group(cells, branch) if branch >= 0 else 0):
-                key, slot_count = (
-                    np.int64(cells.entries.keys[i]),
-                    cells.entries.columns[access.WEIGHT, i],
-                )
-                key = slice_keys[key] if len(slice_keys) else key
-                scratch[0][np.uint64(key)] = (
-                    weights[np.uint64(key)] / slot_count if slot_count > 0 else 0.0
-                )
-        slots = weights if branch < 0 else scratch[0], columns[1], columns[2], columns[3]
+                key = np.uint64(slice_keys[loaded.keys[i]] if len(slice_keys) else loaded.keys[i])
+                slot_count = loaded.columns[access.WEIGHT, i]
+                factors[key] = weights[key] / slot_count if slot_count > 0 else 0.0
+        slots = weights if branch < 0 else factors, columns[1], columns[2], columns[3]
         if not is_simple:
-            _add_any_record(reader, row, slots, totals)
+            _add_any_record(reader, row, slots, not is_sparse, totals)
         else:
             if segment[log_fields.COMMON_START] != common_start:
                 common_start = segment[log_fields.COMMON_START]

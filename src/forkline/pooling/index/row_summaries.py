@@ -32,6 +32,7 @@ _METRIC_DTYPE = np.dtype(
     [
         ("lowest", float),  # inf without a score
         ("highest", float),
+        ("pattern", float),  # -1 without the metric
         ("scored_count", np.int32),  # of its tests
         ("min_length", np.int16),  # of its shortest list that starts with a score
         ("list_length", np.int16),  # A placeholder has its lists in every metric.
@@ -145,6 +146,7 @@ def _describe_rows(log: Any, records: Any, subject: int, start: int, output: Any
         record, item = records[row], output.summaries[row]
         index = output.segments[row] = record.test_segment
         item.lowest, item.highest, item.scored_count, item.has_metric = np.inf, -np.inf, 0, False
+        item.pattern = -1
         item.list_length = record.list_length if record.is_placeholder else 1
         while (
             0 <= index < len(subjects) and segment_rows[index] == row and subjects[index] != subject
@@ -158,7 +160,10 @@ def _describe_rows(log: Any, records: Any, subject: int, start: int, output: Any
                 )
             summary, output.segments[row], item.has_metric = summaries[index], index, True
             item.lowest, item.highest = summary[fields.LOWEST], summary[fields.HIGHEST]
-            item.scored_count = int(summary[fields.SCORED_TEST_COUNT])
+            item.scored_count, item.pattern = (
+                int(summary[fields.SCORED_TEST_COUNT]),
+                summary[fields.PATTERN],
+            )
             item.min_length = int(summary[fields.MIN_REPEAT_COUNT])
             item.list_length = int(summary[fields.MAX_REPEAT_COUNT])
             item.is_pass_fail = summary[fields.IS_PASS_FAIL] != 0

@@ -65,7 +65,8 @@ LOWEST, HIGHEST, FINGERPRINT, MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(
 # The same as the last three, of each test's first score.
 FIRST_SUM, FIRST_SQUARED_DEVIATIONS, FIRST_SPREAD = range(11, 14)
 # LIST_FINGERPRINT hashes every attempt, and is 0 without nulls and repeats.
-LIST_FINGERPRINT, ATTEMPT_COUNT, SCORED_TEST_COUNT = range(14, 17)
+# PATTERN hashes only the number of attempts of each test, and which of them are null.
+LIST_FINGERPRINT, ATTEMPT_COUNT, PATTERN, SCORED_TEST_COUNT = range(14, 18)
 # Indexes of the arrays whose lengths the kernels advance, and of the other sizes of a chunk.
 _SEGMENTS, _ROWS, _SUBJECTS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _NAMES, _TEST_IDS = range(9)
 _LISTED_KEY_COUNT, _METRIC_NAMES_SIZE, _MAX_KEY_COUNT, _MAX_VALUE_COUNT = range(9, 13)
@@ -366,6 +367,8 @@ def _append_records(
             summary[LIST_FINGERPRINT] = (
                 _hash_lists(counts, values[:value_count]) if is_listed else 0
             )
+            is_plain = not is_listed and value_count == segment[TOTAL_COUNT]
+            summary[PATTERN] = 1 if is_plain else _hash_pattern(counts, values[:value_count])
             _append_scores(log, segment, counts, values, summary)
             if has_null:
                 _drop_nulls(counts, values)
@@ -441,6 +444,25 @@ def _hash_lists(counts: Any, values: Any) -> float:
     for i in range(len(bits)):
         total += multiply_fold(bits[i] ^ SHARED_SEED[2], np.uint64(i + 1) * SHARED_SEED[1])
     return np.float64(total >> np.uint64(32))
+
+
+@compile_inline_helper
+def _mix_number(number: Any, seed: Any) -> Any:
+    """One product is nearly linear in a small `number`, so sums of those would collide."""
+    return multiply_fold(multiply_fold(np.uint64(number) ^ seed, SHARED_SEED[1]), SHARED_SEED[1])
+
+
+@compile_inline_helper
+def _hash_pattern(counts: Any, values: Any) -> float:
+    """Return a hash of an expanded column's counts and nulls in 53 bits."""
+    total = np.uint64(0)
+    for i in range(len(counts)):
+        if counts[i] != 1:
+            total += _mix_number(i << 16 | counts[i], SHARED_SEED[0])
+    for i in range(len(values)):
+        if np.isnan(values[i]):
+            total += _mix_number(i, SHARED_SEED[2])
+    return np.float64(total >> np.uint64(11))
 
 
 @compile_inline_helper

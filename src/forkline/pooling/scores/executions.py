@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.arrays import Array, hash_array
 from forkline.pooling.queries import Integers, RecordColumns
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.score_queries import PLACEHOLDER_RANK, Executions
@@ -14,7 +14,7 @@ from forkline.pooling.structure.key_groups import find_first_rows, number_keys
 def resolve_declarations(columns: RecordColumns, branch_depth: int | None) -> RecordSet:
     """Return all records of `columns`, with the fork tree that the declarations imply."""
     is_placeholder, has_trial = columns.is_placeholder, columns.trial_indexes >= 0
-    digest = f"{columns.digest} {branch_depth}".encode()
+    digest = hash_array(columns.record_ids) + repr(branch_depth).encode()
     columns, is_unplaced = place_placeholders(columns)
     trials = number_trials(columns)
     ranks = 2 * number_keys(columns.retries)[1]
@@ -63,9 +63,8 @@ def _find_copies(columns: RecordColumns) -> Array:
     Averaging them would change no slot, but they would add to the size of their fork.
     """
     nodes, metrics = columns.node_indexes, columns.metrics
-    firsts = find_first_rows(
-        nodes, columns.trial_indexes, columns.retries, columns.evidence_set_indexes
-    )
+    owners = columns.trial_indexes * len(columns.node_parents) + nodes
+    firsts = find_first_rows(owners, columns.retries, columns.evidence_set_indexes)
     is_copy: Array = firsts != np.arange(len(firsts))
     for words in (metrics.fingerprints, metrics.list_fingerprints) if is_copy.any() else ():
         words = words.view(np.int64)

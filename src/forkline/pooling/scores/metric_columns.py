@@ -1,7 +1,7 @@
 """What the root of a reduce knows about each record's scores."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -9,7 +9,7 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.pooling.index import score_index
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.arrays import Array, hash_array
 from forkline.pooling.index.row_summaries import RowSummaries
 from forkline.pooling.index.score_index import (
     ScoreLog,
@@ -44,6 +44,7 @@ class MetricColumn:
     table: Array  # of summaries; see score_index.py
     rows: Array  # in `table`
     traits: ScoreTraits
+    pattern: bytes = b""  # equal for metrics in which each record has the same attempts and nulls
 
     @property
     def nbytes(self) -> int:
@@ -122,21 +123,18 @@ class _ColumnsByName(Mapping[str, MetricColumn]):
 
     def find_traits(self, name: str, test_counts: Array) -> ScoreTraits:
         """Describe the scores of `name` in the records whose `test_counts` are positive."""
-        rows, columns = (
-            self._summaries.get_metric(self._log, self._records, name),
-            np.empty((0, 0), np.int64),
-        )
-        return ScoreTraits(
-            *_list_records(rows, self._row_positions, test_counts.copy(), columns)[1]
-        )
+        rows = self._summaries.get_metric(self._log, self._records, name)
+        selection = self._row_positions, test_counts.copy(), np.empty((0, 0), np.int64)
+        return ScoreTraits(*_list_records(rows, *selection)[1])
 
     def _build_column(self, name: str) -> MetricColumn:
         rows = self._summaries.get_metric(self._log, self._records, name)
         columns = np.empty((3, len(self._records)), np.int64)
         count, traits = _list_records(rows, self._row_positions, np.empty(0, np.int64), columns)
         positions, test_counts, segments = columns[:, :count]
+        pattern = hash_array(rows.summaries["pattern"])
         return MetricColumn(
-            positions, test_counts, self._log.summaries, segments, ScoreTraits(*traits)
+            positions, test_counts, self._log.summaries, segments, ScoreTraits(*traits), pattern
         )
 
     def __iter__(self) -> Iterator[str]:
@@ -167,6 +165,11 @@ class MetricColumns:
     @property
     def unscored_record_count(self) -> int:
         return int(np.count_nonzero(self.test_counts == 0))
+
+    def identify_attempts(self, metric: str) -> Hashable:
+        """Return a key for what depends on the attempts and nulls of `metric`, and on no score."""
+        column = self.by_name.get(metric)
+        return column.pattern if column else metric
 
     def count_missing_scores(self, metric: str) -> int:
         """Return the number of attempts without a score in `metric`. See `MissingScores`."""

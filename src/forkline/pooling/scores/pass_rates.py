@@ -35,9 +35,7 @@ def list_pass_rates(
     has_attempts |= design.scores.traits.max_repeat_count > 1
     if design.scale.model != "pass_fail" or not has_attempts:
         return ()
-    samples = [design.sample, design.impute_scores(0.0).sample][
-        : 1 + design.selected.may_lack_scores
-    ]
+    samples = [design.sample] + [design.impute_scores(0.0).sample] * design.selected.may_lack_scores
     histograms: list[KeyedSums] = yield list(map(AttemptsQuery, samples))
     scored, planned = histograms[0], histograms[-1]
     has_half = 2 * np.cumsum(scored.sums[::-1, 0]) >= covered.fit.test_count
@@ -48,10 +46,7 @@ def list_pass_rates(
     for batch in (counts[start : start + size] for start in range(0, len(counts), size)):
         answers = yield [replace(query, attempt_counts=batch) for query in queries]
         fits = [_RateFits(*run, answer) for run, answer in zip(runs, answers, strict=True)]
-        for rate in range(2 * len(batch)):
-            summaries.append(
-                _summarize_rate(fits, rate, batch[rate // 2], design.options.confidence)
-            )
+        summaries += [_summarize_rate(fits, n, batch[n // 2]) for n in range(2 * len(batch))]
     return tuple(
         RepeatedPassRate(
             k=k,
@@ -63,26 +58,23 @@ def list_pass_rates(
     )
 
 
-def _summarize_rate(fits: list["_RateFits"], rate: int, k: int, confidence: float) -> ScoreSummary:
+def _summarize_rate(fits: list["_RateFits"], rate: int, k: int) -> ScoreSummary:
     estimate, ends = float(fits[0].estimates[rate]), [x for x in fits[1:] if x.test_counts[rate]]
     limits = [estimate]
     for fit, signs in [(ends[0], [1]), (ends[1], [-1])] if ends[1:] else [(fits[0], [1, -1])]:
         limits += fit.list_limits(rate, k, bool(rate % 2), signs)
     lower, upper = float(max(0.0, min(limits))), float(min(1.0, max(limits)))
-    interval = Interval(lower=lower, upper=upper, confidence=confidence)
-    return ScoreSummary(
-        estimate=estimate, interval=interval, test_count=int(fits[0].test_counts[rate])
-    )
+    interval = Interval(lower=lower, upper=upper, confidence=fits[0].confidence)
+    test_count = int(fits[0].test_counts[rate])
+    return ScoreSummary(estimate=estimate, interval=interval, test_count=test_count)
 
 
 def _build_query(design: MetricDesign, mean: CoveredFit) -> PassRatesQuery:
     """Ask for the sums by stratum, and then by the cluster tags that `_RateFits` measures."""
     sums, source = mean.fit.details.sums, mean.widest_fit.details
     tags = [(sums.strata and sums.strata.tag) or TagValues("", np.empty(0, np.int64))]
-    sizes = dict(
-        zip(source.sums.sample.cluster_tags, source.sums.totals[0].cluster_sizes, strict=True)
-    )
-    tags += [TagValues(name, sizes[name].keys) for name in _list_measured_tags(mean)]
+    names, sizes = source.sums.sample.cluster_tags, source.sums.totals[0].cluster_sizes
+    tags += [TagValues(name, sizes[names.index(name)].keys) for name in _list_measured_tags(mean)]
     centering = replace(sums.centerings[0], scale=get_fixed_point_scale(mean.fit.test_count))
     return PassRatesQuery(design.sample, centering, [], tags)
 
@@ -105,6 +97,7 @@ class _RateFits:
     @np.errstate(invalid="ignore")  # A rate that no test has the attempts for is NaN.
     def __init__(self, design: MetricDesign, mean: CoveredFit, answer: list[Integers]) -> None:
         self._design, self._mean, sums = design, mean, mean.fit.details.sums
+        self.confidence = design.options.confidence
         scale, strata = get_fixed_point_scale(mean.fit.test_count), sums.strata
         self._clusters = dict(zip(_list_measured_tags(mean), answer[1:], strict=True))
         has_strata = strata and strata.tag
@@ -117,7 +110,8 @@ class _RateFits:
         # One test does not show the spread of its stratum, so its distance from the mean stands in.
         means = np.where(counts > 1, means, self.estimates)
         deviations = (squared_values - means * (2 * products - means * squares)).clip(0)
-        self._square_sums = _sum_rows(factors * squares)
+        # The squares of very light tests' weights are 0 in fixed point.
+        self._square_sums = np.maximum(_sum_rows(factors * squares), 1 / self.test_counts.clip(1))
         leverages = _sum_rows(factors * squares * squares / np.square(weights) * (counts > 1))
         leverages = np.maximum(self._square_sums, leverages / self._square_sums)
         self._variances = _sum_rows(factors * deviations) / np.maximum(1e-9, 1 - leverages)
@@ -127,29 +121,26 @@ class _RateFits:
     def list_limits(self, rate: int, k: int, needs_all: bool, signs: list[int]) -> list[float]:
         """Return the lower bound for the sign 1, the upper one for -1, and values to cover too."""
         source, estimate = self._mean.widest_fit.details, float(self.estimates[rate])
-        variance, old_variance = (
+        variance, max_weight = (
             self._variances[rate] / source.unit / source.unit,
-            source.tests.variance,
+            self._max_weights[rate],
         )
-        ratio = math.sqrt(variance / old_variance) if old_variance else 1.0
-        test_count, effective_count = (
-            max(1, 1 / self._max_weights[rate]),
-            1 / self._square_sums[rate],
-        )
-        tests = TestTerm(test_count, effective_count, self._freedoms[rate], variance, 0, 0, 0)
+        ratio = math.sqrt(variance / source.tests.variance) if source.tests.variance else 1.0
+        counts = 1 / max_weight if 0 < max_weight < 1 else 1, 1 / self._square_sums[rate]
+        tests, weightings = TestTerm(*counts, self._freedoms[rate], variance, 0, 0, 0), []
         measured: dict[FactorKey, Any] = {
-            name: self._measure_clusters(name, rate) for name in self._clusters
+            x: self._measure_clusters(x, rate) for x in self._clusters
         }
-        weightings = []
         for terms, shift, _ in source.weightings:
             pairs = zip(source.terms.factor_terms, terms, strict=True)
-            terms = [_scale_term(term, ratio, measured.get(key)) for key, term in pairs]
+            terms = [_scale_term(term, ratio, measured.get(key, {})) for key, term in pairs]
             weightings.append(Weighting(terms, shift * ratio))
-        confidence, width = self._design.options.confidence, 1 / source.unit
-        rates = [(sign, estimate if sign > 0 else 1 - estimate) for sign in signs]
-        bounds = [
-            Bound(s, confidence, True, False, x, width, (x, 0), (width, 0), 0) for s, x in rates
-        ]
+        width, bounds = 1 / source.unit, []
+        for sign in signs:
+            x = estimate if sign > 0 else 1 - estimate
+            bounds.append(
+                Bound(sign, self.confidence, True, False, x, width, (x, 0), (width, 0), 0)
+            )
         distances = list_distances(build_bounds(bounds, tests), weightings, source.terms.groups)
         limits = [estimate + distance * source.unit for distance in distances]
         return limits + self._cover_undeclared_attempts(k, needs_all, [estimate, *limits])
@@ -198,9 +189,7 @@ def _sum_rows(rows: Floats) -> Floats:
     return total
 
 
-def _scale_term(term: FactorTerm, ratio: float, measured: dict[str, Any] | None) -> FactorTerm:
+def _scale_term(term: FactorTerm, ratio: float, measured: dict[str, Any]) -> FactorTerm:
     variance, noise = term.variance * ratio * ratio, term.noise_variance * ratio * ratio
-    fields: dict[str, Any] = {"variance": variance, "size_trend": term.size_trend * ratio} | (
-        measured or {}
-    )
+    fields = {"variance": variance, "size_trend": term.size_trend * ratio, **measured}
     return term._replace(start=0, end=0, noise_variance=noise, **fields)

@@ -142,7 +142,7 @@ def pool_metrics(
     def pool_metric(name: str) -> Rounds[PooledMetric | None]:
         design = run.designs[name]
         keeps_fit = len(run.designs) <= _MAX_KEPT_FIT_COUNT
-        rounds, key = _summarize_metric(design, keeps_fit), (_build_key(design), keeps_fit)
+        rounds, key = _summarize_metric(design, keeps_fit, cache), (_build_key(design), keeps_fit)
         fields = yield from cache.get_or_run(key, rounds, _FIT_WEIGHT if keeps_fit else 1)
         return PooledMetric(design, *fields) if fields else None
 
@@ -174,23 +174,27 @@ def _build_key(design: MetricDesign) -> Hashable:
 
 
 def _summarize_metric(
-    design: MetricDesign, keeps_fit: bool
+    design: MetricDesign, keeps_fit: bool, cache: RoundsCache
 ) -> Rounds[tuple[MetricSummary, bool, list[ScoreFit]] | None]:
     tags = yield from find_cluster_tags(design.sample, design.scores.traits)
     [covered] = yield from cover_samples(design, [design.sample], ClusterTags(tags.drawn))
     if not covered:
         return None
-    return *(yield from _build_summary(design, covered.fit)), [covered.fit] * keeps_fit
+    return *(yield from _build_summary(design, covered.fit, cache)), [covered.fit] * keeps_fit
 
 
-def _build_summary(design: MetricDesign, fit: ScoreFit) -> Rounds[tuple[MetricSummary, bool]]:
+def _build_summary(
+    design: MetricDesign, fit: ScoreFit, cache: RoundsCache
+) -> Rounds[tuple[MetricSummary, bool]]:
     """Return `PooledMetric.summary` and `lacks_scores`. Invalid weights give no share."""
     share, lacks_scores = None, False
     if design.selected.may_lack_scores:
         sample = design.planned_sample.reselect(
             repeat_limit=MAX_REPEATS, imputed_score=1.0, is_indicator=True
         )
-        share = yield from compute_sample_mean(sample)
+        attempts = design.scores.columns.metrics.identify_attempts(sample.metric)
+        key = "share", attempts, sample.grouping.cache_key, repr((sample.where, sample.weights))
+        share = yield from cache.get_or_run(key, compute_sample_mean(sample))
         if not (lacks_scores := share > 0) or (yield from find_weight_error(sample)):
             share = None
     fields = msgspec.structs.asdict(fit.build_summary())
@@ -231,7 +235,9 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
             f"where must match the tags of a test that has metric {run.metric!r}, "
             f"got {options.where}"
         )
-    summary = yield from cache.get_or_run(_build_key(design), _build_summary(design, covered.fit))
+    summary = yield from cache.get_or_run(
+        _build_key(design), _build_summary(design, covered.fit, cache)
+    )
     headline = metrics[run.metric] = PooledMetric(design, *summary)
     missing_scores = yield from _measure_missing_scores(headline)
     conflict_count = 0

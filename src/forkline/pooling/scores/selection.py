@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forkline.pooling.queries import Integers, KeyedSums, Rounds, RoundsCache
+from forkline.pooling.queries import Integers, KeyedSums, RecordColumns, Rounds, RoundsCache
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.metric_scores import MetricScores, build_sums_query, describe_scores
@@ -16,6 +16,7 @@ from forkline.schema import PoolingOptions
 
 # In a smaller slice, all tests can omit equally many repeats by chance.
 _MIN_EVEN_SLICE_TEST_COUNT = 20
+_COUNTS_WEIGHT = 32  # in a `RoundsCache`
 
 
 class SelectedRun(Struct, frozen=True):
@@ -49,20 +50,16 @@ def select_records(
     needs_sums = null_score is not None or run.has_declared_ties
     sums, counts = None, [1, run.has_shared_trials, run.has_shared_trials]
     if needs_sums:
-        query = build_sums_query(columns, metric, selection)
-        sums, counts = yield [query, queries.SlotCountsQuery(metric, selection)]
+        [counts] = yield [queries.SlotCountsQuery(metric, selection)]
+        sums = yield from _count_tests(columns, metric, selection, cache)
     if not (scores := describe_scores(columns, metric, selection, sums)):
         return []
     selected = _select_counted(run, scores, None if sums is None else sums[0], counts, cache)
     if not (selection.replaces_nulls and run.has_shared_trials):
         return [selected]
     scores, test_counts = replace(scores, selection=ScoreSelection(executions)), None
-    if needs_sums:  # Without repeats, metrics that no record lacks have the same slots.
-        metrics = columns.metrics
-        attempted_count = metrics.attempted_test_counts.get(metric)
-        is_complete = attempted_count == metrics.test_counts.dot(~columns.is_placeholder)
-        key = "slots", executions, None if is_complete and not metrics.has_repeats else metric
-        test_counts, counts = yield from cache.get_or_run(key, _count_slots(scores))
+    if needs_sums:
+        test_counts = (yield from _count_tests(columns, metric, scores.selection, cache))[0]
     return [selected, _select_counted(run, scores, test_counts, counts, cache)]
 
 
@@ -100,10 +97,16 @@ def choose_repeats(sample: Sample) -> Rounds[tuple[int, int]]:
     return (MAX_REPEATS, 0) if full_count == test_count else (repeat_limit, max_count)
 
 
-def _count_slots(scores: MetricScores) -> Rounds[tuple[Integers, Any]]:
-    query = build_sums_query(scores.columns, scores.metric, scores.selection)
-    sums, counts = yield [query, queries.SlotCountsQuery(scores.metric, scores.selection)]
-    return sums[0].copy(), counts
+def _count_tests(
+    columns: RecordColumns, metric: str, selection: ScoreSelection, cache: RoundsCache
+) -> Rounds[Integers]:
+    """Return each record's tests that count, and those with a score."""
+    key = "test counts", columns.metrics.identify_attempts(metric), selection
+    if not (answers := cache.get(key)):
+        answers = cache.put(
+            key, (yield [build_sums_query(columns, metric, selection)]), _COUNTS_WEIGHT
+        )
+    return np.asarray(answers[0])
 
 
 def _select_counted(
