@@ -68,5 +68,6 @@ The target is 5 s for 30 runs of 40,000 workers. These are tied runs of the shap
 | Each comparison loads two indexes, on a saturated machine | Stopped after 400 s | |
 | Stored summaries; the gate on each run alone still builds its index. Nine cores of their own | 8.8 s | 2.8 s |
 | That gate reads the summary too. Twelve cores of a saturated machine | 11.9 s | 5.2 s |
+| The same, in a second trial | 10.5 s | 3.9 s |
 
 A pair costs 16 ms in a reducer and 3.5 ms in the ingress. Offline, keeping each run's index between gates took a trend of 50 steps and 100,000 rows from 13.6 s to 6.7 s of CPU time.
