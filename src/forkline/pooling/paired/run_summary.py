@@ -183,8 +183,9 @@ def summarize_hypothesis(
     factors = [factor for factor in hypothesis.factors if factor.kind != "lineages"]
     is_large = design.scores.traits.scored_test_count > _MAX_UNMERGED_SCORE_COUNT
     all_columns = [_merge_groups(factor, weights, is_large) for factor in factors]
+    is_merged = all_columns[0].max() < len(branches.labels) - 1
     sources = [
-        _locate_cells(branches, factor, columns, slot_weights)
+        _locate_cells(branches, factor, columns, slot_weights, is_merged)
         for factor, columns in zip(factors, all_columns, strict=True)
     ]
     max_copy_counts, branch_count = run.max_copy_counts, int(np.count_nonzero(totals.cell_counts))
@@ -246,12 +247,16 @@ def _merge_groups(factor: Factor, record_weights: Floats, is_large: bool) -> Int
 
 
 def _locate_cells(
-    branches: Factor, factor: Factor, columns: Integers, slot_weights: Floats
+    branches: Factor, factor: Factor, columns: Integers, slot_weights: Floats, is_merged: bool
 ) -> FactorSource:
-    """A factor whose groups are unions of branches has the exact shares of their cells."""
+    """A factor whose groups are unions of branches has the exact shares of their cells.
+
+    Branches that are merged have too many cells for a further pass.
+    """
     if factor is branches:
         return FactorSource(branches.grouping, columns)
-    if len(groups := branches.split_groups(factor).groups) == len(branches.labels):
+    groups = branches.split_groups(factor).groups
+    if len(groups) == len(branches.labels) and not is_merged:
         return FactorSource(branches.grouping, columns[groups])
     sizes, groups = factor.records.test_counts.clip(min=1).astype(float), factor.record_groups
     means = sum_by_group(groups, sizes * slot_weights) / sum_by_group(groups, sizes)

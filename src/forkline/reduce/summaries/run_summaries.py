@@ -150,7 +150,14 @@ class RunSummaries:
             await self._files.store_content(list(stream.replicas), key, content)
 
         stored = await self._build_summary(selection, options, has_order=False)
-        if stored and sum(stored.summary.attempted_test_counts.values()) >= MIN_STORED_SCORE_COUNT:
+        if (
+            not stored
+            or sum(stored.summary.attempted_test_counts.values()) < MIN_STORED_SCORE_COUNT
+        ):
+            return stored
+        # The error of a damaged index must not become permanent. A seal has verified its own.
+        digest = None if selection.others else selection.stream.record_set_digest
+        if digest in (None, stored.summary.result.record_set_digest):
             self._tasks.start(store_summary(stored))
         return stored
 
