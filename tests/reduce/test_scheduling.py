@@ -394,6 +394,21 @@ def test_only_seals_and_counts_run_at_the_niceness_of_the_process():
     assert list(niceness.values()) == [min(19, os.nice(0) + added) for added in (12, 2, 0)]
 
 
+@pytest.mark.parametrize(("has_long_locks", "added_niceness"), [(False, 12), (True, 2)])
+def test_read_that_can_block_a_seal_keeps_its_priority(has_long_locks, added_niceness):
+    def read_niceness():
+        yield from ()
+        return os.nice(0)
+
+    async def run():
+        async with ReduceQueues().admit("poll", "indexed", "run"):
+            return await scheduling.run_method_in_thread(
+                read_niceness(), None, has_long_locks=has_long_locks
+            )
+
+    assert run_on_executor(run) == min(19, os.nice(0) + added_niceness)
+
+
 def test_rebuild_keeps_a_share_of_a_reducer_that_short_reads_saturate(monkeypatch):
     clock = SimpleNamespace(seconds=1.0)
     monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))

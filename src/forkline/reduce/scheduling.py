@@ -107,17 +107,20 @@ class _Operation:
         # A partitioned one takes too long for other work to wait.
         self.is_large_decision = self.is_decision and self.cost_class in ("indexed", "unindexed")
 
-    def choose_niceness(self, *, is_method: bool) -> int:
+    def choose_niceness(self, *, blocks_nothing: bool | None) -> int:
         if self.is_decision or SLACK_SECONDS.get(self.lane, 0) < 0:
             return 0
-        # Others wait for the lock of an index, so a read that only extends one is not delayed.
-        is_long = is_method or self.cost_class in ("unindexed", "partitioned")
-        if self.purpose == "poll" and is_long:
+        # A seal can wait for the lock of a read that extends an index, or adds much to its sums.
+        is_large = self.cost_class in ("unindexed", "partitioned")
+        if self.purpose == "poll" and (is_large if blocks_nothing is None else blocks_nothing):
             return SMALL_READ_NICENESS if self.cost_class == "small" else LARGE_READ_NICENESS
         return LARGE_READ_NICENESS if self.purpose == "standby" else BACKGROUND_NICENESS
 
     def get_yield_seconds(self) -> float:
         decisions = [item.cost_class for item in self.running if item.is_large_decision]
+        if self.purpose == "poll":  # it would move the same sums back to its older records
+            advances = (x for x in self.running if x.lane == ("advance", "indexed"))
+            decisions += (x.cost_class for x in advances if x.stream_id == self.stream_id)
         if self.is_decision or not decisions:
             return 0
         if self.cost_class == "small":
@@ -130,7 +133,8 @@ class _Operation:
 
 _OPERATION: ContextVar[_Operation] = ContextVar("operation")
 _POLL_ARRIVAL_TIME: ContextVar[float] = ContextVar("poll_arrival_time")  # before its first queue
-_IS_METHOD: ContextVar[bool] = ContextVar("is_method", default=False)
+# Of the method's job. Any other job of a read may hold the lock of an index.
+_BLOCKS_NOTHING: ContextVar[bool | None] = ContextVar("blocks_nothing", default=None)
 
 
 class _Waiter(NamedTuple):
@@ -283,7 +287,7 @@ class DeadlineExecutor(ThreadPoolExecutor):
 
     def submit(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         operation = _OPERATION.get(None) or _Operation(None, "indexed", "", [], time.monotonic())
-        niceness = operation.choose_niceness(is_method=_IS_METHOD.get())
+        niceness = operation.choose_niceness(blocks_nothing=_BLOCKS_NOTHING.get())
         job = _Job(operation, functools.partial(function, *args, **kwargs), niceness)
         with self._lock:
             self._jobs.append(job)
@@ -430,13 +434,18 @@ class _PausingSource:
         return self.source.answer_query(query)
 
 
-async def run_method_in_thread(rounds: Rounds[T], source: QuerySource) -> T:
-    """Answer the queries of `rounds` in one thread, with pauses. It must need no index's lock."""
-    token = _IS_METHOD.set(True)
+async def run_method_in_thread(
+    rounds: Rounds[T], source: QuerySource, *, has_long_locks: bool = False
+) -> T:
+    """Answer the queries of `rounds` in one thread, with pauses. It must need no index's lock.
+
+    With `has_long_locks`, a query may lock sums for long, so a read's thread keeps its priority.
+    """
+    token = _BLOCKS_NOTHING.set(not has_long_locks)
     try:
         return await asyncio.to_thread(run_rounds, add_pauses(rounds), [_PausingSource(source)])
     finally:
-        _IS_METHOD.reset(token)
+        _BLOCKS_NOTHING.reset(token)
 
 
 def add_pauses(rounds: Rounds[T]) -> Rounds[T]:

@@ -204,7 +204,8 @@ class Reductions:
             async with self._cache.use_record_sets(reduction) as record_sets:
                 snapshot = combine_snapshots([item.snapshot for item in record_sets])
                 rounds = method([item.columns for item in record_sets])
-                return await run_method_in_thread(rounds, snapshot)
+                is_summing = self._cache.has_outdated_sums(reduction)
+                return await run_method_in_thread(rounds, snapshot, has_long_locks=is_summing)
         mapped_files: dict[bytes, Endpoint] = {}
         try:
             # Round 0 has no query. It makes all partitions index their missing batches at once.

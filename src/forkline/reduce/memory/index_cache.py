@@ -359,6 +359,13 @@ class IndexCache:
         max_bytes = self._get_available_bytes(UsageKind.ACTIVE_INDEXES, MAX_SUMMING_BUDGET_FRACTION)
         return bool(entry.reduced_copy_count) or self._measure_active_bytes() < max_bytes
 
+    def has_outdated_sums(self, reduction: Reduction) -> bool:
+        """Return whether a reduce of an open run must sum many records, which its seal needs."""
+        entry = self.indexes.get(_list_keys(reduction, 0)[0][0])
+        if not (entry and entry.index.has_scores) or reduction.selections[0].stream.is_final:
+            return False
+        return entry.copy_count - entry.reduced_copy_count >= MIN_UNSUMMED_RECORD_COUNT
+
     def mark_sums_current(self, reduction: Reduction) -> None:
         """Note a reduce with the run's own options, which updates the sums that its seal needs."""
         if entry := self.indexes.get(_list_keys(reduction, 0)[0][0]):
