@@ -20,8 +20,8 @@ All times are CPU seconds on one core of a machine with a load average of 45 to 
 
 ## What was reached
 
-The table above takes 8.0 s and 917 MiB, and its 40,000 records have the same bytes. **The goal for time is missed:** Parquet takes 8 to 27 times
-DuckDB's time, and a data frame 3.0 times. **So is the goal for lines:** `importers/tables` grew from 2,400 to 3,700, and the kernel adds 300.
+The table above takes 8.0 s and 917 MiB, and its 40,000 records have the same bytes. **The goal for time is missed:** in two series, Parquet took 7 to 27 times
+DuckDB's time, and a data frame 3.0 and 3.1 times. The layout `metric-rows` peaks at 1,023 to 1,025 MiB. **So is the goal for lines:** `importers/tables` grew from 2,400 to 3,700, and the kernel adds 300.
 
 | Step | Seconds |
 |---|--:|
@@ -72,6 +72,8 @@ Both importers read 5,500 random tables (formats, roles, options, damage, severa
 an Arrow type and a role, 109 variants of how people save files, two public agent evaluations and each layout of the benchmark. The comparison covered
 the records' bytes and order, errors, notices, gaps and definitions, with the kernel forced on and with tiny batches. It found three faults of the rewrite: durations were
 unreadable, a file cut after an opening quote was refused, and an alias of an absent metric crashed.
+
+With bounds checks on, the kernel gave the same bytes for 2,100 of these tables, and the parser passed 20,000 trials of its fuzzer.
 
 Known differences:
 
