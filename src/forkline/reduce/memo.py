@@ -78,5 +78,7 @@ class Memo(Generic[T]):
         )
         if self._get_share and key not in self._shares:
             self._shares[key] = self._get_share(task.result())
+            if self._shares[key] > 1:
+                self.discard_value(key)
         while len(self._timers) > self._max_value_count or sum(self._shares.values()) > 1:
             self.discard_value(next(iter(self._timers)))

@@ -75,8 +75,10 @@ async def run_reducer(
     rosters = RunRosters(reader, cache, queues, reductions)
     stored_ids = StoredIdLister(context, slot, reader, dispatcher, queues)
     files = SummaryFiles(context, dispatcher)
-    summary_bytes = int(budget_bytes * SUMMARY_BUDGET_FRACTION / settings.reducer_count)
-    summaries = RunSummaries(reductions, rosters, queues, files, summary_bytes)
+    summary_bytes = int(budget_bytes * SUMMARY_BUDGET_FRACTION)
+    summaries = RunSummaries(
+        reductions, rosters, queues, files, summary_bytes, summary_bytes // settings.reducer_count
+    )
     root = Root(reader, stored_ids, cache, queues, reductions, rosters, summaries)
     progress = ProgressCounter(
         reader, cache, queues, settings.max_open_runs, rosters.count_cells, root.count_retry_workers

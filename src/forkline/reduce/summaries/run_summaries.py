@@ -49,7 +49,7 @@ def is_worth_preparing(result: Result) -> bool:
 
 
 class RunSummaries:
-    """Keeps up to `max_bytes` of summaries in memory. A larger summary is not built."""
+    """Builds no summary above `max_bytes`, and keeps `cached_bytes` of them in memory."""
 
     def __init__(
         self,
@@ -58,12 +58,13 @@ class RunSummaries:
         queues: ReduceQueues,
         files: SummaryFiles,
         max_bytes: int,
+        cached_bytes: int,
     ) -> None:
         summary_codec.hash_code()  # before an upgrade can replace the files of this process
         self._reductions, self._rosters, self._queues = reductions, rosters, queues
         self._files, self._max_bytes, self._tasks = files, max_bytes, BackgroundTasks()
         self._summaries: Memo[StoredSummary | None] = Memo(
-            EXPIRY_SECONDS, MAX_CACHED_COUNT, lambda x: x.matrices.nbytes / max_bytes if x else 0
+            EXPIRY_SECONDS, MAX_CACHED_COUNT, lambda x: x.matrices.nbytes / cached_bytes if x else 0
         )
 
     def prepare_summary(self, selection: Selection, part_ids: list[bytes]) -> None:
