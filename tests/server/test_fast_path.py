@@ -253,6 +253,13 @@ def test_requests_that_arrive_during_a_sparse_wait_join_the_same_append(monkeypa
         assert len(server.services.submissions[-1][1]) == 5
         first_time, last_time = server.services.arrival_times
         assert last_time - first_time == pytest.approx(fast_path.POLL_INTERVAL_SECONDS)
+        # That submission used all connections, so the next requests are polled without a wait.
+        server.services.append_delay_seconds = 3600
+        for index, client in enumerate(clients[:2]):
+            client.send(SUBMISSION)
+            wait_until(lambda index=index: server.http.poll_state["request_count"] == index + 1)
+        server.services.append_delay_seconds = 0
+        assert exchange(clients[2], SUBMISSION) == ACKNOWLEDGEMENT
 
 
 def test_held_request_is_submitted_without_a_further_arrival():

@@ -71,6 +71,7 @@ class FastPath:
         self._stored, self._tickets = state["stored"].data, state["tickets"].data
         self._refusals, self._refusal_counts = state["refusals"], state["refusal_counts"]
         self._held_sizes = server.poll_states["stored_size"]
+        self._connection_counts = server.poll_states["connection_count"]
         self._refusal_deadlines = state["runs"]["refused_until_ns"]
         other_names = {name.decode() for name in INTERPRETED_HEADERS} - set(SCANNED_HEADERS)
         names = build_word_table([*SCANNED_HEADERS, *other_names])
@@ -130,7 +131,7 @@ class FastPath:
             self._hold_timer = server.loop.call_later(delay_seconds, self._end_hold)
 
     def _end_hold(self) -> None:
-        timer = self._hold_timer
+        timer, self._is_sparse = self._hold_timer, False  # No sparse wait follows this poll.
         self._advance_poll()
         if self._hold_timer is timer:
             self.submit_groups()
@@ -146,7 +147,12 @@ class FastPath:
             return
         ranges = self._buffer_ranges[: groups[-1][-1]].tolist()
         buffers = [stored[start:end] for start, end in ranges]
-        self._is_sparse = len(ranges) in _SPARSE_REQUEST_COUNTS and size <= _MAX_SPARSE_BYTES
+        self._is_sparse = (
+            len(ranges) in _SPARSE_REQUEST_COUNTS
+            and size <= _MAX_SPARSE_BYTES
+            # Otherwise the clients wait for their replies, and a wait here would limit their rate.
+            and 2 * len(ranges) < self._connection_counts[0]
+        )
         arrival_times = self._first_arrival_time, self._last_arrival_time
         mean_wait_seconds = server.loop.time() - (self._first_arrival_time + self._polled_at) / 2
         start_ns = perf_counter_ns() - int(mean_wait_seconds * 1e9)
