@@ -51,3 +51,33 @@ Together they took the sum from 278 us to between 239 and 250 in four trials. Th
 
 The pacer tells closed-loop clients from independent ones by the spread of their arrivals. A sparse poll therefore reports the earliest time
 at which a dense one would have seen its requests, or a burst would look spread and stay paced.
+
+Three later changes were timed only together, in one trial that also had other work on the reduce: 230 us. A quorum's timer was cancelled only by a reply
+after the majority's, which never comes with a node down, so each call woke its process once more. The retries of abridging a result ask no replica while one is unreachable.
+Frames are split in one loop.
+
+**The goal is missed by a factor of four.** Cheaper requests are batched less: the replicas' etcd requests rose from 93 to 146 a second.
+What remains is about 90 us for the records, 60 for the lives of small runs, and 80 for reads, of which ten lists a second are the largest part. This split is an estimate from the profiles.
+
+## Realistic records
+
+In the main job they took 350 us after these changes, in one trial: ingress 234, replicas 102 and archivers 15. The kernels are 106 of that, and the rest is as above.
+Without reads and small runs, at 13,000 a second on three nodes of two cores:
+
+| Ingress | Replicas | Archivers | Reducers, with seals and standbys | Sum |
+|--:|--:|--:|--:|--:|
+| 132 | 45 | 9 | 147 | 333 |
+
+So 50,000 a second would need 17 of these cores, and 12 serve at most 36,000. The goal of 160 us without reducers is missed too.
+`perf` of the kernels alone, on a core with a busy sibling, in us: reading the JSON 30, SHA-256 14, writing the stored record 15, coding the batch 11.
+
+## Tried and not kept
+
+| Option | Result | Why not |
+|---|---|---|
+| One ingress process a node | 189 against 230 us, at the same latency | A third of the capacity for a burst. A connection cannot move to another process, so the count cannot follow the load |
+| Sending at 2 MiB in place of 1 MiB, so that 12,000 means a second in a process stay on the tick | 67 against 70 us; the median rose from 20 to 25 ms, and p99 from 93 to 113 ms. Realistic records: 185 against 187 us | Latency. It was measured with one ingress process a node; nine would share more commits |
+| Comparing the text between two scores with that of the previous test, in place of parsing it; vectorized checks of columns; prefetching names (`experiments/repeated_separators.patch`) | Parsing and hashing, with both versions on one core: realistic records 70 against 75 us, pass/fail 32 against 30, tests with varying metrics 89 against 81 | It only moves time between shapes |
+
+**Wrong guess: punctuation and metric names are most of the parse.** With them gone, a fifth of the reader's time is cache misses on test names, and the rest is spread
+over 600 numbers and 400 names.
