@@ -7,6 +7,7 @@ import json
 import os
 import threading
 import time
+import weakref
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -407,6 +408,22 @@ def test_read_that_can_block_a_seal_keeps_its_priority(has_long_locks, added_nic
             )
 
     assert run_on_executor(run) == min(19, os.nice(0) + added_niceness)
+
+
+def test_arguments_of_a_job_are_freed_before_its_result_is_delivered():
+    async def run():
+        executor, may_end, argument = scheduling.DeadlineExecutor(1), threading.Event(), set()
+        reference, referents = weakref.ref(argument), []
+        future = executor.submit(lambda _: may_end.wait(), argument)
+        future.add_done_callback(lambda _: referents.append(reference()))
+        del argument
+        may_end.set()
+        await asyncio.wrap_future(future)
+        await wait_until(lambda: referents)
+        executor.shutdown()
+        return referents
+
+    assert asyncio.run(run()) == [None]
 
 
 def test_rebuild_keeps_a_share_of_a_reducer_that_short_reads_saturate(monkeypatch):

@@ -246,6 +246,20 @@ class _Job:
     def __post_init__(self) -> None:
         self.sponsor = self.operation  # whose lane and position it has
 
+    def run(self) -> None:
+        """Release the arguments first: a thread of low priority may not get to run for a while."""
+        future, self.future = self.future, Future()
+        if future.set_running_or_notify_cancel():
+            try:
+                try:
+                    result = self.function()
+                finally:
+                    self.function = lambda: None
+            except BaseException as error:
+                future.set_exception(error)
+            else:
+                future.set_result(result)
+
     def update_sponsor(self) -> None:
         """A job that may hold the lock of an index has the priority of those that need it."""
         self.sponsor = own = self.operation
@@ -289,6 +303,7 @@ class DeadlineExecutor(ThreadPoolExecutor):
         operation = _OPERATION.get(None) or _Operation(None, "indexed", "", [], time.monotonic())
         niceness = operation.choose_niceness(blocks_nothing=_BLOCKS_NOTHING.get())
         job = _Job(operation, functools.partial(function, *args, **kwargs), niceness)
+        future = job.future
         with self._lock:
             self._jobs.append(job)
             self._submitted_at = time.monotonic()
@@ -296,7 +311,7 @@ class DeadlineExecutor(ThreadPoolExecutor):
             self._start_threads(self._resume_jobs())
         else:
             self._watch_jobs()
-        return job.future
+        return future
 
     def _watch_jobs(self) -> None:
         """Replace blocked jobs. One timer does so, because each waking thread delays the others."""
@@ -373,12 +388,8 @@ class DeadlineExecutor(ThreadPoolExecutor):
         """Run `job`, and then further ones for as long as the turn needs no other thread."""
         while True:
             _THREAD_STATE.pause = functools.partial(self._pause_job, job)
-            if job.future.set_running_or_notify_cancel():
-                try:
-                    job.future.set_result(job.function())
-                except BaseException as error:
-                    job.future.set_exception(error)
-            _THREAD_STATE.pause = None  # it holds the job's arguments and result
+            job.run()
+            _THREAD_STATE.pause = None
             with self._lock:
                 self._suspend_job(job)
                 self._jobs.remove(job)
