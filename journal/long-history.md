@@ -66,6 +66,18 @@ The client gives a node's file another description by writing its frames again, 
 Installing a file under the usual stream ID before that commit would be unsafe. After an interruption, the run could be created and sealed with other records, and
 its replicas would take the old file for its archive and free their logs. So such a stream's ID includes its digest.
 
+## Measurements
+
+The manual has the figures. The restore of 2.2 million runs missed its target of 30 minutes: it took 2,265 s on three shared cores, of which other work took a part during the first ten minutes.
+Each replica used 450 us for a run, etcd 370 us and the ingress processes 230 us. More than half of a replica's time is SQLite. The IDs are random, so three of a run's nine rows, those of
+the index by time, each change another page: a replica wrote 98 GB for a table of 5 GB. Building that index from sorted keys after the copy is the next step, and was not tried.
+
+The simulator now checks that the bucket ends with every run's last value. That found two bugs in the first 700 seeds. Changes that filled several segments left an old value in the first,
+whose name could sort last. And a node that stopped being a writer kept its last error. The restores themselves are tested only on real processes.
+
+A value with a roster and two objects has 622 bytes, but etcd used 2.8 KB for each of 600 such runs, and 1.1 KB after a defragmentation: its keys are revisions, so a compaction leaves
+pages that are mostly empty. The nodes defragment only at the quota, because that stops a member.
+
 ## Wrong guesses
 
 | Guess | Found |
