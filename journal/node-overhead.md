@@ -52,12 +52,20 @@ Together they took the sum from 278 us to between 239 and 250 in four trials. Th
 The pacer tells closed-loop clients from independent ones by the spread of their arrivals. A sparse poll therefore reports the earliest time
 at which a dense one would have seen its requests, or a burst would look spread and stay paced.
 
-Three later changes were timed only together, in one trial that also had other work on the reduce: 230 us. A quorum's timer was cancelled only by a reply
+Sparse polls alone, with three large runs and no reads, took the ingress from 88 to 74 us and its wakeups from 2,900 to 1,800 a second. The median was 15.9 and 15.1 ms, and p99 36 and 41 ms, in one pair of trials.
+**Their first version slowed closed-loop clients:** 60 connections got 5,000 records a second against 8,500, probably because an exhausted pool was noticed only at the next poll.
+They now need more than half of the connections to be idle. Two alternating trials then gave 9,000 and 10,800 against 10,400 and 12,500 without them, which does not
+exclude a remaining loss. With 12 connections, and beside 200 idle ones, the ranges overlapped or were within 3%.
+
+Three later changes were timed only together, in two trials that also had other work on the reduce: 230 and 238 us. A quorum's timer was cancelled only by a reply
 after the majority's, which never comes with a node down, so each call woke its process once more. The retries of abridging a result ask no replica while one is unreachable.
 Frames are split in one loop.
 
 **The goal is missed by a factor of four.** Cheaper requests are batched less: the replicas' etcd requests rose from 93 to 146 a second.
 What remains is about 90 us for the records, 60 for the lives of small runs, and 80 for reads, of which ten lists a second are the largest part. This split is an estimate from the profiles.
+
+A list takes 99 ms at the median and 296 ms at p99. Finding its runs is 67 and 249 of those, in five consecutive etcd requests, and counting their progress 18 and 73.
+The last two requests audit the store. They could overlap with the count, but replicas would then act on values that no witness has checked, so that was not built.
 
 ## Realistic records
 
