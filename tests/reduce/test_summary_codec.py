@@ -12,9 +12,16 @@ from forkline.pooling.paired.matrix_pair import MatrixPair
 from forkline.pooling.paired.paired_queries import MatricesQuery
 from forkline.pooling.paired.run_summary import IndexRequiredError
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
-from forkline.reduce.summaries.summary_codec import StoredSummary, decode_summary, encode_summary
-from forkline.schema import PoolingOptions
+from forkline.reduce.summaries.summary_codec import (
+    StoredSummary,
+    compute_key,
+    decode_summary,
+    encode_summary,
+)
+from forkline.replication.reducers import Selection
+from forkline.schema import PoolingOptions, RunConfig
 from tests.pooling.scores.score_builders import build_record
+from tests.reduce.harness import STREAM
 
 KEY = bytes(32)
 OPTIONS = [
@@ -91,3 +98,12 @@ def test_truncated_or_changed_content_or_another_key_is_refused():
                 decode_summary(damaged, KEY)
     with pytest.raises(CorruptDataError):
         decode_summary(content, b"x" * 32)
+
+
+def test_key_depends_on_the_records_and_on_the_values_of_the_options():
+    selection = Selection("run", RunConfig(), STREAM, {}, ())
+    key = compute_key(selection, ["a"], PoolingOptions())
+
+    assert compute_key(selection, ["a"], PoolingOptions(confidence=float("0.95"))) == key
+    assert compute_key(selection, ["a"], PoolingOptions(confidence=0.9)) != key
+    assert compute_key(selection, ["b"], PoolingOptions()) != key

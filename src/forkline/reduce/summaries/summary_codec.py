@@ -39,7 +39,9 @@ def compute_key(selection: Selection, digests: list[str], options: PoolingOption
     parts = sorted(zip((part.stream.stream_id for part in selection.parts), digests, strict=True))
     config = selection.config
     roster = selection.has_placeholders and config.roster_digest
-    identity = hash_code(), parts, roster, bool(config.expected_workers), options
+    # A struct would omit a field that is its default object, but not one that equals it.
+    fields = msgspec.structs.asdict(options)
+    identity = hash_code(), parts, roster, bool(config.expected_workers), fields
     return compute_summary_key(msgspec.msgpack.encode(identity, order="sorted"))
 
 
