@@ -57,6 +57,9 @@ Sparse polls alone, with three large runs and no reads, took the ingress from 88
 They now need more than half of the connections to be idle. Two alternating trials then gave 9,000 and 10,800 against 10,400 and 12,500 without them, which does not
 exclude a remaining loss. With 12 connections, and beside 200 idle ones, the ranges overlapped or were within 3%.
 
+**Sparse polls were removed again** (`experiments/sparse_polls.patch`). They saved about 0.1 of the main job's 8 cores, but delayed every read, may slow closed-loop
+clients by 14%, and added three constants that were tuned to one rate. The sums on this page still include their gain.
+
 Three later changes were timed only together, in two trials that also had other work on the reduce: 230 and 238 us. A quorum's timer was cancelled only by a reply
 after the majority's, which never comes with a node down, so each call woke its process once more. The retries of abridging a result ask no replica while one is unreachable.
 Frames are split in one loop.

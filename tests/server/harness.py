@@ -93,7 +93,6 @@ class ScriptedServices:
         self.early_send_count += 1
 
     def submit(self, run_id, buffers, record_count=None, arrival_times=()):
-        self.arrival_times = arrival_times
         records = [record for buffer in buffers for record in split_records(buffer)]
         assert len(records) == (len(buffers) if record_count is None else record_count)
         self.score_policy.check_records(records)

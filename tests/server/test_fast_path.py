@@ -8,7 +8,7 @@ import pytest
 
 from forkline.errors import OverloadedError, RunSealedError
 from forkline.records.score_policy import ScorePolicy
-from forkline.server.http import fast_path, poller
+from forkline.server.http import fast_path
 from forkline.tokens import create_token
 from tests.cluster.helpers import wait_until
 from tests.server.harness import (
@@ -233,33 +233,6 @@ def test_requests_of_several_polls_are_held_as_one_submission_until_the_append()
                 {"record_ids": [compute_record_id(make_record(index))]},
             )
         assert [len(records) for _, records in server.services.submissions] == [1, 5]
-
-
-def test_requests_that_arrive_during_a_sparse_wait_join_the_same_append(monkeypatch):
-    monkeypatch.setattr(poller, "SPARSE_POLL_INTERVAL_SECONDS", 3600)
-    monkeypatch.setattr(fast_path, "_SPARSE_REQUEST_COUNTS", range(1, 65))
-    with run_server() as server:
-        clients = [server.connect() for _ in range(5)]
-        for client in (*clients, clients[0]):
-            assert exchange(client, SUBMISSION) == ACKNOWLEDGEMENT
-        server.services.append_delay_seconds = 0.5
-        clients[0].send(SUBMISSION)
-        wait_until(lambda: server.http.poll_state["request_count"] == 1)
-        for client in clients[1:]:
-            client.send(SUBMISSION)
-        time.sleep(0.05)
-        assert server.http.poll_state["request_count"] <= 1
-        assert [client.read_json() for client in clients] == [ACKNOWLEDGEMENT] * 5
-        assert len(server.services.submissions[-1][1]) == 5
-        first_time, last_time = server.services.arrival_times
-        assert last_time - first_time == pytest.approx(fast_path.POLL_INTERVAL_SECONDS)
-        # That submission used all connections, so the next requests are polled without a wait.
-        server.services.append_delay_seconds = 3600
-        for index, client in enumerate(clients[:2]):
-            client.send(SUBMISSION)
-            wait_until(lambda index=index: server.http.poll_state["request_count"] == index + 1)
-        server.services.append_delay_seconds = 0
-        assert exchange(clients[2], SUBMISSION) == ACKNOWLEDGEMENT
 
 
 def test_held_request_is_submitted_without_a_further_arrival():

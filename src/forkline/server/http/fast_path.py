@@ -29,12 +29,6 @@ _EXPIRY_MARGIN_TICKS = 3
 _REFUSAL_NS = 8_000_000
 # Held requests reach the service this long before its append: timers have this resolution.
 _SUBMISSION_LEAD_SECONDS = 0.001
-POLL_INTERVAL_SECONDS = 0.002  # while many submissions are in progress
-# A poll costs as much as several small requests. While a tick has few of those, a process polls
-# at the first, once after this interval, and at the end: see journal/node-overhead.md.
-SPARSE_POLL_INTERVAL_SECONDS = 0.007
-_SPARSE_REQUEST_COUNTS = range(8, 65)
-_MAX_SPARSE_BYTES = 2**17
 
 
 class FastPath:
@@ -49,17 +43,13 @@ class FastPath:
         server: ServerContext,
         open_channel: Callable[[int], SocketChannel],
         schedule_poll: Callable[[], None],
-        advance_poll: Callable[[], None],
     ) -> None:
         self.is_closed = False
         self._server = server
         self._workspace = thread_memory.workspace
         self._hold_timer: asyncio.TimerHandle | None = None
         self._first_arrival_time = self._last_arrival_time = 0.0  # of the held requests
-        self._polled_at = 0.0  # of the last poll that added one
-        self._is_sparse = False  # as of the previous submission
         self._open_channel, self._schedule_poll = open_channel, schedule_poll
-        self._advance_poll = advance_poll
         self._get_acknowledgement = lru_cache(64)(self._encode_acknowledgement)
         self._run_indexes: dict[str, int] = {}
         self._requests: list[HttpRequest] = []  # one of each run, by the kernels' index
@@ -71,7 +61,6 @@ class FastPath:
         self._stored, self._tickets = state["stored"].data, state["tickets"].data
         self._refusals, self._refusal_counts = state["refusals"], state["refusal_counts"]
         self._held_sizes = server.poll_states["stored_size"]
-        self._connection_counts = server.poll_states["connection_count"]
         self._refusal_deadlines = state["runs"]["refused_until_ns"]
         other_names = {name.decode() for name in INTERPRETED_HEADERS} - set(SCANNED_HEADERS)
         names = build_word_table([*SCANNED_HEADERS, *other_names])
@@ -105,20 +94,12 @@ class FastPath:
         flags = not head.is_keep_alive, head.expects_continue
         add_template(self._server.poll_states, head_bytes, run, encoding_index, *flags)
 
-    @property
-    def may_poll_sparsely(self) -> bool:
-        """Whether a poll before the end of the hold would only convert a few more requests."""
-        return self._is_sparse and self._hold_timer is not None
-
-    def schedule_submission(self, is_urgent: bool, follows_sparse_wait: bool) -> None:
+    def schedule_submission(self, is_urgent: bool) -> None:
         """Submit the held requests in time for the next append. The last poll added some."""
         server = self._server
-        self._last_arrival_time = now = server.loop.time()
+        self._last_arrival_time = server.loop.time()
         if self._hold_timer is None:
-            self._first_arrival_time = now
-        elif follows_sparse_wait:  # The pacer must not take a burst for spread arrivals.
-            self._last_arrival_time = min(now, self._polled_at + POLL_INTERVAL_SECONDS)
-        self._polled_at = now
+            self._first_arrival_time = self._last_arrival_time
         size = int(self._held_sizes[0])
         delay_seconds = server.application.get_append_delay(self._first_arrival_time, size)
         if is_urgent:
@@ -128,34 +109,21 @@ class FastPath:
             self.submit_groups()
         elif self._hold_timer is None:
             delay_seconds -= _SUBMISSION_LEAD_SECONDS
-            self._hold_timer = server.loop.call_later(delay_seconds, self._end_hold)
-
-    def _end_hold(self) -> None:
-        timer, self._is_sparse = self._hold_timer, False  # No sparse wait follows this poll.
-        self._advance_poll()
-        if self._hold_timer is timer:
-            self.submit_groups()
+            self._hold_timer = server.loop.call_later(delay_seconds, self.submit_groups)
 
     def submit_groups(self) -> None:
         """Submit the held requests now."""
         if self._hold_timer is not None:
             self._hold_timer.cancel()
             self._hold_timer = None
-        server, stored, size = self._server, self._stored, int(self._held_sizes[0])
+        server, stored = self._server, self._stored
         groups = self._groups[: take_groups(server.poll_states, self._workspace)].tolist()
         if not groups or self.is_closed:
             return
         ranges = self._buffer_ranges[: groups[-1][-1]].tolist()
         buffers = [stored[start:end] for start, end in ranges]
-        self._is_sparse = (
-            len(ranges) in _SPARSE_REQUEST_COUNTS
-            and size <= _MAX_SPARSE_BYTES
-            # Otherwise the clients wait for their replies, and a wait here would limit their rate.
-            and 2 * len(ranges) < self._connection_counts[0]
-        )
         arrival_times = self._first_arrival_time, self._last_arrival_time
-        mean_wait_seconds = server.loop.time() - (self._first_arrival_time + self._polled_at) / 2
-        start_ns = perf_counter_ns() - int(mean_wait_seconds * 1e9)
+        start_ns = perf_counter_ns() - int((server.loop.time() - sum(arrival_times) / 2) * 1e9)
         tickets_start = 0
         for run, is_last, records_each, count, body_size, tickets_end, buffers_end in groups:
             request, tickets = self._requests[run], bytes(self._tickets[tickets_start:tickets_end])

@@ -4,7 +4,6 @@ The kernels own a connection while it is idle or carries an ordinary submission.
 request it gets a channel and an `HttpConnection`, until it is idle again.
 """
 
-import asyncio
 import fcntl
 import logging
 import os
@@ -18,11 +17,7 @@ import numpy as np
 
 from forkline.records.kernels.workspace import thread_memory
 from forkline.server.http.channels import SocketChannel
-from forkline.server.http.fast_path import (
-    POLL_INTERVAL_SECONDS,
-    SPARSE_POLL_INTERVAL_SECONDS,
-    FastPath,
-)
+from forkline.server.http.fast_path import FastPath
 from forkline.server.http.http_context import ServerContext
 from forkline.server.http.http_limits import KERNEL_UNSENT_BYTES, READ_BYTES
 from forkline.server.http.kernel_callbacks import KernelCallbacks
@@ -49,6 +44,7 @@ logger = logging.getLogger(__name__)
 _ONE_WAKEUP = select.EPOLLIN | select.EPOLLONESHOT
 _LISTEN_BACKLOG = 65_535  # the kernel caps it at net.core.somaxconn
 _ACCEPT_RETRY_SECONDS = 0.5
+_POLL_INTERVAL_SECONDS = 0.002
 # An acknowledgement passes through several callbacks, each in its own iteration of the loop.
 _ITERATIONS_BETWEEN_POLLS = 4
 _MAX_READ_SECONDS = 0.003  # of the general path in one poll
@@ -86,15 +82,12 @@ class SocketPoller:
         self._wakeup_epoll = select.epoll()
         self._wakeup_epoll.register(self._epoll, _ONE_WAKEUP)
         self._workspace = thread_memory.workspace
-        self._fast_path = FastPath(
-            server, self.open_channel, self.schedule_poll, self._advance_poll
-        )
+        self._fast_path = FastPath(server, self.open_channel, self.schedule_poll)
         self._channels: dict[int, SocketChannel] = {}
         self._ready_channels: OrderedDict[SocketChannel, None] = OrderedDict()
         self._unknown_heads: set[int] = set()  # descriptors whose input may yield a template
         self._is_armed = True
         self._is_poll_due = False  # scheduled or running
-        self._sparse_timer: asyncio.TimerHandle | None = None  # until its poll has ended
         self._is_closed = False
         self._connections = self.state["connections"]
         self._handoffs = self.state["handoffs"]
@@ -228,37 +221,26 @@ class SocketPoller:
         else:
             self._run_poll()
 
-    def _advance_poll(self) -> None:
-        """End a sparse wait, so that the requests that arrived during it miss no append."""
-        if self._sparse_timer is not None:
-            self._sparse_timer.cancel()
-            self._run_poll()
-
     def _run_poll(self) -> None:
         if self._is_closed:
             return
-        has_backlog, is_paced, is_sparse = True, False, False
+        has_backlog, is_paced = True, False
         try:
-            has_backlog, is_paced, is_sparse = self._poll_sockets()
+            has_backlog, is_paced = self._poll_sockets()
             self._starvation.record_poll(has_backlog)
         finally:
-            self._sparse_timer = None
             if has_backlog or self._ready_channels or self.state["queue_length"]:
                 self._defer_poll(_ITERATIONS_BETWEEN_POLLS if has_backlog else 1)
-            elif is_sparse:
-                self._sparse_timer = self._loop.call_later(
-                    SPARSE_POLL_INTERVAL_SECONDS, self._run_poll
-                )
             elif is_paced:
-                self._loop.call_later(POLL_INTERVAL_SECONDS, self._run_poll)
+                self._loop.call_later(_POLL_INTERVAL_SECONDS, self._run_poll)
             else:
                 self._is_poll_due = False
                 if not self._is_armed:
                     self._is_armed = True
                     self._wakeup_epoll.modify(self._epoll, _ONE_WAKEUP)
 
-    def _poll_sockets(self) -> tuple[bool, bool, bool]:
-        """Return whether the kernels have work left, and whether the next poll waits, and long."""
+    def _poll_sockets(self) -> tuple[bool, bool]:
+        """Return whether the kernels have work left, and whether to wait before the next poll."""
         server = self._server
         (
             converted_count,
@@ -280,7 +262,7 @@ class SocketPoller:
         if handoff_count:
             self._dispatch_events(self._handoffs[:handoff_count].tolist())
         if converted_count:
-            self._fast_path.schedule_submission(is_urgent, self._sparse_timer is not None)
+            self._fast_path.schedule_submission(is_urgent)
         if refused_count:
             self._fast_path.send_refusals()
         if self._ready_channels:
@@ -288,9 +270,7 @@ class SocketPoller:
         if self._tls and self._tls.handshakes:
             self._tls.start_sessions(_MAX_HANDSHAKE_SECONDS)
             has_backlog |= bool(self._tls.handshakes)
-        # A new connection or the general path may need several round trips.
-        is_sparse = self._fast_path.may_poll_sparsely and not (handoff_count or accepted_count)
-        return has_backlog, is_paced, is_sparse
+        return has_backlog, is_paced
 
     def _dispatch_events(self, events: list[list[int]]) -> None:
         for descriptor, mask in events:
