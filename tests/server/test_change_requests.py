@@ -22,6 +22,10 @@ COMMUTING_NAMES = (
     "promote_cluster",
     "restore_records",
     "begin_restore",
+    "upload_archive",  # a copy writes the same bytes at the same offset
+    # Like `create_run`, these two only create absent runs, and an ID is never free again.
+    "restore_archived_run",
+    "restore_segment",
 )
 CHANGE_ROUTES = [r for r in ROUTES if r.method != "GET" and r.name not in COMMUTING_NAMES]
 SERVICE_METHODS = (
