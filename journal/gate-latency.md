@@ -41,7 +41,9 @@ The test costs one round, and only if workers share a trial.
 On two runs of 99 tests, the command fell from 0.63 to 0.41 s (medians of nine, at a load of 4). A URL that refuses connections adds nothing.
 Typer and Pydantic are now about half of the imports. Parsing the arguments without them would define every option twice.
 
-## A stored summary is not built
+## A first attempt at a stored summary
+
+[run-summaries.md](run-summaries.md) has the design that was built later.
 
 On three local nodes, the gate of two realistic runs of 40,000 workers took 3.6 s, and `check` 0.45 s (one trial, beside other jobs). The target is missed.
 

@@ -23,4 +23,53 @@ Three parts of the method did not fit, and changed:
 - **Workers without a lineage** are branches, so their matrix would be the whole index. Above a million scores, over 1,024 groups of similar size merge into 1,024.
 - **A slice's `has_informative_branch_size`** took up to four fits of the single runs. It now tests the branches in the paired sums.
 
+## Coverage
+
 The bounds of 40 paired designs of the calibration equal the earlier ones within 1e-7. The realistic interval moved from 0.01634 to 0.04802, to 0.01636 to 0.04801.
+
+Eleven further designs reach the changed steps. Each has 300 pairs of runs with equal means and the same seeds before and after (200 for shared tests in selected forks).
+
+| Designs | Worse bound misses, before and after | Width, after over before |
+|---|--:|--:|
+| Subforks sized by score: private, shared or random tests, or a baseline that lacks a third | 1.3% to 3.3%, 1.3% to 3.3% | 1.00 |
+| Uneven subforks with effects | 0.7% to 1.3%, the same | 1.00 |
+| Six prompts with effects across uneven branches | 0.7% to 2.0%, 0.7% to 2.7% | 0.96 to 1.00 |
+
+The prompts' cells have approximate shares, unless their groups are unions of branches: a cell's slots, times its group's mean ratio of cells to scores.
+
+## Speed
+
+CPU time on a shared 32-core Xeon VM at a load of 30 to 60, where repeats differed by up to a quarter. Both runs are realistic, with 40,000 workers.
+A summary has 2.1 million cells in five matrices, and a comparison visits about 9 million. At 3 ns a visit and 10 ns to build a cell, the roofline is about 0.05 s,
+beside 0.06 s of Python for 59 fits.
+
+| Step | Candidate's summary | Comparison | Its own gain |
+|---|--:|--:|---|
+| The indexes, both pooled | | 1,080 ms | |
+| Matrices | 320 ms | 275 ms | |
+| The summary takes the seal's fits; metrics with equal nulls share their multipliers | 175 ms | | 100 and 40 ms, by the profile |
+| The sums prefetch their rows, and keep factors in registers | | 165 ms | The kernel fell from 124 to 66 ms |
+| The transposition prefetches, and reads no cell unless groups merge | 135 ms | | The kernel fell from 106 to 43 ms |
+
+Loading the baseline takes 45 ms: 12 MB expand to 23 MiB. Encoding takes 120 ms, two seconds later. A single-task pair takes 15, 70 and 3 ms, and only its headline 4 ms.
+The root starts the candidate's summary at the seal, so it runs while the gate's command starts.
+
+## Storage
+
+| Question | Choice | Why |
+|---|---|---|
+| Who writes the file | The archiver, and the replica process only tracks it | 12 MB through the replica's event loop would delay acknowledgements |
+| What makes it stale | A hash of the package's source | A version number would rely on someone raising it |
+| Which seals prepare one | From 5,000 records or half a million scores | At first every run of 16,384 scores did. Small runs then took 0.3 of a core in the main job |
+| Paths that need both runs' records | The comparison is repeated on the indexes | They are rare, and the formulas are the same code |
+
+## What failed, and what remains
+
+- Merging groups in the order of their numbers made intervals up to 1.4 times as wide. The two runs merged equal shards differently, so both terms counted their effects. A hash of the group's tests now decides.
+- The key encoded the options as a struct, which omits a field only if it is the default *object*. A ranking so missed every prepared summary, and no test noticed, because a miss changes no bit.
+- A replaced file kept the run that its damaged predecessor had named, and was deleted with that run.
+- Sorting the rows by cluster and ID cut a comparison of 750,000 private tests from 3.0 to 1.7 s, but its summary rose from 1.5 to 2.2 s, and the realistic shape gained nothing. It was dropped.
+- Such a run's summary has 400 MiB, and 62 MB when stored. Building, loading and comparing took 1.5, 0.3 and 3.0 s in one process. Arrays of shares and distances that are constant for private tests could be omitted.
+- Workers without a lineage need five passes over all scores, 1.4 s.
+- `pooling/` grew by about 1,300 lines. The paired branches that the single-run path lost were short, and its kernels read cells by group, so the matrices need their own.
+- A third of the command's 0.4 s is Pydantic, which Typer imports to convert options. Avoiding it needs a second parser, which was not built.
