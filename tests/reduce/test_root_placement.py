@@ -1,6 +1,7 @@
 """Large runs get reducers of their own, and keep them when the assigner fails."""
 
 import asyncio
+import itertools
 from collections import Counter
 from types import SimpleNamespace
 
@@ -83,6 +84,20 @@ def test_concurrent_large_runs_get_distinct_reducers_on_all_live_nodes(live_node
     assert len(set(roots)) == run_count
     assert {(node, f"reducer-{slot}") for node in live_nodes for slot in (2, 3)} <= set(roots)
     assert set(Counter(root.node for root in roots).values()) == {run_count // len(live_nodes)}
+
+
+@pytest.mark.parametrize("failed_node", NODES)
+def test_two_large_runs_keep_distinct_reducers_after_a_failure(failed_node):
+    async def find_roots(streams):
+        network = AssignerNetwork()
+        locator = RootLocator(network.dispatcher)
+        for stream in streams:
+            await network.find_root(locator, stream)
+        network.live_nodes.remove(failed_node)
+        return {await network.find_root(locator, stream) for stream in streams}
+
+    for streams in itertools.combinations(STREAMS[:6], 2):
+        assert len(asyncio.run(find_roots(streams))) == 2
 
 
 def test_next_assigner_adopts_the_cached_offsets(monkeypatch):

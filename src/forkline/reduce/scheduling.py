@@ -63,7 +63,7 @@ SLACK_SECONDS: dict[Lane, float] = {
     ("advance", "indexed"): -0.05,
     ("seal", "unindexed"): 0.05,
     ("progress", "indexed"): 0.3,
-    ("tail", "indexed"): 0.3,
+    ("tail", "indexed"): 0.0,  # an index that falls behind the reads of other runs delays its seal
     ("standby", "indexed"): 1.0,
 }
 DEFAULT_SLACK_SECONDS = 0.1

@@ -35,6 +35,7 @@ from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.partitions.partition_placement import (
     MIN_PARTITIONED_RECORD_COUNT,
+    SMALL_RECORD_COUNT,
 )
 from forkline.reduce.reducer_messages import (
     ChoosePartitionCount,
@@ -67,6 +68,7 @@ _SurveyedComparison = tuple[Comparison, list[RecordSurvey]]
 
 # A seal follows its `PrepareSeal` within milliseconds, unless it is refused.
 PREPARATION_EXPIRY_SECONDS = 10
+URGENT_TAIL_FRACTION = 0.75  # of a run's expected workers
 
 logger = logging.getLogger(__name__)
 
@@ -119,7 +121,8 @@ class Root:
                     await self._cache.extend_index(request.reduction, 0, is_standby=True)
             return
         # Otherwise a seal can wait for a thread of low priority that holds the index's lock.
-        is_urgent = self._cache.is_nearly_complete(request.reduction, request.partition)
+        min_count = URGENT_TAIL_FRACTION * (selection.config.expected_workers or 0)
+        is_urgent = request.reduction.record_count >= min_count >= SMALL_RECORD_COUNT
         purpose: Purpose = "advance" if is_urgent else "tail"
         async with self._queues.admit(purpose, "small" if is_urgent else "indexed", stream_id):
             await self._cache.extend_index(request.reduction, request.partition)

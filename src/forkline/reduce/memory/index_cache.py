@@ -58,7 +58,6 @@ MAX_RECORD_SET_COUNT = 4
 MAX_EAGER_BUDGET_FRACTION = 0.75
 # Likewise for the sums of an index, which can be twice as large as the index.
 MAX_SUMMING_BUDGET_FRACTION = 0.5
-NEARLY_COMPLETE_FRACTION = 0.75
 MIN_UNSUMMED_RECORD_COUNT = 4000  # fewer take about as long as the rest of a reduce
 # An operation on a small or an indexed run needs admission only once it has added this much.
 MAX_UNADMITTED_BUDGET_FRACTION = 1 / 32
@@ -332,14 +331,6 @@ class IndexCache:
         if not (has_failed or entry.array_files or entry.is_spilled or entry in self._spills):
             async with entry.lock:
                 await entry.add_missing_batches(self._reader, selection)
-
-    def is_nearly_complete(self, reduction: Reduction, partition: int) -> bool:
-        """Return whether the index of a large run has most of its expected workers."""
-        [(key, [selection])] = _list_keys(reduction, partition)
-        entry, config = self.indexes.get(key), selection.config
-        record_count = entry.copy_count - config.planned_entry_count if entry else 0
-        min_count = NEARLY_COMPLETE_FRACTION * (config.expected_workers or 0)
-        return record_count >= min_count >= SMALL_RECORD_COUNT
 
     def needs_advance_reduce(self, reduction: Reduction) -> bool:
         """Return whether to reduce an open run now, so that its seal has few records left to sum.

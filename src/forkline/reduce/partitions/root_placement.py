@@ -157,34 +157,48 @@ class RootAssigner:
     async def _choose_offsets(self, streams: list[Stream], live_nodes: set[str]) -> None:
         reducer_count = self._context.settings.reducer_count
 
-        async def find_root(stream: Stream, offset: int) -> Endpoint | None:
+        async def list_roots(stream: Stream, offset: int) -> list[Endpoint]:
+            """Return the root, and its successor if there is one."""
             endpoints = await self._dispatcher.list_reducers(stream, offset)
-            return next((item for item in endpoints if item.node in live_nodes), None)
+            return [item for item in endpoints if item.node in live_nodes][:2]
 
-        def get_load(root: Endpoint) -> tuple[int, ...]:
+        def get_load(roots: list[Endpoint]) -> tuple[int, ...]:
+            root = roots[0]
             slot = int(root.role.removeprefix(REDUCER_ROLE_PREFIX))
             has_small_runs = slot < count_shared_slots(reducer_count)
-            return active_counts[root], has_small_runs, active_counts[root.node], other_counts[root]
+            # The active runs with which it would share a reducer after a node's failure.
+            collision_count = successor_counts[root] + sum(
+                map(active_counts.__getitem__, roots[1:])
+            )
+            loads = active_counts[root], has_small_runs, active_counts[root.node], collision_count
+            return *loads, other_counts[root]
+
+        def add_active_run(roots: list[Endpoint]) -> None:
+            active_counts.update([roots[0], roots[0].node])
+            successor_counts.update(roots[1:])
 
         min_time = asyncio.get_running_loop().time() - ACTIVE_SECONDS
-        active_counts, other_counts = Counter[Endpoint | str](), Counter[Endpoint]()
+        active_counts = Counter[Endpoint | str]()
+        successor_counts, other_counts = Counter[Endpoint](), Counter[Endpoint]()
         for item in list(islice(reversed(self._placements.values()), MAX_COUNTED_RUN_COUNT)):
             is_open, is_recent = item.stream.state == "open", item.refreshed_at > min_time
-            if (is_open or is_recent) and (root := await find_root(item.stream, item.offset or 0)):
+            if (is_open or is_recent) and (
+                roots := await list_roots(item.stream, item.offset or 0)
+            ):
                 if is_open and is_recent:
-                    active_counts.update([root, root.node])
+                    add_active_run(roots)
                 else:
-                    other_counts[root] += 1
+                    other_counts[roots[0]] += 1
         for stream in streams:
-            roots = {
-                offset: root
+            choices = {
+                offset: roots
                 for offset in range(len(stream.replicas) * reducer_count)
-                if (root := await find_root(stream, offset))
+                if (roots := await list_roots(stream, offset))
             }
-            if roots and stream.stream_id not in self._placements:
-                offset, root = min(roots.items(), key=lambda item: get_load(item[1]))
+            if choices and stream.stream_id not in self._placements:
+                offset, roots = min(choices.items(), key=lambda item: get_load(item[1]))
                 self._placements.store(stream, offset)
-                active_counts.update([root, root.node])
+                add_active_run(roots)
 
 
 def _group_by_replicas(queries: Sequence[RootQuery]) -> list[list[int]]:

@@ -151,6 +151,7 @@ class Tailer:
             query = ChoosePartitionCount(item.config, stream, item.record_count)
             partition_count = await self._dispatcher.call_reducer(stream, offset, query, int)
         reduction = Reduction((selection,), item.config.fixed_kinds, partition_count)
+        reduction = replace(reduction, record_count=item.record_count)
         timeout_seconds = self._context.settings.reduce_timeout_seconds
         for partition in range(partition_count):
             if reducer := await self._dispatcher.find_local_reducer(stream, partition + offset):
