@@ -21,6 +21,9 @@ at a load average of about 50. [The reduce](../docs/reduce.md#kept-sums) has tod
 | 200 | Realistic | | 39, 36 | 6, 5 | 22, 18 | 64, 55 | 4, 2 |
 | 200 | Single-task | | 36, 25 | 3, 3 | 21, 11 | 50, 43 | |
 
+With 1,000,000 workers of 20 tests in 16 forks, a first result, a later one and an explanation take 2.2, 1.4 and 2.3 s, against 3.2, 3.0 and 4.1 s in 0.4.0.
+Without lineages they take 2.9, 2.5 and 5.4 s against 3.3, 3.3 and 6.2 s. As means they take 2.4, 2.3 and 2.7 s against 2.2, 2.2 and 2.3 s.
+
 Each change's own gain is the time of its queries or lines in profiles before and after it, on the undeclared realistic result unless stated. The load varied from 20 to 60.
 
 | Change | Gain |
@@ -72,6 +75,6 @@ The coverage and width of 32 scored scenarios (300 trials, a new seed), of the c
 
 ## What remains
 
-No step of a realistic result has over a tenth of its time, except the five passes with a quarter. About half is the summaries of the two other metrics, which every
+The five passes are a quarter of a realistic result, and no other kernel has a tenth. A third is the summaries of the two other metrics, which every
 result and slice has; a request for one metric alone would avoid that. A small result makes 20,000 Python calls, none of which has 5% of its time.
 Undeclared records on the same tests cost 0.1 s for each metric, in the search for carried scores.
