@@ -401,7 +401,7 @@ class RestoredSegment(msgspec.Struct, frozen=True, kw_only=True):
 
     restored_runs: dict[str, str]  # those that the cluster has now, with their states there
     missing_runs: dict[str, str]  # those whose records the bucket lacks, with their states
-    conflicting_run_ids: list[str]  # the cluster has other runs with these IDs
+    conflicting_runs: dict[str, str]  # those that the cluster has otherwise, with the differences
 
 
 UploadId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$")]

@@ -200,6 +200,11 @@ def test_new_cluster_restores_from_the_bucket_and_takes_its_own_objects(bucket, 
             assert actual == expected
             assert target.export_result(run_id) == source.export_result(run_id)
 
+        assert not restore_from_bucket(target, cluster_id).restore_errors
+        target.unpin_run("edited")
+        errors = restore_from_bucket(target, cluster_id).restore_errors
+        assert ([*errors], "is_pinned=False" in str(errors["edited"])) == (["edited"], True)
+
         wait_until(lambda: len(bucket.list_archive_keys()) == 8, "the objects are copied")
         wait_until(
             lambda: (

@@ -17,8 +17,12 @@ def restore_from_bucket(
     states: dict[str, str] = {}
     summary = BackupSummary(f"cluster {cluster_id}", Counter(), {})
     failures, errors = summary.failures, summary.restore_errors
+
+    def is_undecided(run_id: str) -> bool:
+        return not (run_id in states or run_id in failures or run_id in errors)
+
     names, finished_names = client.list_segments(cluster_id), set()
-    while names and not (run_ids and all(run_id in states for run_id in run_ids)):
+    while names and (not run_ids or any(map(is_undecided, run_ids))):
         name, *names = names
         finished_names.add(name)
         request = SegmentRestoration(cluster_id=cluster_id, segment=name, run_ids=list(run_ids))
@@ -27,14 +31,19 @@ def restore_from_bucket(
         except NotFoundError:  # the original still runs, and has written a newer one
             names = [n for n in client.list_segments(cluster_id) if n not in finished_names]
             continue
-        states |= {run_id: sys.intern(state) for run_id, state in reply.restored_runs.items()}
-        for run_id, state in reply.missing_runs.items():
-            failures.setdefault(run_id, f"it was {state}, and its records were not uploaded")
-        # A forced recovery of the original can have freed an ID, which a newer run then took.
-        for run_id in (run_id for run_id in reply.conflicting_run_ids if run_id not in states):
-            errors[run_id] = ConflictError(f"the cluster has another run {run_id!r}")
+        # Only the first segment with a run has its newest value.
+        for run_id, state in reply.restored_runs.items():
+            if is_undecided(run_id):
+                states[run_id] = sys.intern(state)
+        for run_id in list(filter(is_undecided, reply.missing_runs)):
+            state = reply.missing_runs[run_id]
+            failures[run_id] = f"it was {state}, and its records were not uploaded"
+        for run_id in list(filter(is_undecided, reply.conflicting_runs)):
+            errors[run_id] = ConflictError(
+                f"in the cluster, it {reply.conflicting_runs[run_id]}; a restore from the bucket "
+                "changes no existing run, so restore into a new cluster"
+            )
     summary.run_counts.update(states.values())
-    summary.failures = {run_id: text for run_id, text in failures.items() if run_id not in states}
     for run_id in (run_id for run_id in run_ids if run_id not in states and run_id not in errors):
         reason = summary.failures.pop(run_id, "no segment has it")
         errors[run_id] = NotFoundError(f"the backup lacks it: {reason}")

@@ -69,13 +69,44 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
     stored = {run.run_id: run for run in await registry.find_runs(others)}
     # An interrupted request can have created these.
     await _witness_runs(context, layout, [run for run in stored.values() if run.version == 1])
-    conflicting_ids = [k for k, run in stored.items() if run.created_at != others[k].created_at]
-    restored_runs = (*created_runs, *(stored[k] for k in stored.keys() - {*conflicting_ids}))
+    differences = {key: _describe_difference(run, others[key]) for key, run in stored.items()}
+    restored_runs = (*created_runs, *(run for key, run in stored.items() if not differences[key]))
     return RestoredSegment(
         restored_runs={run.run_id: run.state for run in restored_runs},
         missing_runs={key: run.state for key, run in others.items() if key not in stored},
-        conflicting_run_ids=conflicting_ids,
+        conflicting_runs={key: text for key, text in differences.items() if text},
     )
+
+
+def _describe_difference(run: Run, saved: Run) -> str | None:
+    """Return what the cluster's `run` lacks of `saved`. Nothing tells which of them is later."""
+    if run.created_at != saved.created_at:
+        return "is another run"
+    if run.is_deleted != saved.is_deleted or (saved.result and not run.result):
+        return f"is {run.state}, and {saved.state} in the backup"
+    if saved.is_deleted:
+        return None
+    if saved.hash_result() not in (None, run.hash_result()):
+        return "has another result"
+    if (run.labels, run.is_pinned) != (saved.labels, saved.is_pinned):
+        return (
+            f"has labels={run.labels!r} and is_pinned={run.is_pinned}, not {saved.labels!r} and "
+            f"{saved.is_pinned}"
+        )
+    digests = {stream.record_set_digest for stream in run.late_streams}
+    identities = {(stream.stream_id, stream.opened_at) for stream in run.streams}
+    if not all(
+        s.record_set_digest in digests
+        if s.stored_object
+        else (s.stream_id, s.opened_at) in identities
+        for s in saved.late_streams
+    ):
+        return "may lack late records"
+    if {*saved.lost_disks} - {*run.lost_disks} or saved.may_lack_pin > (
+        run.may_lack_pin or run.is_pinned
+    ):
+        return "lacks the backup's lost_disks or may_lack_pin"
+    return None
 
 
 def _get_own_replica(context: NodeContext) -> Endpoint:
