@@ -85,4 +85,5 @@ pages that are mostly empty. The nodes defragment only at the quota, because tha
 | Twenty concurrent transactions restore faster than two | Each waited over 0.25 s in etcd and was hedged, and its copy failed its comparisons and caused reads. etcd used about 550 us for a run, and 400 us afterwards |
 | Larger segments are faster | At 5,000 runs a request outlasted the client's hedge delay, and all three nodes did its work |
 | Creating only absent runs is always safe | An independent test restored a nightly backup first. Its older values stayed, and the bucket's restore still exited with 0. It now names every difference |
+| A confirmed revision never repeats | It does if etcd and all disks are put back together, and a backup then missed new runs. A cursor now names a random key, and a cluster that is behind its claim writes all runs again |
 | A restore can count the runs that it has created | A repeated request found 4,800 of 100,000 created already. Replies now name the runs |

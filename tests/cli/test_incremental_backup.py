@@ -86,15 +86,28 @@ def test_interrupted_upload_leaves_no_run(open_client, tmp_path, monkeypatch):
     assert target.get_explanation("a") == source.get_explanation("a")
 
 
-def test_missing_parent_fails_the_restore_and_makes_the_next_backup_full(open_client, tmp_path):
+def test_cursor_of_another_history_gives_no_changes(open_client):
+    client = open_client()
+    series, revision, mark = client.list_changes().cursor.split("-")
+    assert client.list_changes(f"{series}-{revision}-{mark}").run_ids == []
+    assert client.list_changes(f"{series}-{revision}-{'0' * 16}").run_ids is None
+
+
+@pytest.mark.parametrize(
+    "damage", [Path.unlink, lambda path: path.write_bytes(path.read_bytes()[:-2])]
+)
+def test_lost_parent_fails_the_restore_and_makes_the_next_backup_full(
+    open_client, tmp_path, damage
+):
     client = open_client()
     create_run(client, "a")
     first_path = write_backup(client, tmp_path).manifest_path
     write_backup(client, tmp_path)
-    first_path.unlink()
+    damage(first_path)
     with pytest.raises(CorruptDataError, match=first_path.name):
         restore_backup(client, tmp_path)
     assert not write_backup(client, tmp_path).is_incremental
+    prune_backups(tmp_path, 1)
     assert restore_backup(client, tmp_path).run_counts == {"sealed": 1}
 
 

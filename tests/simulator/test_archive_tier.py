@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from forkline.archives import run_queue
 from forkline.archives.tier import metadata_backup, object_ownership
+from forkline.archives.tier.backup_segments import SegmentName, encode_segment
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.errors import ObjectStoreError
 from forkline.metadata import change_log
@@ -374,3 +375,17 @@ def test_changes_that_fill_several_segments_leave_no_old_value_in_the_newest():
         patch.setitem(simulation.REDUCED_CONSTANTS, (metadata_backup, "INTERVAL_SECONDS"), 1)
         patch.setitem(simulation.REDUCED_CONSTANTS, (metadata_backup, "TAKEOVER_SECONDS"), 5)
         run_script(steps, archive_cache_bytes=0)
+
+
+def test_cluster_that_is_behind_its_claim_replaces_the_segments_of_the_later_state():
+    async def steps(script):
+        bucket = script.cluster.bucket
+        await seal_and_upload(script)
+        abandoned = replace(script.checker.stored, version=99, pin_version=1)
+        key = f"{LAYOUT.segment_directory}/{SegmentName(0, 10**6, 5).format_name(b'0')}"
+        bucket.objects[key] = encode_segment([abandoned])
+        claim = decode_value(bucket.objects[LAYOUT.claim_key], object_ownership.Claim)
+        bucket.objects[LAYOUT.claim_key] = encode_value(replace(claim, sequence=10**6))
+        await wait_until(lambda: not bucket.read_backup()[script.client.run_id].is_pinned)
+
+    run_script(steps, archive_cache_bytes=0)

@@ -117,7 +117,7 @@ def _compute_manifest_digest(header: ManifestHeader, content: bytes) -> str:
 
 def list_manifests(store: BackupStore) -> list[str]:
     """Return the names of the manifests, the oldest first."""
-    return sorted(fnmatch.filter(store.list_names(), MANIFEST_PATTERN), key=get_manifest_number)
+    return sorted(fnmatch.filter(store.list_files(), MANIFEST_PATTERN), key=get_manifest_number)
 
 
 def get_manifest_number(name: str) -> int:

@@ -1,5 +1,6 @@
 """Removing the oldest backups of a directory or a bucket."""
 
+import contextlib
 from pathlib import Path
 
 from forkline.backup.backup_files import (
@@ -10,7 +11,7 @@ from forkline.backup.backup_files import (
     write_manifest,
 )
 from forkline.backup.backup_store import open_backup_store
-from forkline.errors import ConflictError, InvalidRequestError
+from forkline.errors import ConflictError, CorruptDataError, InvalidRequestError
 
 
 def prune_backups(location: str | Path, keep_count: int) -> tuple[int, int]:
@@ -20,7 +21,7 @@ def prune_backups(location: str | Path, keep_count: int) -> tuple[int, int]:
 
     Raises:
         ConflictError: only a backup that would be removed has some run.
-        CorruptDataError: a manifest is damaged. Nothing was removed.
+        CorruptDataError: a kept backup is damaged. Nothing was removed.
     """
     store = open_backup_store(location)
     if not list_manifests(store):
@@ -36,7 +37,10 @@ def prune_backups(location: str | Path, keep_count: int) -> tuple[int, int]:
         used_names = {n for m in kept for entry in m.entries.values() for n in entry.archive_names}
         unused_names: set[str] = set()
         for name in old_names:
-            for run_id, entry in read_manifest_file(store, name).entries.items():
+            entries = {}
+            with contextlib.suppress(CorruptDataError):  # it restores nothing; its archives stay
+                entries = read_manifest_file(store, name).entries
+            for run_id, entry in entries.items():
                 if run_id not in kept_ids:
                     raise ConflictError(
                         f"run {run_id!r} is in {name}, and in none of the newest {keep_count} "

@@ -25,8 +25,8 @@ class BackupStore(Protocol):
     def locate_file(self, name: str) -> Path | str:
         """Return the file's path or URL."""
 
-    def list_names(self) -> list[str]:
-        """Return the files that are in no subdirectory."""
+    def list_files(self) -> dict[str, int]:
+        """Return the sizes of the files that are in no subdirectory."""
 
     def open_file(self, name: str) -> contextlib.AbstractContextManager[Path]:
         """Yield a local path of the file, or raise `CorruptDataError` if there is none."""
@@ -66,8 +66,8 @@ class DirectoryStore:
     def locate_file(self, name: str) -> Path:
         return self._directory / name
 
-    def list_names(self) -> list[str]:
-        return os.listdir(self._directory) if self._directory.is_dir() else []
+    def list_files(self) -> dict[str, int]:
+        return {path.name: path.stat().st_size for path in self._directory.glob("[!.]*")}
 
     @contextlib.contextmanager
     def open_file(self, name: str) -> Iterator[Path]:

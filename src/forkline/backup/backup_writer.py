@@ -46,6 +46,7 @@ from forkline.records.set_digest import compute_record_set_digest
 from forkline.schema import GAP_LABEL, RunChanges, RunInfo
 
 MAX_EXPORT_ATTEMPTS = 4
+MAX_VERIFIED_MANIFEST_BYTES = 2**28  # bounds what a further backup reads of the earlier ones
 
 
 class _BrokenExportError(UnavailableError):
@@ -85,13 +86,16 @@ def write_backup(client: Client, location: str | Path, *, is_full: bool = False)
 
 
 def _read_parent(store: BackupStore, names: list[str]) -> Manifest | None:
-    """Return the newest manifest, unless it is damaged or one of its ancestors may be missing."""
-    numbers = list(map(get_manifest_number, names))
-    with contextlib.suppress(CorruptDataError):
-        if names and numbers[-1] - numbers[0] == len(names) - 1:
-            parent = read_manifest_file(store, names[-1])
-            with store.open_file(names[0]) as path, open(path, "rb") as file:
-                return parent if b'"parent":"' not in file.readline() else None
+    """Return the newest manifest, unless it or one of its ancestors is missing or damaged."""
+    sizes, read_bytes = store.list_files(), 0
+    with contextlib.suppress(CorruptDataError, IndexError):
+        parent = ancestor = read_manifest_file(store, names[-1])
+        while name := ancestor.parent:
+            if (read_bytes := read_bytes + sizes.get(name, 0)) > MAX_VERIFIED_MANIFEST_BYTES:
+                older_count = get_manifest_number(name) - get_manifest_number(names[0])
+                return parent if names.index(name) == older_count else None
+            ancestor = read_manifest_file(store, name)
+        return parent
     return None
 
 

@@ -24,9 +24,12 @@ class BucketStore:
     def locate_file(self, name: str) -> str:
         return f"{self.location}/{name}"
 
-    def list_names(self) -> list[str]:
+    def list_files(self) -> dict[str, int]:
         with convert_errors("list", self.location):
-            return [item["path"] for item in obstore.list_with_delimiter(self._store)["objects"]]
+            return {
+                item["path"]: item["size"]
+                for item in obstore.list_with_delimiter(self._store)["objects"]
+            }
 
     @contextlib.contextmanager
     def open_file(self, name: str) -> Iterator[Path]:

@@ -11,6 +11,7 @@ from forkline.metadata.registry import CHANGES_PREFIX, Registry, get_revision
 
 FLOOR_KEY = "forkline/changes_floor"  # the revision up to which keys may have been deleted
 SERIES_KEY = "forkline/changes_series"  # random; rewritten by commits that write no such keys
+MARK_PREFIX = f"{CHANGES_PREFIX}#"  # no run ID has that character; see `write_mark`
 MAX_CHANGE_COUNT = 50_000
 DELETION_PAGE_SIZE = 1000
 
@@ -44,10 +45,20 @@ async def read_changes(registry: Registry, cluster_id: bytes, after: ChangeCurso
     is_complete = after.series == series and revision >= int.from_bytes(
         floor.value if floor else b""
     )
-    entries.sort(key=get_revision)
+    entries = sorted((e for e in entries if not e.key.startswith(MARK_PREFIX)), key=get_revision)
     run_ids = [entry.key.removeprefix(CHANGES_PREFIX) for entry in entries]
     cursor = ChangeCursor(series, entries[-1].revision if entries else revision)
     return ChangedRuns(cursor, run_ids if is_complete else run_ids[-1:], is_complete)
+
+
+async def write_mark(registry: Registry, nonce: bytes) -> None:
+    """Leave a key that a store lacks if it has returned, with all disks, to an earlier state."""
+    key = MARK_PREFIX + nonce.hex()
+    await registry.commit({key: 0}, {key: b""})
+
+
+async def has_mark(registry: Registry, nonce: bytes) -> bool:
+    return await registry.store.get(MARK_PREFIX + nonce.hex()) is not None
 
 
 async def prune_changes(registry: Registry) -> None:

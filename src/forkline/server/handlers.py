@@ -90,7 +90,7 @@ class SegmentList(msgspec.Struct, frozen=True):
 
 
 class ChangesQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    cursor: Annotated[str, Meta(pattern=r"^([0-9a-f]{32}-[0-9]{1,18})?$")] = ""
+    cursor: Annotated[str, Meta(pattern=r"^([0-9a-f]{32}-[0-9]{1,18}-[0-9a-f]{16})?$")] = ""
 
 
 class ArchiveQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

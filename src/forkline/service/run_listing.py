@@ -7,10 +7,12 @@ name the candidates, and the store supplies their current values.
 import asyncio
 import functools
 from collections.abc import Collection
+from contextlib import suppress
 
 from forkline.context import NodeContext
 from forkline.errors import InvalidRequestError, UnavailableError
-from forkline.metadata.change_log import ChangeCursor, read_changes
+from forkline.metadata.change_log import ChangeCursor, has_mark, read_changes, write_mark
+from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.history import includes_run
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
@@ -21,6 +23,7 @@ from forkline.replication.witness.listing_index import (
     is_in_range,
     merge_pages,
 )
+from forkline.replication.witness.lost_homes import find_lost_homes
 from forkline.replication.witness.witness_messages import (
     CopyReply,
     ReadCopy,
@@ -77,17 +80,25 @@ async def find_changes(
     confirmed_runs: ConfirmedRuns, context: NodeContext, cursor: str
 ) -> RunChanges:
     """Active runs gain records without a commit, so they always count as changed."""
-    registry, (series, _, revision) = context.registry, cursor.partition("-")
-    after = ChangeCursor(bytes.fromhex(series), int(revision or 0))
+    registry, after, mark = context.registry, ChangeCursor(), b""
+    if cursor:
+        series, revision, mark_text = cursor.split("-")
+        if await has_mark(registry, mark := bytes.fromhex(mark_text)):
+            after = ChangeCursor(bytes.fromhex(series), int(revision))
     await confirmed_runs.homes.audit_homes([])
     active_runs, _ = await registry.list_active_runs()
     changes = await read_changes(registry, context.cluster_id, after)
     await confirmed_runs.witness_newest(await registry.find_runs(changes.run_ids[-1:]))
     await confirmed_runs.homes.audit_homes([])
+    if find_lost_homes(await confirmed_runs.homes.get_layout(), await context.directory.refresh()):
+        return RunChanges(run_ids=None, cursor="")  # their runs have `lost_disks` without a commit
+    if changes.cursor != after:
+        with suppress(MetadataQuotaError):  # the next backup then compares every run
+            await write_mark(registry, mark := context.rng.randbytes(8))
     run_ids = sorted({*changes.run_ids, *(run.run_id for run in active_runs)})
     return RunChanges(
         run_ids=run_ids if changes.is_complete else None,
-        cursor=f"{changes.cursor.series.hex()}-{changes.cursor.revision}",
+        cursor=f"{changes.cursor.series.hex()}-{changes.cursor.revision}-{mark.hex()}",
     )
 
 

@@ -173,7 +173,11 @@ class MetadataBackup:
         if needs_pass or not changes.is_complete:
             self._is_pass_requested, self._pages, tail = False, None, None
             is_complete = position.is_complete and changes.is_complete
-            number = position.pass_number + 1
+            # The pass must also replace those of a later state from which the cluster was put back.
+            names = filter(
+                None, map(parse_segment_name, await self._store.list_keys(self._directory))
+            )
+            number = max([position.pass_number, *(name.pass_number for name in names)]) + 1
             position = replace(
                 position, pass_number=number, last_run_id="", is_complete=is_complete
             )

@@ -22,6 +22,7 @@ from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
+from forkline.metadata.change_log import SERIES_KEY
 from forkline.metadata.model import decode_value, encode_value
 from forkline.metadata.registry import get_revision
 from forkline.replication.recovery.checkpoints import read_checkpoint
@@ -116,12 +117,22 @@ class ObjectOwnership:
     async def _publish_claim(self, claims: list[Claim | None], step: int, revision: int) -> bool:
         sequence = max((claim.sequence for claim in claims if claim), default=0) + step
         claim = Claim(self._registry.generation.number, sequence, await self._list_directories())
-        if is_committed := await self._commit_claim(claim, revision):
+        published, stored = claims
+        # The bucket's claim is from a history that the store lacks, and its segments may be too.
+        is_new_series = published is not None and (
+            published.sequence > (stored.sequence if stored else 0)
+            or (step > 1 and all(d.inode != self._directory.inode for d in published.directories))
+        )
+        if is_committed := await self._commit_claim(claim, revision, is_new_series=is_new_series):
             await self._store.write_object(self._key, encode_value(claim))
         return is_committed
 
-    async def _commit_claim(self, claim: Claim, revision: int) -> bool:
+    async def _commit_claim(
+        self, claim: Claim, revision: int, *, is_new_series: bool = False
+    ) -> bool:
         writes = {CLAIM_KEY: encode_value(claim)}
+        if is_new_series:  # the next backups read all runs
+            writes[SERIES_KEY] = self._context.rng.randbytes(8)
         return bool(await self._registry.commit({CLAIM_KEY: revision}, writes))
 
     async def _list_directories(self) -> list[_Directory]:
