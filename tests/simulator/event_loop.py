@@ -95,6 +95,8 @@ class ProcessLoop(asyncio.AbstractEventLoop):
         return self.scheduler.now + self._clock_offset
 
     def call_soon(self, callback: Any, *arguments: Any, context: Any = None) -> Any:
+        if context is not None:  # each task has its own context variables
+            callback, arguments = context.run, (callback, *arguments)
         handle = Handle(self, callback, arguments)
         if not self._ready:
             self.scheduler.ready_loops.append(self)
