@@ -63,7 +63,7 @@ CPU seconds to decode and encode the benchmark's roster of 40,000 entries with 2
 | All ranges parsed, checked and sorted as arrays; names and tags encoded once | 5.2 | 1.3 | 0.06 |
 
 The decoding process now serves further calls, because a few small rosters a second kept a core busy with starting Python. Eight parts are in flight instead of one. Counting the stored roster
-and reading its workers no longer expand its batches.
+and reading its workers no longer expand its batches. Over HTTP on three local nodes, creating the run takes 6.2 to 6.8 s with 200 tests an entry, and 1.3 to 1.5 s with one. The slowest `/healthz` meanwhile took 82 ms.
 
 What remains is proportional to the 670 MB of expanded placeholders: hashing, compressing, decompressing and coding them. Only a stored form without the expansion avoids that. It would change the
 placeholders' IDs, and so the order of the method's rows, and was not built.

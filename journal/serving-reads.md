@@ -12,7 +12,7 @@ index became faster between the trials, so few changes have a gain of their own 
 
 ## The limit
 
-Cores that each part used or would need, of 8:
+Cores that each part used or would need, of 8, before the method's fits became cheaper and gates used stored summaries:
 
 | | `single-task` | `realistic` |
 |---|--:|--:|
@@ -98,3 +98,19 @@ Each job of the reducers was traced with its CPU time, its wait for a turn, and 
 - **Niceness by thread** needs no privilege, as threads only ever raise it. A thread inherits its creator's, so the threads of reads start no others, and the kernels' extra threads have a pool for each value.
   We did not pause the reads of the node's other reducers during a decision: `single-task` has cores to spare, and its reads would miss 0.5 s for nothing.
 - **With no expiry, memory is always full,** and each reducer would evict its own last idle index, which can be the run that has just been sealed. The reducers now publish the rank of their first victim, and only the highest evicts.
+
+## Declared runs
+
+One traced trial of `realistic --declarations` for each row, at a load average of 40 to 60. The target of 2 s is not met, and the reads of large runs take 20 s at p99.
+
+| Change | Slowest decision |
+|---|--:|
+| Placeholders are indexed with a run's first record, and missing cells are counted incrementally | 8.1 s, from 19 s |
+| A read with many records to sum keeps niceness 2, and yields to an advance reduce of its run | 4.7 s |
+| Indexing has no slack, the last quarter of a run counts stored records, and roots are spread by their successors too | 4.7 s |
+
+- **A read at niceness 12 held the lock of the sums** that the seal needed. The second row ends that priority inversion.
+- **Counting missing cells** at each call took 9.9 s of `count_rows` in a trial, and takes 3.2 s now. A status takes 14 ms instead of 28.
+- **The last row shows no gain in one trial.** We kept it because three runs shared a reducer after a node's failure in all 660 enumerated cases, and now do in 117.
+- **`SCHED_IDLE` for the threads of reads** gained little, and was not adopted.
+- **A job's arguments are released before its result is delivered.** Otherwise a thread of low priority kept an evicted index in memory.
