@@ -110,3 +110,9 @@ def test_only_the_noise_within_blocks_averages_out(across_margin, expected_margi
 
     _, interval = combine_differences(build_difference(across_margin), build_difference(0.4), 4, 1)
     assert (-interval.lower, interval.upper) == pytest.approx((expected_margin,) * 2)
+
+
+def test_checkpoint_with_equally_many_other_tests_is_not_conclusive():
+    runs = build_runs([0.7] * 3) | {"3": [build_record(draw_scores(0.7, 3), first_index=80)]}
+    assert not forkline.find_regressions(runs).is_conclusive
+    assert forkline.find_regressions(runs, allow_different_tests=True).is_conclusive

@@ -35,6 +35,7 @@ def test_steps_are_ordered_by_their_numbers(steps):
         ["3fa9c", "b01d7"],
         ["01/02/2027", "02/01/2027"],
         ["900", "1.000"],
+        ["1.9", "1.10"],
         [None],
     ],
 )
@@ -46,3 +47,8 @@ def test_steps_without_a_certain_order_are_refused(steps):
 def test_run_without_a_step_is_last_and_has_an_error():
     *_, last = sort_steps([None, "2", "1"])
     assert str(last.error) == "run 'run-None' has no label 'step'"
+
+
+@pytest.mark.parametrize("steps", [["0.25", "0.5", "1.0"], ["0.25", "0.50", "1.00"]])
+def test_decimals_are_not_taken_for_versions(steps):
+    assert [run.step for run in sort_steps(steps[::-1])] == steps

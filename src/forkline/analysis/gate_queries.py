@@ -58,6 +58,7 @@ class PairDifference(NamedTuple):
 
     comparison: Comparison
     gate_interval: Interval
+    lacks_scores: bool  # that the gate bounds, such as those of tests that only one run has
 
 
 def advance_analysis(
@@ -181,7 +182,8 @@ def compare_pairs(
             raise add_context(answer, " against ".join(pair))
         assert answer.comparison
         assert answer.gate_interval
-        item = PairDifference(answer.comparison, answer.gate_interval)
+        lacks_scores = bool(answer.missing and answer.missing.parts)
+        item = PairDifference(answer.comparison, answer.gate_interval, lacks_scores)
         # An unpaired interval derives from the runs' own, which `headline_only` leaves at 95%.
         if overrides.get("headline_only") and not item.comparison.shared_evidence_count:
             [item] = yield from compare_pairs([pair], options, confidence=overrides["confidence"])

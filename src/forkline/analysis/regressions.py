@@ -83,7 +83,7 @@ def compute_trend(
         ],
         regressions=regressions,
         possible_regressions=possible,
-        is_conclusive=not possible
+        is_conclusive=not (possible or search.lacks_scores)
         and all(x.report and not (x.report.missing and x.report.missing.parts) for x in pooled),
         notes=[note] if possible else [],
     )
@@ -130,6 +130,11 @@ class _RegressionSearch:
         self._differences: dict[tuple[Pair, float], PairDifference] = {}
         self._levels: list[float] = []
         self._variances: list[float] = []  # of the noise of each level
+
+    @property
+    def lacks_scores(self) -> bool:
+        """Whether a pair that was compared lacks scores. Two whole runs can have other tests."""
+        return any(item.lacks_scores for item in self._differences.values())
 
     def measure_neighbours(self) -> Analysis[None]:
         """Sum the differences of neighbours, so that a change of the tests moves no level."""

@@ -16,6 +16,7 @@ _NUMBER = re.compile(r"((?<![v\d.])\d+\.\d+(?![.\d])|\d+)(?:([kmb])(?![a-z]))?")
 _AMBIGUOUS_DATE = re.compile(r"\d\d?([-/.])\d\d?\1\d{4}(?!\d)|\d\d?/\d\d?/\d\d(?!\d)")
 # Beside a value such as 900, the point of 1.000 may separate thousands.
 _AMBIGUOUS_POINT = re.compile(r"(?<![\d.])[1-9]\d{0,2}\.\d{3}(?!\d)")
+_DECIMAL = re.compile(r"(?<![v\d.])\d+\.(\d+)(?![.\d])")
 _MULTIPLIERS = {"": 1, "k": 10**3, "m": 10**6, "b": 10**9}
 
 
@@ -86,11 +87,16 @@ def sort_by_step(runs: Sequence[AnalyzedRun], order_by: str) -> list[AnalyzedRun
         "." not in step and max(numbers, default=0) >= 10 for step, (_, numbers) in keys.items()
     ):
         ambiguous += filter(_AMBIGUOUS_POINT.search, keys)
+    # 1.10 is a version after 1.9, or a decimal before it. A decimal seldom ends in 0.
+    versions = {step: _parse_step(step.replace(".", ":"))[1] for step in keys}
+    if sorted(keys, key=versions.__getitem__) != sorted(keys, key=keys.__getitem__):
+        fractions = ((step, text) for step in keys for text in _DECIMAL.findall(step.casefold()))
+        ambiguous += [step for step, text in fractions if text[0] != "0" == text[-1]]
     if len(examples) > 1 or ambiguous:
         raise InvalidRequestError(
             f"the values of {order_by!r} have no certain order, got "
             f"{' and '.join(map(repr, ambiguous[:1] or examples[:2]))}; --order-by needs values "
-            "that differ only in their numbers, such as 900, step-1000 or 2027-01-31"
+            "that differ only in their numbers, such as 900, step-1000, v1.10 or 2027-01-31"
         )
     ordered = sorted((x for x in runs if x.step is not None), key=lambda x: keys[x.step or ""])
     return ordered + [
