@@ -60,3 +60,9 @@ Each miss rate is that of the worse bound in 1,000 runs. The fit used designs li
 | Decisions on 190 pairs of METR's agents by task family; a CR2 t test makes 162 | 147 | 145 |
 
 Without clusters, both data sets keep all decisions of the paired t test. The bold rows remain a known issue: 23% of the samples of 14 clusters with two sizes have no large one, and so no trend to read.
+
+## Gates relied on monotone bounds
+
+A gate pools the run with its nulls at the unfavourable end. With the size trend that can raise the bound: zeros in small clusters hide the trend. With 12 log-normal clusters and
+4% nulls, 5.5% of 800 runs passed at their true score, against 1.1% of the complete runs. With clusters, each bound of a gate now also covers the reported interval, which gave 0.6%.
+Applying that to every run also widened gates of few forks, whose imputed interval is already calibrated.

@@ -203,3 +203,29 @@ def test_omitted_tests_of_a_log_cost_about_as_much_as_failures(omitted_count, ba
 
     assert lower == pytest.approx(expected, abs=0.005)
     assert gate_difference(baseline, partial).interval.upper == pytest.approx(-lower)
+
+
+def test_nulls_that_hide_a_size_trend_raise_no_lower_bound():
+    counts = [
+        (5, 2, 0),
+        (17, 9, 0),
+        (15, 12, 0),
+        (3, 0, 2),
+        (1, 0, 0),
+        (8, 3, 0),
+        (4, 0, 2),
+        (9, 4, 0),
+        (2, 0, 1),
+        (4, 0, 2),
+        (12, 7, 0),
+        (17, 8, 0),
+    ]  # the passes, failures and nulls of each cluster
+    scores, tags = {}, {}
+    for cluster, (passes, failures, nulls) in enumerate(counts):
+        for index, score in enumerate([1] * passes + [0] * failures + [None] * nulls):
+            name = f"{cluster}-{index}"
+            scores[name], tags[name] = score, {"repo": str(cluster)}
+    records = [{"worker_id": "w", "scores": scores, "tags": tags}]
+    report = forkline.evaluate_gate(records, at_least=0.5, cluster_by="repo")
+    assert report.result.filled_estimates[0].interval.lower > 0.5 > report.result.interval.lower
+    assert report.decision == "inconclusive"

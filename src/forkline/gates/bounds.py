@@ -225,6 +225,9 @@ def _cover_missing_scores(
         )
 
     present = select_interval(evidence.estimate, evidence.document)
+    has_clusters = name == "new_values_interval" or any(
+        result.cluster_count or result.undeclared_cluster_tag for result in results
+    )
     bounds = []
     for end in 0, 1:
         center, interval = evidence.estimate, present
@@ -232,6 +235,8 @@ def _cover_missing_scores(
             imputed = evidence.document.filled_estimates[end]
             center, interval = imputed.estimate, select_interval(imputed.estimate, imputed)
         bound = (interval.lower, interval.upper)[end]
+        if has_clusters:  # An imputed score can hide their size trend, and so narrow the interval.
+            bound = max(bound, present.upper) if end else min(bound, present.lower)
         bounds.append(_move_bound(center, bound, end, parts, evidence) if parts else bound)
     shares += [MissingShare(description=part.description, share=part.share) for part in parts]
     interval = Interval(lower=bounds[0], upper=bounds[1], confidence=present.confidence)
