@@ -45,6 +45,7 @@ OMISSION_SCRIPT = """
 import importlib, pkgutil
 from numba.core.dispatcher import Dispatcher
 import forkline
+from forkline.compiled.kernel_list import build_type, read_kernel_list
 from forkline.node.kernels import load_kernels
 
 load_kernels()
@@ -58,6 +59,9 @@ kernels = {
 assert any(kernel.__name__ == "convert_records" for kernel in kernels)
 omitted = sorted(f"{item.__module__}.{item.__name__}" for item in kernels if not item.signatures)
 assert not omitted, omitted
+called = {(f"{x.__module__}:{x.__name__}", types) for x in kernels for types in x.signatures}
+listed = {(x.name, tuple(map(build_type, x.argument_types))) for x in read_kernel_list()}
+assert called == listed, f"run scripts/list-kernels for {[name for name, _ in called ^ listed]}"
 """
 
 
