@@ -69,7 +69,8 @@ its replicas would take the old file for its archive and free their logs. So suc
 ## Measurements
 
 The manual has the figures. The restore of 2.2 million runs missed its target of 30 minutes: it took 2,265 s on three shared cores, of which other work took a part during the first ten minutes.
-Each replica used 450 us for a run, etcd 370 us and the ingress processes 230 us. More than half of a replica's time is SQLite. The IDs are random, so three of a run's nine rows, those of
+A replacement missed its 10 minutes too: 1,479 s, with 1,071 s of the replica's CPU time.
+In the restore, each replica used 450 us for a run, etcd 370 us and the ingress processes 230 us. More than half of a replica's time is SQLite. The IDs are random, so three of a run's nine rows, those of
 the index by time, each change another page: a replica wrote 98 GB for a table of 5 GB. Building that index from sorted keys after the copy is the next step, and was not tried.
 
 The simulator now checks that the bucket ends with every run's last value. That found two bugs in the first 700 seeds. Changes that filled several segments left an old value in the first,
