@@ -19,7 +19,7 @@ Only d depends on the other run, and d is a number for each test. So a run's sid
 Three parts of the method did not fit, and changed:
 
 - **Lineages** would be 2.2 million cells for each metric. The multipliers for equal siblings within a branch now come from the run's own fit, and scale the shares of the
-  branch's cells. What they change within a cell is one offset for each branch. Branches are still equalized on each sample.
+  branch's cells. What they change within a cell is one offset for each branch. That was wrong for subsets of the tests; see [below](#siblings-on-the-compared-tests).
 - **Workers without a lineage** are branches, so their matrix would be the whole index. Above a million scores, over 1,024 groups of similar size merge into 1,024.
 - **A slice's `has_informative_branch_size`** took up to four fits of the single runs. It now tests the branches in the paired sums.
 
@@ -36,6 +36,23 @@ Eleven further designs reach the changed steps. Each has 300 pairs of runs with 
 | Six prompts with effects across uneven branches | 0.7% to 2.0%, 0.7% to 2.7% | 0.96 to 1.00 |
 
 The prompts' cells have approximate shares, unless their groups are unions of branches: a cell's slots, times its group's mean ratio of cells to scores.
+
+## Siblings on the compared tests
+
+The multipliers and offsets of all of a run's tests served every sample. The coverage designs above missed the error, because their forks had one effect on all tests.
+With second-level forks that were sized by their score on one domain, a gate on that domain passed 16 of 41 runs with a true difference of 0, and 9 of 46 slices had a false verdict.
+
+| Option | Outcome |
+|---|---|
+| A matrix of tests by lineages, equalized on each sample | Exact. Chosen for runs of up to a million scores. A realistic pair takes 2.4 to 2.9 s this way, so larger runs build it only from the index, for samples that have no correction |
+| A weighted distance in each branch's cell | Not built. It suits any subset, but keeps the multipliers of all tests, and so misses forks whose further workers run only one domain |
+| For each slice, offsets to the run's own exact means | It added the unpaired noise of the tests, because a slice's multipliers differ from the run's. Realistic slices were up to 3 times as wide, and 1 of 32 decided |
+| The same, with shares from each slice's multipliers, averaged over a cell's records | As wide. A lineage whose private test is null has a multiplier in the hundreds, and counted in that test's cell |
+| **The same, averaged by the records' weights in the cell** | Chosen for larger runs. The bounds of the 32 realistic slices are within 0.0011 of the exact ones, and 7 decide. The 11 that decided before relied on the error |
+
+The gate now passes 0 of 46 such runs, and none of 42 slices has a false verdict. The comparison of two realistic summaries takes as long as before, 0.2 s.
+**Building one rose from 0.14 to 0.52 s**, and its file from 12 to 14 MB, because the slices of the reported scores and of both imputed variants each take a pass over the scores.
+The table below predates that. The imputed variants matter only for slices that decide, so computing them on demand would save over half of the increase, but a stored baseline has no index for it.
 
 ## Speed
 

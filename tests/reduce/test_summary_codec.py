@@ -8,6 +8,7 @@ import pytest
 from forkline.errors import CorruptDataError
 from forkline.pooling import methods
 from forkline.pooling.comparison import compare_stored, survey_reduction
+from forkline.pooling.paired import run_summary
 from forkline.pooling.paired.matrix_pair import MatrixPair
 from forkline.pooling.paired.paired_queries import MatricesQuery
 from forkline.pooling.paired.run_summary import IndexRequiredError
@@ -73,6 +74,21 @@ def test_stored_summaries_give_the_bits_of_the_indexes(seed):
     actual = msgspec.json.encode(compare_contents(contents, options))
 
     assert actual == msgspec.json.encode(compare_stored(*runs, options, 1 + seed % 3))
+
+
+@pytest.mark.parametrize("seed", [0, 2, 3])
+def test_large_runs_need_the_indexes_only_for_unequal_tests(monkeypatch, seed):
+    monkeypatch.setattr(run_summary, "_MAX_UNMERGED_SCORE_COUNT", 0)
+    options = OPTIONS[seed]
+    runs = [draw_records(random.Random(seed), rate) for rate in (0.8, 0.4)]
+    contents = [encode_run(x[::-1], options.select_summary(n)) for n, x in enumerate(runs)]
+    subset = encode_run(runs[1][:30], options.select_summary(1))
+
+    actual = msgspec.json.encode(compare_contents(contents, options))
+
+    assert actual == msgspec.json.encode(compare_stored(*runs, options, 1 + seed % 3))
+    with pytest.raises(IndexRequiredError):
+        compare_contents([contents[0], subset], options)
 
 
 def test_tests_within_one_branch_need_the_indexes():

@@ -1,5 +1,7 @@
 """What a summary omits of a run changes its comparisons little."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -74,3 +76,61 @@ def test_headline_alone_has_the_same_interval_and_keeps_the_runs_at_the_default_
     assert actual.interval == compare_stored(*runs, PoolingOptions(confidence=0.999)).interval
     assert actual.a == compare_stored(*runs, PoolingOptions()).a
     assert (actual.b_higher_count, actual.b_higher_tests) == (100, [])
+
+
+def build_sized_forks(extra_domains):
+    """Return forks whose true mean is 0 on each domain, which has 20 tests.
+
+    Each branch has forks x and y, whose effect is 1 on the domain of that name and -1 on the other.
+    A fork has one worker with all tests, and three with those of `extra_domains[fork]`, if any.
+    """
+    rng, records = np.random.default_rng(0), []
+    for branch in range(8):
+        for fork in "xy":
+            for worker, names in enumerate(["xy"] + [extra_domains.get(fork, "")] * 3):
+                effects = {f"{x}{n}": 1 if x == fork else -1 for x in names for n in range(20)}
+                scores = {test: rng.normal(effect, 0.1) for test, effect in effects.items()}
+                fields = {"tags": {test: {"domain": test[0]} for test in scores}}
+                name = f"{branch}{fork}{worker}"
+                if scores:
+                    records.append(build_record(name, scores, "s", str(branch), fork, **fields))
+    return records
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize("extra_domains", [{"x": "xy"}, {"x": "x", "y": "xy"}, {"x": "x"}])
+def test_siblings_are_equal_on_the_compared_tests(monkeypatch, is_large, extra_domains):
+    if is_large:
+        monkeypatch.setattr(run_summary, "_MAX_UNMERGED_SCORE_COUNT", 0)
+    run = build_sized_forks(extra_domains)
+    baselines = [
+        [build_record("w", {f"{x}{n}": 0.0 for x in names for n in range(20)})]
+        for names in ("x", "xy")
+    ]
+
+    differences = [compare(run, baselines[0]), *compare(run, baselines[1]).slices]
+
+    assert len(differences) == 3
+    assert max(abs(item.difference) for item in differences) > 0.5
+    for item in differences:
+        assert item.interval.lower < 0 < item.interval.upper
+
+
+def test_corrections_of_a_large_run_give_nearly_the_exact_slices(monkeypatch):
+    """All workers share 20 tests. Each pair has one more test, which is null in its second."""
+    rng, runs = np.random.default_rng(0), [[], []]
+    difficulties = rng.normal(0, 3, 500)
+    for run, worker in itertools.product(runs, range(400)):
+        scores = {f"t{n}": rng.normal(difficulties[n]) for n in (*range(20), 20 + worker // 2)}
+        scores |= {f"t{20 + worker // 2}": None} if worker % 2 else {}
+        tags = {test: {"domain": str(int(test[1:]) % 10)} for test in scores}
+        lineage = "s", str(worker // 50), str(worker * worker // 900)
+        run.append(build_record(worker, scores, *lineage, tags=tags))
+    expected = compare(*runs).slices
+
+    monkeypatch.setattr(run_summary, "_MAX_UNMERGED_SCORE_COUNT", 0)
+    actual = compare(*runs).slices
+
+    widths = [[get_width(item.interval) for item in slices] for slices in (actual, expected)]
+    assert widths[0] == pytest.approx(widths[1], rel=0.02)
+    assert len(actual) == 10

@@ -1,5 +1,6 @@
 """Answers `paired_queries` from one partition's matrices of the runs."""
 
+import functools
 import math
 from collections.abc import Sequence
 from typing import Any
@@ -45,7 +46,7 @@ class _CommonRows:
         if name not in self._tags:
             sides = zip(self.runs, self.indexes, strict=True)
             columns = [run.get_tag(name).select_keys(rows) for run, rows in sides]
-            self._tags[name] = [*columns, columns[0].unite(columns[-1])]
+            self._tags[name] = [*columns, functools.reduce(TagColumn.unite, columns)]
         return list(self._tags[name])
 
 
@@ -186,7 +187,9 @@ def _compute_totals(tests: _PairedTests, sample: Sample) -> queries.PairedTotals
 def _sum_groups(tests: _PairedTests, side: int, query: queries.CellSumsQuery) -> GroupMoments:
     matrix, centering = tests.matrices[side], query.centering
     cells = matrix.factors[query.factor_index]
-    shares = matrix.sibling_shares if query.has_sibling_shares else cells.shares
+    shares = (
+        cells.shares if query.sibling_index is None else matrix.sibling_shares[query.sibling_index]
+    )
     columns = *tests.weigh_tests(query.sample, centering), tests.own_means[side]
     own_mean = centering.own_mean - centering.mean if side else centering.own_mean
     scales = centering.mean, own_mean, 1 / centering.unit, centering.scale, matrix.unit

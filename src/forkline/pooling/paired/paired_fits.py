@@ -1,7 +1,7 @@
 """The interval of one difference, from the sums of two runs' matrices."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
@@ -10,8 +10,9 @@ from msgspec import structs
 
 from forkline.pooling.numerics.arithmetic import sum_ordered
 from forkline.pooling.paired import paired_queries as paired
-from forkline.pooling.paired.run_summary import FactorSummary, HypothesisSummary
-from forkline.pooling.queries import Query, Rounds, T, map_queries
+from forkline.pooling.paired.run_summary import FactorSummary, HypothesisSummary, IndexRequiredError
+from forkline.pooling.paired.sibling_summary import SiblingSummary
+from forkline.pooling.queries import Floats, Query, Rounds, T, map_queries
 from forkline.pooling.scores import moment_queries as queries
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
 from forkline.pooling.scores.fitting import Detail, build_fit
@@ -57,6 +58,9 @@ class HypothesisPair:
         [answer] = yield [self.build_query(paired.PairedTotalsQuery(sample))]
         if not answer.test_count:
             return None
+        sides = [_select_matrix(item, sample, answer.test_count) for item in self.sides]
+        if any(new is not old for new, old in zip(sides, self.sides, strict=True)):
+            return (yield from replace(self, sides=sides).fit_sample(sample, confidence, detail))
         runs, totals = [FittedRun([], scale) for scale in self.scales], _split_totals(answer)
         centering = Centering(
             totals[0].compute_mean(),
@@ -71,7 +75,7 @@ class HypothesisPair:
             centering = strata.centering
         requests = RoundRequests(self.build_query)
         tags = add_test_queries(requests, sample, totals[0], centering, strata)
-        self._add_factor_queries(requests, sample, centering)
+        self._add_factor_queries(requests, sample, centering, answer.test_count)
         answers = yield from requests.send_queries()
         for (side, index), moments in answers["groups"].items():
             for tag in tags:
@@ -90,18 +94,39 @@ class HypothesisPair:
         return build_fit(sums, _PairedTermBuilder(sums, self.sides, answers), confidence, detail)
 
     def _add_factor_queries(
-        self, requests: RoundRequests, sample: Sample, centering: Centering
+        self, requests: RoundRequests, sample: Sample, centering: Centering, test_count: int
     ) -> None:
         for side, hypothesis in enumerate(self.sides):
             for index, factor in enumerate(hypothesis.factors):
                 query = paired.CellSumsQuery(sample, centering, index, len(factor.labels))
                 if index or hypothesis.has_branch_term:
                     requests.add_query("groups", (side, index), query, side)
-                if hypothesis.siblings and not index:
-                    query = structs.replace(query, has_sibling_shares=True)
-                    requests.add_query("siblings", side, query, side)
+            if not (siblings := hypothesis.siblings):
+                continue
+            if siblings.lineages:
+                index, count = len(hypothesis.factors), len(siblings.lineages.columns)
+                query = paired.CellSumsQuery(sample, centering, index, count)
+            else:
+                correction = siblings.find_correction(sample, test_count)
+                index, count = (
+                    correction.sibling_index if correction else 0,
+                    len(hypothesis.factors[0].labels),
+                )
+                query = paired.CellSumsQuery(sample, centering, 0, count, index)
+            requests.add_query("siblings", side, query, side)
         if all(hypothesis.has_branch_term for hypothesis in self.sides):
             requests.add_query("pairs", None, paired.BranchPairsQuery(sample))
+
+
+def _select_matrix(item: HypothesisSummary, sample: Sample, test_count: int) -> HypothesisSummary:
+    """Return `item`, with the matrix of its lineages if it has no correction for `sample`."""
+    siblings = item.siblings
+    if not (siblings and siblings.corrections) or siblings.find_correction(sample, test_count):
+        return item
+    if not siblings.exact:
+        raise IndexRequiredError
+    matrix, lineages = siblings.exact
+    return structs.replace(item, matrix=matrix, siblings=SiblingSummary(lineages=lineages))
 
 
 def _split_totals(answer: paired.PairedTotals) -> list[Totals]:
@@ -139,20 +164,27 @@ class _PairedTermBuilder(TermBuilder):
     def list_weightings(self) -> list[Weighting]:
         weightings = [Weighting(list(self.factor_terms.values()))]
         for side, hypothesis in enumerate(self._sides):
-            if not (siblings := hypothesis.siblings):
-                continue
-            sums = self.convert_sums(self._answers["siblings"][side].sums[: queries.TAG_SUM_COUNT])
-            if is_uneven := bool(len(siblings.offsets)):
-                offsets = sums[WEIGHT] * siblings.offsets / self._sums.centerings[0].unit
-                sums[1:] += -offsets if side else offsets, offsets
-            branches = np.arange(sums.shape[1], dtype=np.int32)
-            if equal := siblings.tree and siblings.tree.equalize_siblings(sums, branches):
-                sums = equal.branch_sums
-            if equal or is_uneven:
+            siblings = hypothesis.siblings
+            if siblings and (sums := self._sum_equal_siblings(side, siblings)) is not None:
                 sums /= sum_ordered(sums[WEIGHT])
                 shift = sum_ordered(sums[RESIDUAL_SUM])
                 weightings.append(self._reweigh_branches(side, sums, shift, 1.0))
         return weightings
+
+    def _sum_equal_siblings(self, side: int, siblings: SiblingSummary) -> Floats | None:
+        """Return the sums of the branches of the run `side`, or None if its siblings are equal."""
+        sums = self.convert_sums(self._answers["siblings"][side].sums[: queries.TAG_SUM_COUNT])
+        if siblings.lineages:
+            return siblings.lineages.sum_equal_siblings(sums)
+        correction = siblings.find_correction(self._sums.sample, self._sums.totals[0].test_count)
+        if correction:
+            sums *= correction.ratios
+            offsets = sums[WEIGHT] * correction.offsets / self._sums.centerings[0].unit
+            sums[1:] += -offsets if side else offsets, offsets
+        branches = np.arange(sums.shape[1], dtype=np.int32)
+        if equal := siblings.tree and siblings.tree.equalize_siblings(sums, branches):
+            return equal.branch_sums
+        return sums if correction and correction.is_uneven else None
 
     def get_factor(self, key: tuple[int, int]) -> FactorSummary:
         return self._sides[key[0]].factors[key[1]]

@@ -1,7 +1,10 @@
 """What a comparison asks of the score matrices in each partition. `matrix_pair.py` answers."""
 
+import os
 from collections.abc import Sequence
 from typing import Any
+
+from msgspec import field
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import (
@@ -34,6 +37,17 @@ class FactorSource(QueryPart, frozen=True):
     # Of each group. A test's cells have shares in proportion to their slots times these. Without
     # them, the groups are the branches, and have equal shares.
     slot_weights: Floats | None = None
+    # The sorted branch of each column, if a test's cells share the weight of their branch's cell.
+    branches: Array | None = None
+
+
+class Multipliers(QueryPart, frozen=True):
+    """The multipliers of the records' weights that make siblings equal, on each slice of `tag`."""
+
+    record_rows: Integers  # in `table`, of each record of the branches
+    table: Floats  # has a column for each of `values`, and a last one for all other tests
+    tag: str = ""
+    values: list[str] = field(default_factory=list)
 
 
 class MatrixSource(QueryPart, frozen=True):
@@ -43,10 +57,14 @@ class MatrixSource(QueryPart, frozen=True):
     unit: float  # at least the distance of any two scores
     factors: list[FactorSource]  # the branches are first
     max_copy_counts: Array | None = None  # see `BranchMomentsQuery`
-    # For `ScoreMatrix.sibling_shares`: one for each record of the branches, or none if all are 1.
-    multipliers: Floats | None = None
+    # For `ScoreMatrix.sibling_shares`. None stands for multipliers of 1.
+    multipliers: list[Multipliers | None] = field(default_factory=list)
     has_retry_bounds: bool = False
     carried: CarriedRecords | None = None
+
+    def name_matrix(self) -> "MatrixName":
+        """Return a new name for the matrix of this source."""
+        return MatrixName(os.urandom(16), self)
 
 
 class MatrixName(QueryPart, frozen=True):
@@ -110,7 +128,7 @@ class CellSumsQuery(FieldsQuery, frozen=True):
     centering: Centering
     factor_index: int
     group_count: int
-    has_sibling_shares: bool = False  # they replace the shares of the branches
+    sibling_index: int | None = None  # of the `sibling_shares` that replace the branches' shares
 
     def bound_answer_bytes(self) -> int:
         return 8 * (CELL_COUNT + 1) * self.group_count

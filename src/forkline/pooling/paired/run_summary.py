@@ -1,7 +1,6 @@
 """What the root needs of one run to compare it with any other, and how it is derived."""
 
 import math
-import os
 from itertools import zip_longest
 
 import numpy as np
@@ -9,25 +8,19 @@ from msgspec import Struct, structs
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.numerics.arithmetic import normalize_weights, sum_by_group, sum_ordered
-from forkline.pooling.paired.paired_queries import (
-    CellSumsQuery,
-    FactorSource,
-    MatrixName,
-    MatrixSource,
-    PairedQuery,
-)
+from forkline.pooling.paired.paired_queries import FactorSource, MatrixName, MatrixSource
+from forkline.pooling.paired.sibling_summary import SiblingSummary, summarize_siblings
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores.branch_effects import has_informative_branch_size
 from forkline.pooling.scores.factors import Factor, FactorKind
 from forkline.pooling.scores.fitting import Detail, fit_samples
 from forkline.pooling.scores.metric_columns import ScoreTraits
 from forkline.pooling.scores.metric_design import Hypothesis, MetricDesign
-from forkline.pooling.scores.moment_queries import RESIDUAL_SUM, WEIGHT, Totals, TotalsQuery
+from forkline.pooling.scores.moment_queries import Totals, TotalsQuery
 from forkline.pooling.scores.sample_sums import FittedRun, has_branch_term
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
 from forkline.pooling.scores.scored_run import PooledMetric, PooledRun, map_metrics
-from forkline.pooling.scores.sibling_weights import SiblingTree
 from forkline.pooling.structure.key_groups import number_labels
 from forkline.results import Result
 
@@ -48,14 +41,6 @@ class FactorSummary(Struct, frozen=True):
     relevance: float
     labels: Array  # 0 for the group of the records in no fork or set, and else 1
     nested_shares: list[float]  # in each factor of the run: 1 if nested, and 0 if they cross
-
-
-class SiblingSummary(Struct, frozen=True):
-    """What the estimate with equal siblings needs beside `ScoreMatrix.sibling_shares`."""
-
-    tree: SiblingTree | None  # of the branches, unless those shares already make them equal
-    # Of each branch, or empty: what equal weights for the records within its cells add to its mean.
-    offsets: Floats
 
 
 class HypothesisSummary(Struct, frozen=True):
@@ -100,7 +85,8 @@ class RunSummary(Struct, frozen=True):
         """Return this summary without its arrays by record, once its matrices are built."""
 
         def omit_source(item: HypothesisSummary) -> HypothesisSummary:
-            return structs.replace(item, matrix=MatrixName(item.matrix.token))
+            siblings = item.siblings and structs.replace(item.siblings, exact=None)
+            return structs.replace(item, matrix=MatrixName(item.matrix.token), siblings=siblings)
 
         metrics = {
             name: structs.replace(item, variants=[[*map(omit_source, x)] for x in item.variants])
@@ -117,7 +103,8 @@ def summarize_run(pooled: PooledRun) -> Rounds[RunSummary]:
     def summarize_metric(name: str) -> Rounds[ComparedMetric]:
         metric, variants = pooled.metrics[name], []
         for design, fit in zip_longest(list_designs(metric), metric.fits):
-            variants.append((yield from summarize_design(design, fit)))
+            rounds = summarize_design(design, fit, has_slices=name == pooled.run.metric)
+            variants.append((yield from rounds))
         return ComparedMetric(metric.design.scale, metric.design.scores.traits, variants)
 
     columns, fit = pooled.run.columns, pooled.covered.fit
@@ -126,7 +113,7 @@ def summarize_run(pooled: PooledRun) -> Rounds[RunSummary]:
     named_tests = variants[-1][0].matrix
     if pooled.result.missing_scores and len(variants) == 1:
         sample = pooled.headline.design.impute_scores(0.0).sample
-        named_tests = _name_matrix(MatrixSource(sample, 1.0, []))
+        named_tests = MatrixSource(sample, 1.0, []).name_matrix()
     return RunSummary(
         pooled.result,
         dict(columns.metrics.attempted_test_counts),
@@ -155,15 +142,21 @@ def list_designs(metric: PooledMetric) -> list[MetricDesign]:
 
 
 def summarize_design(
-    design: MetricDesign, fit: ScoreFit | None = None
+    design: MetricDesign, fit: ScoreFit | None = None, *, has_slices: bool = False
 ) -> Rounds[list[HypothesisSummary]]:
     """Return the summary of each hypothesis of `design`. `fit` is that of the first, if known."""
     pairs = zip_longest(design.hypotheses, [fit])
-    return gather_rounds(summarize_hypothesis(design, *pair) for pair in pairs)
+    return gather_rounds(
+        summarize_hypothesis(design, *pair, has_slices=has_slices) for pair in pairs
+    )
 
 
 def summarize_hypothesis(
-    design: MetricDesign, hypothesis: Hypothesis, fit: ScoreFit | None = None
+    design: MetricDesign,
+    hypothesis: Hypothesis,
+    fit: ScoreFit | None = None,
+    *,
+    has_slices: bool = False,
 ) -> Rounds[HypothesisSummary]:
     """Describe the factors of `hypothesis`. A partition builds the matrix when a query needs it."""
     records, branches, bounds = hypothesis.records, hypothesis.factors[0], hypothesis.retry_bounds
@@ -200,9 +193,11 @@ def summarize_hypothesis(
         has_retry_bounds=bool(bounds) and design.imputed_score is None,
         carried=bounds.carried if bounds and design.imputed_score is None else None,
     )
-    matrix, siblings = _name_matrix(source), None
+    matrix, siblings = source.name_matrix(), None
     if fit and len(factors) < len(hypothesis.factors):
-        matrix, siblings = yield from _summarize_siblings(fit, source, all_columns[0])
+        matrix, siblings = yield from summarize_siblings(
+            fit, source, is_large=is_large, has_slices=has_slices
+        )
     return HypothesisSummary(
         matrix,
         [
@@ -222,10 +217,6 @@ def summarize_hypothesis(
         hypothesis.omits_retries,
         bool(fit and has_informative_branch_size(fit)),
     )
-
-
-def _name_matrix(source: MatrixSource) -> MatrixName:
-    return MatrixName(os.urandom(16), source)
 
 
 def _merge_groups(factor: Factor, record_weights: Floats, is_large: bool) -> Integers:
@@ -276,41 +267,3 @@ def _compute_nested_share(factor: Factor, other: Factor, record_weights: Floats)
         )
     )
     return (min(1.0, joint / own) - coarse) / max(1e-12, 1 - coarse)
-
-
-def _summarize_siblings(
-    fit: ScoreFit, source: MatrixSource, columns: Integers
-) -> Rounds[tuple[MatrixName, SiblingSummary | None]]:
-    """Siblings within a branch are made equal on the run's own tests, and branches on a sample's.
-
-    A cell's share is multiplied by the mean multiplier of its records. That pairs the tests. The
-    offsets add the rest of the run's own shift, which is within the cells.
-    """
-    sums, factors = fit.details.sums, fit.details.sums.runs[0].factors
-    if (part_sums := sums.parts.get(len(factors) - 1)) is None:
-        return _name_matrix(source), None  # The siblings are the branches, and have one test each.
-    branches, parts = factors[0], factors[0].split_groups(factors[-1])
-    assert parts.siblings
-    rows, is_merged = fit.details.terms.convert_sums(part_sums), columns.max() < len(columns) - 1
-    equal = tree = None
-    if is_merged or len(parts.branches) > len(columns):
-        equal = parts.siblings.equalize_siblings(rows, parts.branches)
-    if not is_merged:
-        tree = SiblingTree.from_nodes(branches.records.columns, branches.labels, branches.labels)
-    if not equal:
-        name = _name_matrix(structs.replace(source, multipliers=np.empty(0) if tree else None))
-        return name, tree and SiblingSummary(tree, np.empty(0))
-    multipliers = equal.multipliers
-    if tree:
-        ratios = _divide(sum_by_group(parts.branches, rows[WEIGHT]), equal.branch_sums[WEIGHT])
-        multipliers = multipliers * ratios[parts.branches]
-    name = _name_matrix(structs.replace(source, multipliers=multipliers[parts.record_parts]))
-    query = CellSumsQuery(sums.sample, sums.centerings[0], 0, int(columns.max()) + 1, True)
-    [answer] = yield [PairedQuery([name], 0, query)]
-    exact_sums = np.array([sum_by_group(columns, row) for row in equal.branch_sums])
-    exact, paired = (_divide(x[RESIDUAL_SUM], x[WEIGHT]) for x in (exact_sums, answer.sums))
-    return name, SiblingSummary(tree, (exact - paired) * fit.details.unit)
-
-
-def _divide(numerators: Array, denominators: Array) -> Floats:
-    return np.asarray(numerators / np.where(denominators > 0, denominators, np.inf))

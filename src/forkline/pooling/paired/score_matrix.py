@@ -13,8 +13,13 @@ from forkline.pooling.index.score_index import KEY_COUNT
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.index.tag_table import TagColumn, mark_keys, pack_values
-from forkline.pooling.paired.paired_queries import MatricesQuery, MatrixName, MatrixSource
-from forkline.pooling.scores.score_queries import MAX_SLICED_TAG_COUNT, Grouping
+from forkline.pooling.paired.paired_queries import (
+    MatricesQuery,
+    MatrixName,
+    MatrixSource,
+    Multipliers,
+)
+from forkline.pooling.scores.score_queries import MAX_SLICED_TAG_COUNT, Sample
 from forkline.pooling.structure.key_groups import sort_rows
 from forkline.pooling.undeclared.retry_answers import get_carried_totals
 from forkline.records.kernels.message_pack import read_string
@@ -22,6 +27,7 @@ from forkline.records.kernels.message_pack import read_string
 # Rows of `ScoreMatrix.extents`: of the branches' distances, and of the magnitudes of all distances.
 LOWEST_DISTANCE, HIGHEST_DISTANCE, MAX_DISTANCE = range(3)
 _COLUMN, _SHARE, _DISTANCE_SUM, _SIBLING_SHARE = range(4)  # of a cell while it is summed
+_MIN_RECORD_WEIGHT = 1e-12  # A cell's sum of weights is positive once a record lists its key.
 
 
 class MatrixRows(Struct, frozen=True):
@@ -65,14 +71,14 @@ class ScoreMatrix(Struct, frozen=True):
     is_unscored: Array  # all of its scores are imputed
     extents: Array
     factors: list[FactorCells]
-    sibling_shares: Array  # of the cells of the branches, if the siblings within each are equal
+    sibling_shares: list[Array]  # of the branches' cells, with each of the source's `multipliers`
     key_sums: Array  # these two are the input of the bounds for retries, or empty
     carried_totals: Array
 
     @property
     def nbytes(self) -> int:
         arrays = [x for c in self.factors for x in (c.starts, c.groups, c.shares, c.distances)]
-        arrays += self.means, self.worker_counts, self.extents, self.sibling_shares
+        arrays += self.means, self.worker_counts, self.extents, *self.sibling_shares
         return sum(array.nbytes for array in (*arrays, self.key_sums, self.carried_totals))
 
 
@@ -162,7 +168,9 @@ class MatrixBuilder:
         scores, keys, metric = self._scores, self._keys, source.sample.metric
         table = get_table(scores, metric, source.sample.grouping)
         extents = np.zeros((3, len(keys)), np.float32)
-        factors = [self._build_cells(source, n, extents) for n in range(len(source.factors))]
+        branches = [self._build_cells(source, 0, extents, x) for x in source.multipliers]
+        indexes = range(bool(branches), len(source.factors))
+        factors = branches[:1] + [self._build_cells(source, n, extents) for n in indexes]
         is_unscored = (table.key_sums[access.SCORE_WEIGHT] == 0) & table.is_imputed
         return ScoreMatrix(
             source.unit,
@@ -171,7 +179,7 @@ class MatrixBuilder:
             is_unscored.take(keys),
             extents,
             [cells for cells, _ in factors],
-            factors[0][1] if factors else np.empty(0, np.float32),
+            [shares for _, shares in branches],
             table.key_sums.take(keys if source.has_retry_bounds else keys[:0], axis=1),
             get_carried_totals(scores, metric, source.carried).take(
                 keys if source.carried else keys[:0], axis=0
@@ -179,7 +187,7 @@ class MatrixBuilder:
         )
 
     def _build_cells(
-        self, source: MatrixSource, index: int, extents: Array
+        self, source: MatrixSource, index: int, extents: Array, values: Multipliers | None = None
     ) -> tuple[FactorCells, Array]:
         """Return the cells of the factor at `index` and their sibling shares. Widen `extents`."""
         scores, sample, factor = self._scores, source.sample, source.factors[index]
@@ -192,10 +200,8 @@ class MatrixBuilder:
         order = sort_rows(np.arange(grouping.group_count), factor.columns)
         slot_weights = np.array(() if factor.slot_weights is None else factor.slot_weights, float)
         groups = order, np.array(factor.columns), slot_weights, max_copy_counts
-        has_siblings = is_branches and source.multipliers is not None
-        multipliers = self._get_multipliers(
-            table, grouping, source.multipliers if is_branches else None
-        )
+        has_siblings = is_branches and bool(source.multipliers)
+        multipliers = self._get_multipliers(table, sample, values)
         limits = table.max_cell_counts.clip(max=factor.columns.max() + 1)
         starts = limits.cumsum(dtype=np.int64) - limits
         summed = starts, starts.copy(), allocate_empty((int(limits.sum()), 4), float)
@@ -212,18 +218,25 @@ class MatrixBuilder:
         )
         sibling_shares = np.empty(size * has_siblings, np.float32)
         output = result.starts, result.groups, result.shares, result.distances, sibling_shares
-        _pack_cells(summed, self._keys, 1 / source.unit, is_branches, output, extents)
+        column_branches = np.array(() if factor.branches is None else factor.branches, np.int64)
+        _pack_cells(
+            summed, self._keys, 1 / source.unit, is_branches, column_branches, output, extents
+        )
         return result, sibling_shares
 
     def _get_multipliers(
-        self, table: GroupedScores, grouping: Grouping, values: Array | None
+        self, table: GroupedScores, sample: Sample, values: Multipliers | None
     ) -> _CellMultipliers:
         """Average the records' `values` by cell. Metrics with equal nulls share the result."""
-        if values is None or not len(values):
+        grouping = sample.grouping
+        if values is None:
             return _CellMultipliers(np.empty(0, np.int64), np.empty(0, np.uint32), np.empty(0))
 
         def average_values() -> _CellMultipliers:
-            scores, order = self._scores, sort_rows(np.arange(len(values)), grouping.groups)
+            scores, order = (
+                self._scores,
+                sort_rows(np.arange(len(values.record_rows)), grouping.groups),
+            )
             bounds = np.append(0, np.bincount(grouping.groups).cumsum())
             rows = scores.rows[grouping.positions[order]]
             size = min(
@@ -236,16 +249,27 @@ class MatrixBuilder:
                 allocate_empty((size,), float),
             )
             scratch = allocate_zeros((scores.key_count, 2), float)
-            _average_records(
-                table.entries.get_reader(), (bounds, rows, values[order]), scratch, cells
-            )
+            labels = np.empty(0, np.uint16)
+            if values.values:
+                tag = scores.tags.get_column(values.tag)
+                columns = np.full(len(tag.hashes) + 2, len(values.values), np.uint16)
+                columns[[*map(tag.find_code, values.values)]] = range(len(values.values))
+                labels = columns.take(tag.codes)
+            records = bounds, rows, values.record_rows[order].astype(np.int64)
+            multipliers = np.array(values.table), labels
+            _average_records(table.entries.get_reader(), records, multipliers, scratch, cells)
             return cells
 
+        if grouping.selection.imputed_score is not None:  # Its value changes no weight.
+            sample = sample.reselect(imputed_score=0.0)
         key = (
             "multipliers",
             grouping.digest,
             grouping.selection.executions.digest,
-            hash_array(values),
+            *map(hash_array, (values.record_rows, values.table)),
+            (values.tag, *values.values, sample.metric, sample.grouping.cache_key)
+            if values.values
+            else (),
         )
         return self._scores.sample_cache.get_or_build(key, average_values)
 
@@ -258,19 +282,32 @@ def _locate_names(names: Any, starts: Any, spans: Any) -> None:
 
 
 @compile_kernel
-def _average_records(reader: Any, records: Any, sums: Any, cells: Any) -> None:
-    """Fill `cells`. Consecutive records with the same common keys add to those once."""
-    (bounds, rows, values), common_sum, common_count = records, 0.0, 0.0
+def _average_records(reader: Any, records: Any, multipliers: Any, sums: Any, cells: Any) -> None:
+    """Fill `cells`. Consecutive records with the same common keys add to those once.
+
+    The multipliers of a slice can differ a thousandfold. So with `labels`, each record counts by
+    its weight in the cell, which is 0 for a null or a later retry.
+    """
+    (bounds, rows, table_rows), (table, labels) = records, multipliers
+    common_sum, common_count, weights = 0.0, 0.0, reader.columns[access.WEIGHT]
     cells.starts[0] = count = 0
     for group in range(len(bounds) - 1):
         for index in range(bounds[group], bounds[group + 1]):
-            access.prefetch_records(reader, rows, index, False)
+            access.prefetch_records(reader, rows, index, len(labels) > 0)
+            values = table[table_rows[index]]
+            if len(labels):
+                for i in range(access.load_scores(reader, rows[index], 0)):
+                    key, weight = np.uint64(reader.keys[i]), max(weights[i], _MIN_RECORD_WEIGHT)
+                    cells.keys[np.uint64(count)], count = key, count + (sums[key, 1] == 0)
+                    sums[key, 0] += weight * values[labels[key]]
+                    sums[key, 1] += weight
+                continue
             size, is_repeated = access.find_common_keys(reader, rows, index, bounds[group + 1])
-            common_sum, common_count = common_sum + values[index], common_count + 1
+            common_sum, common_count = common_sum + values[0], common_count + 1
             for i in range(access.load_keys(reader, rows[index], size * is_repeated)):
                 key, is_common = reader.keys[i], i < size and not is_repeated
                 cells.keys[count], count = key, count + (sums[key, 1] == 0)
-                sums[key, 0] += common_sum if is_common else values[index]
+                sums[key, 0] += common_sum if is_common else values[0]
                 sums[key, 1] += common_count if is_common else 1
             if not is_repeated:
                 common_sum = common_count = 0.0
@@ -314,12 +351,32 @@ def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed:
 
 @compile_kernel
 def _pack_cells(
-    summed: Any, keys: Any, inverse_unit: float, is_branches: bool, output: Any, extents: Any
+    summed: Any,
+    keys: Any,
+    inverse_unit: float,
+    is_branches: bool,
+    branches: Any,
+    output: Any,
+    extents: Any,
 ) -> None:
-    """Copy the lists of `keys`. Those of a further factor get shares that sum to 1."""
+    """Copy the lists of `keys`. Those of a further factor get shares that sum to 1.
+
+    With the `branches` of the columns, each branch of a test gets the same total share.
+    """
     (starts, ends, sums), (row_starts, groups, shares, distances, sibling_shares) = summed, output
     row_starts[0] = count = 0
     for row, key in enumerate(keys):
+        first, branch_share = starts[key], 0.0
+        for cell in range(starts[key], ends[key] if len(branches) else starts[key]):
+            branch, branch_share = (
+                branches[int(sums[cell, _COLUMN])],
+                branch_share + sums[cell, _SHARE],
+            )
+            if cell + 1 == ends[key] or branches[int(sums[cell + 1, _COLUMN])] != branch:
+                for index in range(first, cell + 1):
+                    sums[index, _SHARE] /= branch_share
+                    sums[index, _DISTANCE_SUM] /= branch_share
+                first, branch_share = cell + 1, 0.0
         total, offset, lowest, highest = 1.0 if is_branches else 0.0, 0.0, 0.0, 0.0
         for cell in range(starts[key], starts[key] if is_branches else ends[key]):
             total, offset = total + sums[cell, _SHARE], offset + sums[cell, _DISTANCE_SUM]
