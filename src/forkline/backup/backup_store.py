@@ -88,13 +88,13 @@ class DirectoryStore:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise ConflictError(f"another backup is writing to {directory}") from None
-            for path in directory.glob(f".*{TEMPORARY_SUFFIX}"):  # of a backup that was killed
+            for path in archives.glob(f".*{TEMPORARY_SUFFIX}"):  # of a backup that was killed
                 path.unlink()
             yield
 
     @contextlib.contextmanager
     def create_temporary_path(self) -> Iterator[Path]:
-        path = self._directory / f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
+        path = self._directory / ARCHIVE_DIRECTORY / f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
         try:
             yield path
         finally:
