@@ -78,7 +78,7 @@ def test_stored_summaries_give_the_bits_of_the_indexes(seed):
 
 @pytest.mark.parametrize("seed", [0, 2, 3])
 def test_large_runs_need_the_indexes_only_for_unequal_tests(monkeypatch, seed):
-    monkeypatch.setattr(run_summary, "_MAX_UNMERGED_SCORE_COUNT", 0)
+    monkeypatch.setattr(run_summary, "MAX_UNMERGED_SCORE_COUNT", 0)
     options = OPTIONS[seed]
     runs = [draw_records(random.Random(seed), rate) for rate in (0.8, 0.4)]
     contents = [encode_run(x[::-1], options.select_summary(n)) for n, x in enumerate(runs)]

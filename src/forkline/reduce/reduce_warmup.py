@@ -5,6 +5,7 @@ import numpy as np
 from forkline.pooling.comparison import compare, survey_reduction
 from forkline.pooling.index import holder_lists
 from forkline.pooling.methods import compute_explanation
+from forkline.pooling.paired import run_summary
 from forkline.pooling.pool import (
     DEFAULT_OPTIONS,
     LocalReduction,
@@ -98,3 +99,9 @@ def load_kernels() -> None:
         for gap in (1, 2)
     ]
     compare(runs[0], runs[1], cluster_by="tag")
+    # The summary of a large run has a kernel of its own, and a million scores would slow the start.
+    limit, run_summary.MAX_UNMERGED_SCORE_COUNT = run_summary.MAX_UNMERGED_SCORE_COUNT, 0
+    try:
+        compare(runs[0], runs[1])
+    finally:
+        run_summary.MAX_UNMERGED_SCORE_COUNT = limit

@@ -18,7 +18,7 @@ def merge_groups(monkeypatch):
     """A function after whose call small runs merge their groups into 64."""
 
     def lower_limits():
-        monkeypatch.setattr(run_summary, "_MAX_UNMERGED_SCORE_COUNT", 0)
+        monkeypatch.setattr(run_summary, "MAX_UNMERGED_SCORE_COUNT", 0)
         monkeypatch.setattr(run_summary, "_MERGED_GROUP_COUNT", 64)
         monkeypatch.setattr(run_summary, "_MAX_MERGED_SHARE", 4 / 64)
 
@@ -101,7 +101,7 @@ def build_sized_forks(extra_domains):
 @pytest.mark.parametrize("extra_domains", [{"x": "xy"}, {"x": "x", "y": "xy"}, {"x": "x"}])
 def test_siblings_are_equal_on_the_compared_tests(monkeypatch, is_large, extra_domains):
     if is_large:
-        monkeypatch.setattr(run_summary, "_MAX_UNMERGED_SCORE_COUNT", 0)
+        monkeypatch.setattr(run_summary, "MAX_UNMERGED_SCORE_COUNT", 0)
     run = build_sized_forks(extra_domains)
     baselines = [
         [build_record("w", {f"{x}{n}": 0.0 for x in names for n in range(20)})]
@@ -128,7 +128,7 @@ def test_corrections_of_a_large_run_give_nearly_the_exact_slices(monkeypatch):
         run.append(build_record(worker, scores, *lineage, tags=tags))
     expected = compare(*runs).slices
 
-    monkeypatch.setattr(run_summary, "_MAX_UNMERGED_SCORE_COUNT", 0)
+    monkeypatch.setattr(run_summary, "MAX_UNMERGED_SCORE_COUNT", 0)
     actual = compare(*runs).slices
 
     widths = [[get_width(item.interval) for item in slices] for slices in (actual, expected)]

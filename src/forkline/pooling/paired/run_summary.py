@@ -26,7 +26,7 @@ from forkline.results import Result
 
 # In a run with more scores, a factor's groups are merged into this many, so that a
 # matrix is much smaller than the index. Merged groups are independent too.
-_MAX_UNMERGED_SCORE_COUNT, _MERGED_GROUP_COUNT = 2**20, 1024
+MAX_UNMERGED_SCORE_COUNT, _MERGED_GROUP_COUNT = 2**20, 1024
 _MAX_MERGED_SHARE = 4 / _MERGED_GROUP_COUNT  # A heavier group would vary more than merged ones.
 
 
@@ -174,7 +174,7 @@ def summarize_hypothesis(
     )
     weights = normalize_weights(weights * records.test_counts.clip(min=1))
     factors = [factor for factor in hypothesis.factors if factor.kind != "lineages"]
-    is_large = design.scores.traits.scored_test_count > _MAX_UNMERGED_SCORE_COUNT
+    is_large = design.scores.traits.scored_test_count > MAX_UNMERGED_SCORE_COUNT
     all_columns = [_merge_groups(factor, weights, is_large) for factor in factors]
     is_merged = all_columns[0].max() < len(branches.labels) - 1
     sources = [
