@@ -1,0 +1,51 @@
+# Trials of the time to a decision
+
+The target is a gate's decision within 2 s of a large run's last record, with dashboards open and a node down.
+[Performance](../docs/performance.md#time-to-a-decision) has the command and the hardware. All trials ran on an otherwise idle
+machine. Commit 5045d9b is release 0.4.0, measured with the newer commit's `benchmarks/`. With so few decisions in a trial, their p99 is the maximum.
+
+## `--shape realistic`
+
+Six alternating trials, in the order in which they ran. Those of 5c54dd72 were verified: 454 to 460 runs and five decisions each. Those of 5045d9b were not.
+
+| Commit | Records/s | Ack p99, ms | Decision p50, s | Decision p99, s | Slowest seal, s | Slowest gate, s | Read p50, s | Read p99, s | Reads counted | Refused | Failed | CPU a record, us |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 5045d9b | 7,191 | 84 | Timeout | Timeout | Timeout | | Timeout | Timeout | 4,943 | 1 | 2,510 | 2,483 |
+| 5c54dd72 | 9,285 | 90 | 1.56 | 2.23 | 1.14 | 1.10 | 0.158 | 11.1 | 2,970 | 120 | 0 | 971 |
+| 5045d9b | 6,824 | 63 | Timeout | Timeout | Timeout | | Timeout | Timeout | 4,895 | 0 | 2,510 | 2,282 |
+| 5c54dd72 | 9,297 | 64 | 1.33 | 1.51 | 0.73 | 0.81 | 0.091 | 3.0 | 3,047 | 33 | 0 | 886 |
+| 5045d9b | 7,056 | 68 | Timeout | Timeout | Timeout | | Timeout | Timeout | 4,923 | 1 | 2,504 | 2,160 |
+| 5c54dd72 | 9,314 | 68 | 1.17 | 1.37 | 0.71 | 0.66 | 0.103 | 3.1 | 3,051 | 11 | 0 | 883 |
+
+The timeouts are 30 s for a decision and 20 s for a read. 0.4.0 completed the records of three large runs in each trial, and sealed none of them in time.
+It has more reads because they continue until the last decision.
+
+The first trial of 5c54dd72 misses the target. Its virtual CPUs waited 11.8 s in total for the host, against 1.3 and 2.1 s in the other two.
+That was not shown to be the cause, and the trial counts.
+
+## Earlier trials
+
+Values are in trial order. An empty cell was not recorded.
+
+| `--shape` | Commit | Verified | Decision p99, s | Read p99, s | Refused reads | Failed reads |
+|---|---|---|--:|--:|--:|--:|
+| `realistic` | 416a6dfa | No | 1.77, 2.19, 1.81 | 5.6, 8.9, 4.8 | 81, 170, 75 of about 3,000 | |
+| `realistic --declarations` | b1dad35b | No | 8.6 | 20 | 579 | 116 |
+| `single-task` | 0b554264 | Yes | 1.44, 1.48, 1.16 | 0.39, 0.34, 0.35 | 0 | 0 |
+| `single-task --declarations` | b1dad35b | No | 0.87, 0.96 | 0.57, 0.74 | | |
+
+The trials of 0b554264 alternated with three of 5045d9b, in which every large seal exceeded the 30 s timeout, and the median read its 20 s timeout.
+
+## Ingest
+
+Three alternating, unverified trials of `benchmarks.main_job --rate 100000 --seconds 20`:
+
+| Commit | Ack p99, ms | Median seal, ms |
+|---|--:|--:|
+| d25a8712 | 605, 113, 816 | 284, 273, 247 |
+| 5045d9b | 4,473, 1,227, 53 | 305, 379, 299 |
+
+The cause of the spread in the acknowledgement p99 was not established, so these trials show no gain or loss in it.
+
+With `--shape realistic --small-runs 0 --rate 35000 --seconds 12`, d25a8712 served 34,800 to 34,900 records a second in three unverified trials.
+The acknowledgement p99 was 160, 60 and 99 ms, and the CPU time 371, 314 and 346 us a record.
