@@ -49,3 +49,14 @@ The cause of the spread in the acknowledgement p99 was not established, so these
 
 With `--shape realistic --small-runs 0 --rate 35000 --seconds 12`, d25a8712 served 34,800 to 34,900 records a second in three unverified trials.
 The acknowledgement p99 was 160, 60 and 99 ms, and the CPU time 371, 314 and 346 us a record.
+
+## With the corrections for uneven forks
+
+Three alternating unverified trials of `realistic`, before and after [that step](run-summaries.md#siblings-on-the-compared-tests). The spread between trials exceeds its cost.
+
+| Commit | Decision p99, s | Median decision, s | Read p99, s | Refused reads |
+|---|---|---|---|---|
+| 5c54dd72 | 2.59, 3.03, 1.70 | 2.02, 2.06, 1.50 | 5.0, 10.6, 6.3 | 71, 346, 125 |
+| c60c4576 | 2.02, 2.41, 2.39 | 1.48, 1.67, 1.96 | 4.5, 10.4, 9.6 | 67, 170, 325 |
+
+One read failed on each side. The trial with 3.03 s waited 48 s for its virtual CPUs.
