@@ -12,6 +12,7 @@ from forkline.archives.tier.object_store import MissingObjectError
 from forkline.errors import CorruptDataError, ObjectStoreError
 from forkline.metadata.model import Run, Stream, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
+from forkline.records.formats.summary_format import SUMMARY_SUFFIX
 from tests.simulator.checker import require
 from tests.simulator.metadata import CLUSTER_ID
 from tests.simulator.reducers import count_records, decode_archive
@@ -89,8 +90,8 @@ class ObjectServer:
                 require(stored.key in self._verified_keys, f"{stored.key} was never read back")
 
     async def write_object(self, key: str, content: bytes) -> None:
-        is_new = key not in self._written_keys or key == LAYOUT.claim_key
-        self._check(is_new, f"{key} is written twice")
+        is_replaceable = key == LAYOUT.claim_key or key.endswith(SUMMARY_SUFFIX)
+        self._check(is_replaceable or key not in self._written_keys, f"{key} is written twice")
         self._written_keys.add(key)
         await self._send_request("write", self.objects.__setitem__, key, self._transmit(content))
 

@@ -82,32 +82,29 @@ class SummaryKeeper:
         except MissingObjectError:
             return None
         except CorruptDataError:
-            if not tier.monitor.write_refusal:
+            if tier.monitor.is_usable:
                 await tier.store.delete_object(key)
             return None
         return content
 
     async def _scan_forever(self) -> NoReturn:
-        """The files at a start count as uploaded, so that it sends the object store no request."""
-        needs_upload = False
         while True:
             self._needs_scan.clear()
             with suppress(OSError):
-                await self._scan_files(needs_upload)
-            needs_upload = bool(self._tier)
+                await self._scan_files()
             with suppress(TimeoutError):
                 async with asyncio.timeout(SCAN_INTERVAL_SECONDS):
                     await self._needs_scan.wait()
 
-    async def _scan_files(self, needs_upload: bool) -> None:
+    async def _scan_files(self) -> None:
         disk = self._disk
 
         def describe_file(name: str) -> _SummaryFile:
             path = f"{SUMMARY_DIRECTORY}/{name}"
             [header] = disk.read_ranges(path, [(0, summary_format.MAX_SUMMARY_HEADER_BYTES)])
             stream_id = summary_format.read_summary_stream_id(header)
-            is_whole = name.endswith(SUMMARY_SUFFIX)
-            return _SummaryFile(stream_id, disk.get_size(path), needs_upload and is_whole)
+            needs_upload = self._tier is not None and name.endswith(SUMMARY_SUFFIX)
+            return _SummaryFile(stream_id, disk.get_size(path), needs_upload)
 
         names = set(await disk.run(functools.partial(disk.list_names, SUMMARY_DIRECTORY)))
         for name in self._files.keys() - names:
@@ -126,14 +123,14 @@ class SummaryKeeper:
         if self._tier:
             max_bytes = min(max_bytes, MAX_CACHE_FRACTION * settings.archive_cache_bytes)
         min_free_bytes = MIN_FREE_RESERVE_MULTIPLE * settings.reserved_disk_bytes
-        while self._files:
-            name, file = next(iter(self._files.items()))
-            is_over = len(self._files) > MAX_FILE_COUNT or (
-                self._total_bytes > max_bytes and not file.needs_upload
+        for name, file in list(self._files.items()):
+            is_urgent = (
+                len(self._files) > MAX_FILE_COUNT or self._disk.get_free_bytes() < min_free_bytes
             )
-            if not is_over and self._disk.get_free_bytes() >= min_free_bytes:
+            if not is_urgent and self._total_bytes <= max_bytes:
                 return
-            await self._remove_file(name)
+            if is_urgent or not file.needs_upload:
+                await self._remove_file(name)
 
     async def _process_run(self, run_id: str) -> None:
         run = await self._context.registry.find_run(run_id) if run_id else None
