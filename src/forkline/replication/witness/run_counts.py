@@ -28,7 +28,8 @@ class RunCounts:
     def __init__(self, node_name: str) -> None:
         self.cursor: str | None = ""  # the last run ID of the scan; None once it has ended
         self._node_name = node_name
-        # By the replicas of each stream that needs their copies, and of each uploaded stream.
+        # By the replicas of each stream that needs their copies, and of each uploaded stream of an
+        # unsealed run. That of a sealed run never moves: see `NodeDirectory.reassign_stream`.
         self._counts: Counter[frozenset[Names]] = Counter()
         self._uploaded_counts: Counter[frozenset[Names]] = Counter()
 
@@ -73,6 +74,7 @@ class RunCounts:
 
     def _add_count(self, run: Run, increment: int) -> None:
         streams = [s for s in run.streams if not (run.is_deleted or s.is_abandoned)]
+        streams = [s for s in streams if not (run.result and s.stored_object)]
         for counts, is_uploaded in (self._counts, False), (self._uploaded_counts, True):
             groups = frozenset(
                 tuple(sorted(s.replicas)) for s in streams if bool(s.stored_object) == is_uploaded
