@@ -62,8 +62,10 @@ It has the original's ID and metadata, so its deletions removed the original's o
 | Delete after a grace period | Delays the loss |
 | The copy takes a new directory and copies every object | Needs no operator, but a moved cluster would copy 30 TB, and never delete the old directory |
 | Compare inodes only | Misses a snapshot of the block devices, which is the usual copy in a cloud |
-| Compare boot IDs too, and ask an operator on any difference | Needs no clock, but a single node would stop uploading at every reboot |
-| A renewed claim with inodes, boot IDs and a sequence number that etcd has first | Chosen. Only a copy of the block devices whose original has been silent since then passes, and that is a reboot as far as anyone can tell |
+| A renewed claim with inodes, boot IDs and a sequence number that etcd has first | Built first, with a takeover once the claim had not changed for 3 minutes, so that a reboot of all nodes needed no operator. A copy of the block devices beside a stopped original then took over too, and deleted its objects |
+| Take over only at the same addresses, or with the same MAC addresses | Not built. A drill in an isolated network has the original's addresses, and some container runtimes derive the MAC address from them |
+| After the timeout, upload and evict, but delete nothing | Not built. The original deletes the copy's uploads for a run ID that both have, and the copy's segments replace the original's backup |
+| The same claim without a timeout: `cluster promote` is the only takeover | Chosen. It deletes a rule. The cost: after a reboot of all nodes, or of a single node, uploads and the metadata's backup wait for an operator, and an alert fires |
 
 ## Wrong guesses
 

@@ -145,6 +145,7 @@ class ChartScenario:
         for worker in self._workers.values():
             worker.has_lost_power = True
         self._run_kubectl("delete", "pod", *NODES, *ETCD_MEMBERS)
+        self._promote_after_reboot()
 
     def _upgrade_release(self) -> None:
         path = self._chart / "Chart.yaml"
@@ -156,12 +157,12 @@ class ChartScenario:
         assert "cannot run together" in output, output
         self._stop_pods("node")
         self._run_helm("upgrade", "image=forkline:next")
-        self._skip_takeover_wait()
+        self._promote_after_reboot()
 
     def _reinstall_chart(self) -> None:
         self._kubernetes.run_tool("helm", "uninstall", "forkline", "--wait", "--cascade=foreground")
         self._run_helm("install", *VALUES, "secretName=forkline-secret-2")
-        self._skip_takeover_wait()
+        self._promote_after_reboot()
 
     def _add_and_remove_node(self) -> None:
         self._run_helm("upgrade", "node.replicas=4")
@@ -199,14 +200,15 @@ class ChartScenario:
         self._stop_pods("etcd")
         self._run_kubectl("delete", "pvc", *(f"data-{name}" for name in ETCD_MEMBERS))
         self._run_helm("upgrade", "node.env.FORKLINE_RECOVER_METADATA=1")
-        self._skip_takeover_wait()
+        self._promote_after_reboot()
         self._wait_until_healthy()
         self._run_helm("upgrade", "node.env.FORKLINE_RECOVER_METADATA=0")
 
-    def _skip_takeover_wait(self) -> None:
-        """End the 3 minutes of a read-only bucket, for which the power cut has waited in full."""
-        output = self._run_admin_command("cluster", "status", "--json", check=False)
-        assert "all nodes have rebooted" in output, output
+    def _promote_after_reboot(self) -> None:
+        """After all pods have restarted, the cluster only reads its bucket until its promotion."""
+        self._wait_until_ready()
+        arguments, message = ("cluster", "status", "--json"), "all nodes have rebooted"
+        wait_until(lambda: message in self._run_admin_command(*arguments, check=False), message)
         self._run_admin_command("cluster", "promote")
 
     def _stop_pods(self, component: str) -> None:
@@ -239,10 +241,13 @@ class ChartScenario:
         token = create_token((self._keys / "secret").read_text().strip(), "operate", None)
         return forkline.Client(NODE_URLS, token=token, ca_file=str(self._keys / "ca.crt"))
 
-    def _wait_until_healthy(self) -> dict:
+    def _wait_until_ready(self) -> None:
         wait_until(
             lambda: all(self._workers[n].is_ready for n in NODES + ETCD_MEMBERS), "readiness"
         )
+
+    def _wait_until_healthy(self) -> dict:
+        self._wait_until_ready()
         return json.loads(self._run_admin_command("cluster", "status", "--wait", 240, "--json"))
 
     def _run_admin_command(self, *arguments: object, **options) -> str:

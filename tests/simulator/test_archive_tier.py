@@ -1,6 +1,7 @@
 """Uploads, evictions and deletions of archives under crashes and faults of the object store."""
 
 import asyncio
+import itertools
 
 import pytest
 from msgspec.structs import replace
@@ -13,12 +14,14 @@ from forkline.errors import ObjectStoreError
 from forkline.metadata import change_log
 from forkline.metadata.model import decode_value, encode_value
 from forkline.schema import RunConfig
+from forkline.service.background import maintenance
 from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress, simulation
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import RESERVED_DISK_BYTES
 from tests.simulator.disk import CAPACITY_BYTES
 from tests.simulator.object_store import LAYOUT, ObjectServer
+from tests.simulator.reducers import create_record
 from tests.simulator.rolling_replacement import wait_until_ready, wipe_disk
 from tests.simulator.script import run_script
 
@@ -257,6 +260,26 @@ def test_silent_node_is_replaced_without_a_copy_while_the_bucket_is_down():
     run_script(steps, 4, archive_cache_bytes=0, replace_after_seconds=1)
 
 
+def test_open_late_stream_does_not_delay_the_removal_of_a_node_of_an_uploaded_stream():
+    async def steps(script):
+        cluster = script.cluster
+        await seal_and_upload(script)
+        name = get_stream(script).replicas[0]
+        cluster.nodes.pop(name).lose_power()
+        async with asyncio.timeout(10):
+            for index in itertools.count(1):
+                record = create_record(script.client.run_id, index)
+                await script.client.submit(progress.choose_machine(cluster), [record])
+                await asyncio.sleep(0.05)
+                if progress.list_nodes(cluster, "removed") == [name]:
+                    break
+
+    with pytest.MonkeyPatch.context() as patch:
+        for name in "LATE_STREAM_SECONDS", "MAX_LATE_STREAM_SECONDS":
+            patch.setitem(simulation.REDUCED_CONSTANTS, (maintenance, name), 15)
+        run_script(steps, 4, archive_cache_bytes=0, replace_after_seconds=1)
+
+
 def test_disk_that_is_short_of_space_evicts_below_the_cache_size():
     async def steps(script):
         await seal_and_upload(script)
@@ -279,15 +302,15 @@ def test_fetch_that_outlasts_the_timeout_of_a_replica_succeeds_on_one_node():
     run_script(steps, archive_cache_bytes=0)
 
 
-@pytest.mark.parametrize("original", ["running", "stopped after a renewal", "gone"])
-def test_cluster_on_copied_block_devices_deletes_only_if_its_original_is_gone(original):
+@pytest.mark.parametrize("original", ["running", "stopped after a renewal", "stopped"])
+def test_cluster_on_copied_block_devices_changes_no_object_until_it_is_promoted(original):
     """After a reboot of all nodes, the test renews the claim as their original would."""
 
     async def steps(script):
         cluster, objects = script.cluster, script.cluster.bucket.objects
 
         async def renew_claim():
-            while original != "gone":
+            while original != "stopped":
                 claim = decode_value(objects[LAYOUT.claim_key], object_ownership.Claim)
                 objects[LAYOUT.claim_key] = encode_value(
                     replace(claim, sequence=claim.sequence + 1)
@@ -306,11 +329,14 @@ def test_cluster_on_copied_block_devices_deletes_only_if_its_original_is_gone(or
         assert await script.client.export_records(machine) == "ok"
         if original != "running":
             renewals.cancel()
+        expected_keys = sorted(objects)
         assert await script.client.delete_run(machine) == "ok"
-        await asyncio.sleep(4 * object_ownership.TAKEOVER_SECONDS)
-        assert len(cluster.bucket.list_archive_keys()) == (original != "gone")
+        await asyncio.sleep(20 * object_ownership.RENEWAL_SECONDS)
+        assert sorted(objects) == expected_keys
+        assert machine.get_status().object_store.error == object_ownership.FOREIGN_OWNER_MESSAGE
         renewals.cancel()
         assert await progress.run_operation(cluster, ClusterService.promote) == "ok"
+        await wait_until(lambda: not cluster.bucket.list_archive_keys())
 
     run_script(steps, archive_cache_bytes=0)
 

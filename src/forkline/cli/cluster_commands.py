@@ -27,7 +27,7 @@ def initialize_cluster(connection: ConnectionOptions, as_json: JsonFlag = False)
 
 
 def promote_cluster(connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
-    """Declare that a cluster from a backup or from copied disks has replaced its original."""
+    """Declare that a restored, copied or fully rebooted cluster has no original beside it."""
     with connection.open_client() as client:
         client.promote_cluster()
         cluster_id = client.get_cluster_status().cluster_id

@@ -6,10 +6,10 @@ Every claim is committed to the metadata store first. A node is part of the owne
 
     The bucket has no claim, or its claim names the node's mounted directory.
     The store's claim names that directory, and is not behind the bucket's. Peers add new disks.
-    The same holds for the directory's inode alone, and nobody has renewed the bucket's claim for
-    `TAKEOVER_SECONDS`. All nodes have then rebooted, or they run on copies of block devices.
 
-Otherwise only `forkline cluster promote` makes it one. journal/archive-tier.md has the options.
+Otherwise only `forkline cluster promote` makes it one. No timeout does: nodes on copies of block
+devices cannot be distinguished from nodes that have all rebooted, and their original may only be
+stopped. journal/archive-tier.md has the options.
 """
 
 import asyncio
@@ -30,16 +30,11 @@ from forkline.replication.recovery.hosts import ProcessIdentity
 
 CLAIM_KEY = "forkline/object_store_claim"
 RENEWAL_SECONDS = 60.0
-TAKEOVER_SECONDS = 3 * RENEWAL_SECONDS
 TAKEOVER_STEP = 2**32  # of `Claim.sequence`; the former owner's renewals never catch up
 FOREIGN_OWNER_MESSAGE = (
-    "another cluster with this cluster's ID owns its objects, so this one only reads them. If its "
-    "data directories were copied and the original is gone, or if it has its own copy of the "
-    "prefix, run `forkline cluster promote`"
-)
-TAKEOVER_MESSAGE = (
-    f"all nodes have rebooted, so the cluster only reads its objects for {TAKEOVER_SECONDS:g} s, "
-    "in case it is a copy of one that still runs; `forkline cluster promote` ends the wait"
+    "the cluster only reads its objects, because it may be a copy of their owner: all nodes have "
+    "rebooted, or their data directories were copied. Run `forkline cluster promote`, unless "
+    "another cluster with this ID uses the same prefix or will be started again"
 )
 
 
@@ -85,17 +80,11 @@ class ObjectOwnership:
             stored.sequence if stored else 0,
         ) >= (published.generation_number, published.sequence)
         claims += [stored] if stored and is_current else []
-        directories = [directory for claim in claims for directory in claim.directories]
-        if published is None or self._directory in directories:
-            is_complete = stored and published and stored.directories == published.directories
-            if not (is_complete and is_current) or now > self._changed_at + RENEWAL_SECONDS:
-                await self._publish_claim([published, stored], 1, revision)
-            return None
-        if not (is_current and any(item.inode == self._directory.inode for item in directories)):
+        if published and all(self._directory not in claim.directories for claim in claims):
             return FOREIGN_OWNER_MESSAGE
-        if now < self._changed_at + TAKEOVER_SECONDS:
-            return TAKEOVER_MESSAGE
-        await self.take_ownership()
+        is_complete = stored and published and stored.directories == published.directories
+        if not (is_complete and is_current) or now > self._changed_at + RENEWAL_SECONDS:
+            await self._publish_claim([published, stored], 1, revision)
         return None
 
     async def take_ownership(self) -> None:
