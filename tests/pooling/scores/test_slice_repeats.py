@@ -80,6 +80,7 @@ def test_compared_slice_ignores_indexed_records_outside_the_record_set():
         snapshot = PairSnapshot(
             a.partitions[0][0].take_snapshot(a.partitions[0][1]), index.take_snapshot(order)
         )
-        differences.append(run_rounds(rounds, [snapshot]).slices[0].difference)
+        [compared] = run_rounds(rounds, [snapshot]).slices
+        differences.append((compared.difference, compared.test_count))
     # As under `where`, the extra test limits all tests of the slice to their first repeat.
-    assert differences == [1.0, 1.0]
+    assert differences == [(1.0, 4), (1.0, 4)]
