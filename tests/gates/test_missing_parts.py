@@ -62,6 +62,18 @@ def test_missing_worker_may_hold_only_tests_of_a_slice():
     assert part.share == pytest.approx(10 / 100)
 
 
+def test_workers_of_a_benchmark_outside_the_slice_lack_no_attempts():
+    def build_benchmark(name):
+        tests = [f"{name}{index}" for index in range(20)]
+        scores = {test: index % 4 > 0 for index, test in enumerate(tests)}
+        tags = {test: {"benchmark": name} for test in tests}
+        return [{"worker_id": f"{name}{seed}", "scores": scores, "tags": tags} for seed in range(4)]
+
+    baseline = build_benchmark("x")
+    candidate = baseline + build_benchmark("y")
+    assert not gate_difference(candidate, baseline, where={"benchmark": "x"}).parts
+
+
 def test_resumed_seeds_with_unequal_attempts_need_a_declaration():
     test_ranges = range(400), range(240), range(235, 399), range(390), range(390, 400)
     records = [

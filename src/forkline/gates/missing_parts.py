@@ -307,6 +307,7 @@ class _RunCounts:
         if result.where:  # The survey counts the tests outside the slice too.
             whole = other._input.survey
             suite_size = whole.min_worker_test_count if whole.has_equal_tests else math.inf
+            suite_size = max(suite_size, design.unsliced_test_count or 0)
         has_same_workers = other._has_one_suite and other._result.worker_count == (
             result.expected_workers or result.worker_count
         )
