@@ -2,7 +2,7 @@
 
     python -m calibration.undeclared_runs [--trials 400] [--seed 0]
 
-It prints the table of docs/declarations.md. Every design has an expected score of 0.5.
+It prints the table of docs/undeclared-runs.md. Every design has an expected score of 0.5.
 """
 
 import argparse

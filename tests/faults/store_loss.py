@@ -51,7 +51,7 @@ class StoreInjector:
         _restart(node)
 
     def wait_for_recovery(self) -> None:
-        """Follow docs/operations.md: restart with the option each node that refuses the store."""
+        """Follow docs/recovery.md: restart with the option each node that refuses the store."""
 
         def restart_if_refusing(node: LocalProcess) -> bool:
             status, body = self._driver.recorder.exchange(

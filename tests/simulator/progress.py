@@ -66,7 +66,7 @@ async def stop_machines(machines: list[Machine], *, is_reboot: bool = True) -> N
 
 
 async def retire_node(cluster: Cluster, machine: Machine) -> None:
-    """Replace a running node by a new one, as docs/operations.md says."""
+    """Replace a running node by a new one, as docs/nodes.md says."""
     name = machine.node_name
     if len(cluster.nodes) < MAX_NODE_COUNT:
         successor = cluster.add_node()
@@ -199,7 +199,7 @@ async def give_up_lost_homes(cluster: Cluster) -> None:
 
 
 def stop_replaced_machines(cluster: Cluster) -> None:
-    """docs/operations.md requires this before a loss is accepted."""
+    """docs/recovery.md requires this before a loss is accepted."""
     for machine in cluster.machines:
         if cluster.nodes.get(machine.node_name) is not machine:
             machine.lose_power()
