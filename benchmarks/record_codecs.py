@@ -25,7 +25,7 @@ from forkline.records.formats import archive, batch
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.partial_format import encode_partial
 from forkline.records.ingest import encode_records, parse_body
-from forkline.records.kernels.record_warmup import load_kernels
+from forkline.records.record_warmup import load_kernels
 
 SHAPES = ("shared", "tree", "zipf", "distinct")
 ID_COUNT = 200

@@ -32,7 +32,7 @@ The systemd units, several real hosts and the whole test suite were not part of 
 | `cluster up` honoured `FORKLINE_SECRET_FILE` but ignored `FORKLINE_SECRET`, and started a cluster that needed no token | It reads the secret as a node does |
 | An export held U+0085, U+2028 and U+2029 unescaped. That is valid JSON, but `str.splitlines` cut one record into seven lines | They are escaped |
 | An empty file among several, such as a crashed worker's output, was skipped silently | A notice names it |
-| An invalid run configuration named the field but not its value, and NaN named neither. `200.0`, `"labels": null` and NumPy scalars were refused | One validator, `documents.py`, for the server and the client |
+| An invalid run configuration named the field but not its value, and NaN named neither. `200.0`, `"labels": null` and NumPy scalars were refused | One validator, `request_validation.py`, for the server and the client |
 | A node that failed to start had the end of its log printed as one escaped line | One line each |
 | The client could not submit a `Partial` | It iterates over its records |
 | `simulate` over TLS sometimes printed a traceback. With forced failovers, 1,200 submissions logged 391 on uvloop and none on asyncio's loop; the likely cause is a cancelled handshake | Sandboxes use asyncio's loop: 6.6 s for 42,000 records in two runs, against 5.8 and 6.6 s |

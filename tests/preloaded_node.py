@@ -13,7 +13,7 @@ def preload_node() -> None:
     """Do what a supervisor does before it forks, which is nearly all CPU time of a start."""
     os.environ.update(dict.fromkeys(BLAS_THREAD_VARIABLES, "1"))
     import forkline.cli.app
-    import forkline.cli.node_command
+    import forkline.cli.commands.node_command
     import forkline.node.roles  # noqa: F401
     from forkline.node.kernels import load_kernels
 

@@ -26,12 +26,12 @@ from forkline.archives.tier.backup_segments import SegmentName, encode_segment
 from forkline.archives.tier.metadata_backup import MAX_SEGMENT_RUN_COUNT
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.backup import restore_from_bucket
-from forkline.buckets import open_bucket
 from forkline.metadata import open_store
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
 from forkline.node.local_cluster import LocalCluster
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
+from forkline.utils.buckets import open_bucket
 
 SOURCE_CLUSTER_ID = "0" * 32
 SECONDS_BETWEEN_RUNS = 43  # 730,000 a year

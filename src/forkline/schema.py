@@ -148,7 +148,7 @@ class OptionArguments(TypedDict, total=False):
 class PoolingOptions(MethodOptions, frozen=True, kw_only=True):
     """Every input of `pool`, `explain` and `compare` other than the records.
 
-    `forkline.documents.build_pooling_options` validates one.
+    `forkline.request_validation.build_pooling_options` validates one.
     """
 
     # Pool only the tests that have all of these tag values.
@@ -330,7 +330,7 @@ class RequestId(msgspec.Struct, frozen=True):
 
 
 class RunFilter(msgspec.Struct, frozen=True, kw_only=True):
-    """Which runs to list, and their order. `forkline.documents.build_run_filter` validates one."""
+    """Which runs to list, and their order. `build_run_filter` validates one."""
 
     state: RunState | None = None  # None: any but deleted
     labels: dict[str, str] = {}  # a run must have them all

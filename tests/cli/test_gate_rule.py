@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scipy import stats
 
 import forkline
-from forkline.cli.result_views import WARNINGS, list_warnings
+from forkline.cli.views.result_views import WARNINGS, list_warnings
 from forkline.errors import ConflictError
 from forkline.results import ResultWarning
 from tests.gates.builders import build_gate, compute_interval, gate_difference, gate_records

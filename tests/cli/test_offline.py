@@ -13,8 +13,8 @@ import pytest
 
 import forkline
 from forkline.cli.app import app
+from forkline.cli.commands.simulate_commands import ScoreOption, WorkloadOptions
 from forkline.cli.exit_codes import ExitCode
-from forkline.cli.simulate import ScoreOption, WorkloadOptions
 from forkline.synthetic.workload import Workload
 from forkline.tokens import verify_token
 from tests.client.scripted_node import ScriptedNode, reply_with_problem

@@ -6,8 +6,8 @@ import pytest
 import forkline
 from forkline.errors import ConflictError
 from forkline.importers import FileSet, ImportOptions
-from forkline.importers.definition_checks import check_compared_scores
-from forkline.importers.score_definition import ImportedRecords
+from forkline.importers.checks.definition_checks import check_compared_scores
+from forkline.importers.checks.score_definition import ImportedRecords
 from tests.cli.test_gate_readings import client, create_run
 from tests.cli.test_gate_rule import BASELINE, BETTER, build_records
 

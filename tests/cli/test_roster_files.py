@@ -5,7 +5,7 @@ import json
 import pytest
 
 import forkline
-from forkline.cli.roster_files import read_roster_file
+from forkline.cli.sources.roster_files import read_roster_file
 from forkline.records.roster_entries import pack_roster
 from tests.cluster.helpers import get_statistics
 from tests.cluster.test_planned_runs import ROSTER, build_records

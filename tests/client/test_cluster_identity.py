@@ -13,7 +13,7 @@ from forkline.client.connection_pool import ConnectionPool
 from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest
 from forkline.schema import CLUSTER_ID_HEADER, RunInfo
-from forkline.url_digests import compute_url_digest
+from forkline.utils.url_digests import compute_url_digest
 from tests.client.scripted_node import encode_reply, reply_with, reply_with_problem
 from tests.client.test_retries import ACKNOWLEDGEMENT, NO_HEDGING, RECORD, serve_run
 from tests.cluster.helpers import wait_until

@@ -11,7 +11,7 @@ from forkline import Client, Record
 from forkline.client import delivery
 from forkline.client.connection_pool import CONNECT_TIMEOUT_SECONDS
 from forkline.errors import WrongClusterError
-from forkline.url_digests import URL_DIGESTS_HEADER, compute_url_digest
+from forkline.utils.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 from tests.client.scripted_node import (
     acknowledge,
     build_run_document,

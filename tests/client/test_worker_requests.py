@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 
 from forkline import AsyncClient, Client, InvalidRecordError, Record, RunSealedError
-from forkline.cli.spool import spool_records
+from forkline.cli.sources.spool import spool_records
 from forkline.client import batches, record_spool
 from forkline.client.batch_window import BatchWindow, RunRequests
 from forkline.errors import PartsMissingError, RunIncompleteError, UnavailableError

@@ -11,8 +11,8 @@ from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from forkline.metadata.model import HEADER_SIZE
 from forkline.node.linux_host import LinuxHost
-from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX
-from forkline.replication.recovery.hosts import ProcessIdentity
+from forkline.replication.checkpoints import CHECKPOINTS_PREFIX
+from forkline.replication.disks.hosts import ProcessIdentity
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 HOST_FIELDS = "boot_id", "device", "directory_inode", "log_inode", "restored_at_ns", "memory_name"

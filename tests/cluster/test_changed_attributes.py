@@ -9,9 +9,9 @@ import pytest
 
 import forkline
 from forkline.node.linux_host import LinuxHost, remove_memory_files_on_exit
-from forkline.replication.recovery.checkpoints import Checkpointer
-from forkline.replication.recovery.disk_history import Checkpoint
-from forkline.replication.recovery.local_checkpoint import SLOT_PATHS, LocalCheckpoint, decode_slot
+from forkline.replication.checkpoints import Checkpointer
+from forkline.replication.disks.disk_history import Checkpoint
+from forkline.replication.disks.local_checkpoint import SLOT_PATHS, LocalCheckpoint, decode_slot
 from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
 from tests.cluster.helpers import assert_pools, wait_until

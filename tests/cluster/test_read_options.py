@@ -6,11 +6,11 @@ import msgspec
 import pytest
 
 import forkline
-from forkline.documents import build_pooling_options
 from forkline.gates.completeness import Completeness
 from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.gate_schema import GateOptions
 from forkline.gates.verdicts import decide_verdicts
+from forkline.request_validation import build_pooling_options
 from tests.cluster.helpers import assert_pools, get_statistics, send_request
 
 LANGUAGES = ("go", "C++", "objective c", "a=b&c")

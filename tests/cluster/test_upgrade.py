@@ -11,12 +11,12 @@ from msgspec.structs import replace
 
 import forkline
 from forkline.cli import main
-from forkline.cli.result_views import summarize_result
+from forkline.cli.views.result_views import summarize_result
 from forkline.metadata import open_store
 from forkline.metadata.model import format_stream_id
 from forkline.metadata.registry import Registry
 from forkline.node.local_cluster import LocalCluster
-from forkline.pooling.reference_intervals import compute_reference_intervals
+from forkline.pooling.numerics.reference_intervals import compute_reference_intervals
 from forkline.records.formats.archive import read_description
 from forkline.records.formats.archive_description import decode_description
 from tests.cluster.helpers import (

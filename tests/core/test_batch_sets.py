@@ -1,7 +1,7 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from forkline.batch_sets import (
+from forkline.storage.batch_sets import (
     add_batch,
     has_batch,
     iterate_batches,

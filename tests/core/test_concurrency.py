@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from forkline.concurrency import Coalescer, retry_while_unavailable
 from forkline.errors import UnavailableError
+from forkline.utils.concurrency import Coalescer, retry_while_unavailable
 
 
 def test_coalescer_never_joins_a_call_that_started_earlier():

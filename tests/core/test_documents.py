@@ -6,13 +6,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from forkline.documents import (
+from forkline.errors import InvalidRequestError, LimitExceededError
+from forkline.request_validation import (
     MAX_DOCUMENT_VALUES,
     build_pooling_options,
     convert_document,
     decode_document,
 )
-from forkline.errors import InvalidRequestError, LimitExceededError
 from forkline.schema import PoolingOptions, RunRequest
 
 

@@ -3,7 +3,9 @@
 import ast
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from graphlib import TopologicalSorter
+from itertools import accumulate
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -62,3 +64,41 @@ def test_methods_for_means_and_for_scores_do_not_import_each_other():
         if f"forkline.pooling.{other}" in path.read_text()
     ]
     assert imports == []
+
+
+def get_module_name(path: Path) -> str:
+    parts = path.relative_to(PACKAGE_DIRECTORY.parent).with_suffix("").parts
+    return ".".join(parts).removesuffix(".__init__")
+
+
+def list_imports() -> list[tuple[str, str]]:
+    """Return (importer, imported) for all modules, with imports in functions and for typing."""
+    paths = {get_module_name(path): path for path in PACKAGE_DIRECTORY.rglob("*.py")}
+    return [
+        (name, imported if imported in paths else node.module)
+        for name, path in paths.items()
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.ImportFrom) and node.module in paths
+        for imported in (f"{node.module}.{alias.name}" for alias in node.names)
+    ]
+
+
+def check_no_cycle(imports: Iterable[tuple[str, str]]) -> None:
+    sorter = TopologicalSorter()
+    for importer, imported in imports:
+        sorter.add(importer, imported)
+    sorter.prepare()  # raises `CycleError`, which names the cycle
+
+
+def test_modules_have_no_import_cycle():
+    check_no_cycle(list_imports())
+
+
+def test_packages_have_no_import_cycle():
+    """An import counts between the two children of the innermost package that has both modules."""
+    imports = []
+    for importer, imported in list_imports():
+        prefixes = (accumulate(name.split("."), "{}.{}".format) for name in (importer, imported))
+        imports += [(a, b) for a, b in zip(*prefixes, strict=False) if a != b][:1]
+    exempt_prefixes = ("forkline.pooling.", "forkline.reduce.")
+    check_no_cycle(item for item in imports if not item[0].startswith(exempt_prefixes))

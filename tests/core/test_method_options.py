@@ -8,8 +8,8 @@ import pytest
 from forkline.cli.options import MethodSelection, format_method_options
 from forkline.client.async_client import MethodArguments
 from forkline.client.exchange import build_options_query
-from forkline.documents import build_pooling_options, resolve_pooling_options
 from forkline.errors import InvalidRequestError
+from forkline.request_validation import build_pooling_options, resolve_pooling_options
 from forkline.schema import MethodOptions, RunConfig
 from forkline.server.query_parameters import PoolingQuery
 from forkline.server.routing import parse_query

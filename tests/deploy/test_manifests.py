@@ -7,7 +7,7 @@ from pathlib import Path
 
 import typer
 
-from forkline.cli.node_command import run_node_command
+from forkline.cli.commands.node_command import run_node_command
 
 REPOSITORY = Path(__file__).parents[2]
 CHART = REPOSITORY / "deploy/helm/forkline"

@@ -20,8 +20,8 @@ def install_failpoints(directory: Path) -> None:
     from forkline.reduce.partitions.tree import TreeNode
     from forkline.replication.quorum import Quorums
     from forkline.replication.replica_messages import ListBatches
+    from forkline.service.background.run_mover import RunMover
     from forkline.service.lifecycle import Lifecycle
-    from forkline.service.scaling.run_mover import RunMover
 
     def reach_failpoint(name: str) -> None:
         with contextlib.suppress(FileNotFoundError):

@@ -3,7 +3,7 @@
 import pytest
 
 import forkline
-from forkline.cli.result_views import describe_verdict
+from forkline.cli.views.result_views import describe_verdict
 from tests.cli.test_gate_rule import BASELINE, BETTER
 
 TAGS = {test: {"half": str(int(test[1:]) % 2)} for test in BETTER}

@@ -32,7 +32,7 @@ from inspect_ai.scorer import (
 import forkline
 from forkline.errors import ConflictError, InvalidRecordError, RunIncompleteError
 from forkline.importers import FileSet, ImportOptions, read_records
-from forkline.importers.definition_checks import check_compared_scores
+from forkline.importers.checks.definition_checks import check_compared_scores
 from forkline.records import Record
 from forkline.records.record_limits import MAX_RETRY
 from tests.importers.inspect_logs import ERROR, make_sample, make_samples, read_score, scripted

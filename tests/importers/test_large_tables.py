@@ -11,7 +11,7 @@ import pytest
 from forkline import InvalidRecordError, Record
 from forkline.analysis.table_export import write_score_table
 from forkline.importers import FileSet, log_records, read_records
-from forkline.importers.imported_log import hash_content
+from forkline.importers.model.imported_log import hash_content
 from forkline.importers.tables import table_scores
 from forkline.importers.tables.table_records import TableEncoder
 from forkline.records import canonical, record_limits

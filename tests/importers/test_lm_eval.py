@@ -14,7 +14,7 @@ from lm_eval.loggers import EvaluationTracker
 
 from forkline.errors import ConflictError, InvalidRecordError, RunIncompleteError
 from forkline.importers import FileSet, ImportOptions, read_records
-from forkline.importers.definition_checks import check_compared_scores
+from forkline.importers.checks.definition_checks import check_compared_scores
 from forkline.records import Record
 
 FIRST_RESPONSE = {"function": "take_first"}

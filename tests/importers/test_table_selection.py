@@ -5,7 +5,7 @@ import pytest
 import forkline
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import ImportOptions
-from forkline.importers.definition_checks import check_pooled_scores
+from forkline.importers.checks.definition_checks import check_pooled_scores
 from tests.importers.table_files import (
     change_directory,
     count_missing_scores,

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from forkline.importers.trial_counts import TrialCounter
+from forkline.importers.checks.trial_counts import TrialCounter
 
 
 def has_repeated_failures(epochs, repeated_ids):

@@ -5,12 +5,12 @@ import itertools
 
 import pytest
 
-from forkline.concurrency import retry_while_unavailable
 from forkline.errors import ConfigurationError
 from forkline.metadata import cached_read, etcd_space
 from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.quota import StoreUsage, parse_usage
 from forkline.node.local_metadata import run_metadata
+from forkline.utils.concurrency import retry_while_unavailable
 from tests.metadata.etcd_quota import SMALL_QUOTA_ARGUMENTS, SMALL_QUOTA_BYTES, exceed_quota
 from tests.metadata.mock_members import connect_store
 

@@ -20,8 +20,8 @@ from forkline.migrations.preconditions import WAL_FILE_NAME
 from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import reserve_port
 from forkline.node.local_cluster import LocalCluster
-from forkline.replication.recovery.disk_history import Checkpoint, EpochSpan, Trust
-from forkline.replication.recovery.local_checkpoint import SLOT_PATHS, LocalCheckpoint
+from forkline.replication.disks.disk_history import Checkpoint, EpochSpan, Trust
+from forkline.replication.disks.local_checkpoint import SLOT_PATHS, LocalCheckpoint
 from forkline.replication.witness.listing_index import list_index_keys
 from forkline.replication.witness.witness_store import (
     WITNESS_FILE_NAME,

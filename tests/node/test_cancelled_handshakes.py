@@ -8,7 +8,7 @@ from contextlib import suppress
 import trustme
 import uvloop
 
-from forkline.logs import log_loop_exception
+from forkline.node.logs import log_loop_exception
 
 
 async def cancel_handshake():

@@ -9,7 +9,7 @@ import pytest
 import typer
 from typer.testing import CliRunner
 
-from forkline.cli.node_command import DEFAULTS, load_secret, read_secret, run_node_command
+from forkline.cli.commands.node_command import DEFAULTS, load_secret, read_secret, run_node_command
 from forkline.errors import ConfigurationError
 from forkline.node import supervisor
 from forkline.node.configuration import parse_cpu_list, validate_settings

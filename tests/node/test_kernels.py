@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from forkline.cli.compile_command import compile_all_kernels
+from forkline.cli.commands.compile_command import compile_all_kernels
 from forkline.compiled.kernel_list import read_kernel_list
 from forkline.compiled.parallel_compile import compile_kernels
 from forkline.errors import ConfigurationError
@@ -93,6 +93,6 @@ for kernel in {", ".join(names)}:
 def test_compile_command_fails_for_a_node_but_not_for_an_outdated_list(monkeypatch) -> None:
     monkeypatch.setattr("forkline.compiled.parallel_compile.compile_kernels", lambda *_: False)
     compile_all_kernels()
-    monkeypatch.setattr("forkline.cli.compile_command._LOAD_SCRIPT", "raise SystemExit(9)")
+    monkeypatch.setattr("forkline.cli.commands.compile_command._LOAD_SCRIPT", "raise SystemExit(9)")
     with pytest.raises(ConfigurationError, match="exited with 9"):
         compile_all_kernels()

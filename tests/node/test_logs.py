@@ -4,7 +4,7 @@ import json
 import logging
 from pathlib import Path
 
-from forkline.logs import JsonFormatter
+from forkline.node.logs import JsonFormatter
 
 
 def test_record_is_one_json_line_with_context_extras_and_exception() -> None:

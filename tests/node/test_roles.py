@@ -5,10 +5,10 @@ import signal
 import socket
 from contextlib import asynccontextmanager, closing
 
-from forkline.concurrency import BackgroundTasks
 from forkline.node import roles
 from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
+from forkline.utils.concurrency import BackgroundTasks
 from tests.rpc.test_peers import ENDPOINT, KEY, Echo
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from forkline.pooling.canonical_order import rank_vertices
+from forkline.pooling.structure.canonical_order import rank_vertices
 
 
 def draw_graph(rng, is_regular):

@@ -9,11 +9,15 @@ import numpy as np
 import pytest
 
 import forkline
-from forkline.documents import build_pooling_options, convert_document, resolve_pooling_options
 from forkline.errors import InvalidRequestError
 from forkline.pooling.comparison import compare_stored
 from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction, encode_records
+from forkline.request_validation import (
+    build_pooling_options,
+    convert_document,
+    resolve_pooling_options,
+)
 from forkline.schema import RunConfig, RunRequest
 from tests.pooling.means.builders import RecordDict, build_record, get_half_width, list_ids
 

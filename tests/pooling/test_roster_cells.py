@@ -8,7 +8,7 @@ import pytest
 from forkline import Record, pool
 from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.pool import LocalReduction
-from forkline.pooling.roster_status import RosterTracker
+from forkline.pooling.surveys.roster_status import RosterTracker
 from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch
 from forkline.records.formats.roster_format import RosterWorkers
 from forkline.records.placeholders import ValidRoster

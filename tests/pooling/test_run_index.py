@@ -15,11 +15,11 @@ from forkline.pooling.index import evidence_snapshot, holder_lists
 from forkline.pooling.index.arrays import EXPECTED_GROWTH_FACTOR, GrowingArray, MappingPool
 from forkline.pooling.index.kernel_threads import KernelThreads
 from forkline.pooling.index.key_table import KeyTable
+from forkline.pooling.index.kinds import build_fixed_mask
 from forkline.pooling.index.record_chunk import iterate_large_chunks
 from forkline.pooling.index.run_index import RunIndex
-from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.queries import DistinctQuery, OverlapQuery
-from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
+from forkline.pooling.surveys.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records.canonical import decode_ids, decode_path, join_sections, split_sections
 from forkline.records.encoding import deduplicate_records, encode_record
 from forkline.records.formats.batch import pack_coded_batch

@@ -30,9 +30,9 @@ from forkline.records.formats.span_dictionary import SpanDecoder, SpanEncoder
 from forkline.records.json_parser import extract_declined_record
 from forkline.records.json_record import encode_json_record
 from forkline.records.kernels.record_writer import convert_records
-from forkline.records.kernels.shortcuts import count_ordinary_records
 from forkline.records.kernels.workspace import thread_memory
 from forkline.records.record_layout import CANONICAL_OFFSET, KEYS_OFFSET, RECORD_ID_SIZE
+from forkline.records.shortcuts import count_ordinary_records
 from forkline.records.verification import verify_record
 from tests.records.factories import (
     FULL_SIZE_SHAPES,

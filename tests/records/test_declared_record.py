@@ -11,8 +11,8 @@ from forkline.client.batches import encode_json
 from forkline.records.export import render_ndjson
 from forkline.records.formats.batch import pack_coded_batch, unpack_batches
 from forkline.records.ingest import parse_body
-from forkline.records.kernels.shortcuts import count_ordinary_records, encode_ordinary_fields
 from forkline.records.record_limits import MAX_RETRY
+from forkline.records.shortcuts import count_ordinary_records, encode_ordinary_fields
 from tests.records.factories import make_fields
 
 SHAPES = {

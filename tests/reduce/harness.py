@@ -15,8 +15,6 @@ from types import SimpleNamespace
 import msgspec
 
 import forkline
-from forkline.batch_sets import iterate_batches
-from forkline.context import NodeContext, serve_peers
 from forkline.metadata.model import Node, Stream
 from forkline.metadata.registry import Registry
 from forkline.pooling.pool import encode_records
@@ -30,12 +28,14 @@ from forkline.reduce.reducer_process import run_archiver, run_reducer
 from forkline.replication import replica_messages
 from forkline.replication.reducers import GateRequest, Selection
 from forkline.rpc.liveness import Ping
+from forkline.rpc.node_context import NodeContext, serve_peers
 from forkline.rpc.peer_connection import derive_key
 from forkline.rpc.peers import Peers
 from forkline.rpc.shared_listener import share_listener
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig
 from forkline.settings import NodeSettings
+from forkline.storage.batch_sets import iterate_batches
 from forkline.storage.positions import EXTENT, Extents
 from forkline.storage.segment import compute_checksum
 from forkline.synthetic.generator import RecordGenerator

@@ -12,7 +12,6 @@ import tracemalloc
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.concurrency import retry_until_available
 from forkline.errors import UnavailableError
 from forkline.pooling import methods
 from forkline.pooling.index.arrays import MappingPool
@@ -21,6 +20,7 @@ from forkline.reduce import dispatch
 from forkline.reduce.memory import index_cache, reducer_heap
 from forkline.reduce.partitions.partition_placement import list_candidate_nodes
 from forkline.settings import MIB
+from forkline.utils.concurrency import retry_until_available
 from tests.reduce.harness import (
     ORIGINS,
     ROOT_NODE,

@@ -13,7 +13,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from forkline.batch_sets import add_batch, copy_batches
 from forkline.errors import OverloadedError
 from forkline.pooling import methods
 from forkline.reduce import dispatch, scheduling
@@ -28,6 +27,7 @@ from forkline.reduce.memory.node_usage import (
 from forkline.reduce.partitions.stream_index import StreamIndex
 from forkline.reduce.scheduling import PollMerger, ReduceQueues
 from forkline.replication.replica_messages import Locate
+from forkline.storage.batch_sets import add_batch, copy_batches
 from tests.reduce.harness import (
     NODES,
     ORIGINS,

@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.node.linux_host import LinuxHost
-from forkline.replication.recovery.checkpoints import Checkpointer
-from forkline.replication.recovery.disk_history import Checkpoint
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint, declare_current
+from forkline.replication.checkpoints import Checkpointer
+from forkline.replication.disks.disk_history import Checkpoint
+from forkline.replication.disks.local_checkpoint import LocalCheckpoint, declare_current
 from forkline.storage.disk import Inode, LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
 from tests.storage.test_batch_store import build_batch, open_store

@@ -6,16 +6,16 @@ from contextlib import AsyncExitStack
 
 import pytest
 
-from forkline.context import open_context, serve_peers
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Node
 from forkline.node.local_metadata import run_metadata
-from forkline.restart_memory import RestartMemory
 from forkline.rpc import peers as peers_module
 from forkline.rpc.liveness import Ping
+from forkline.rpc.node_context import open_context, serve_peers
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import REPLICA_ROLE, Endpoint
 from forkline.settings import NodeSettings
+from forkline.utils.restart_memory import RestartMemory
 from tests.rpc.test_peers import ENDPOINT, Echo, connect_peers
 
 TIMEOUT_SECONDS = 30

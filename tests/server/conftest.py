@@ -1,6 +1,6 @@
 import pytest
 
-from forkline.records.kernels import record_warmup
+from forkline.records import record_warmup
 from forkline.server.http.kernels import socket_warmup as server_warmup
 from tests.server.harness import run_server
 

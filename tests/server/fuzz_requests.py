@@ -14,7 +14,7 @@ import time
 
 import zstandard
 
-from forkline.records.kernels import record_warmup
+from forkline.records import record_warmup
 from forkline.records.score_policy import ScorePolicy
 from forkline.server.http.kernels import socket_warmup
 from forkline.tokens import create_token

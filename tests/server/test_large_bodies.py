@@ -3,7 +3,7 @@
 import httpx
 import pytest
 
-from forkline import documents
+from forkline import request_validation
 from forkline.records import Record, canonical
 from forkline.records.formats.partial_format import encode_partial
 from tests.server.harness import compute_record_id, make_record
@@ -69,7 +69,7 @@ def test_large_unusual_record_is_not_parsed_by_the_serving_process(server, monke
 def test_large_document_is_not_parsed_by_the_serving_process(
     server, monkeypatch, method, path, field
 ):
-    monkeypatch.delattr(documents, "convert_document")
+    monkeypatch.delattr(request_validation, "convert_document")
     response = httpx.request(
         method, f"{server.url}/v1/{path}", json={field: [1.5] * 10_000}, timeout=120
     )
@@ -77,7 +77,7 @@ def test_large_document_is_not_parsed_by_the_serving_process(
 
 
 def test_configuration_with_too_many_values_is_refused(server):
-    body = b'{"roster": [%b0]}' % (b"0," * documents.MAX_DOCUMENT_VALUES)
+    body = b'{"roster": [%b0]}' % (b"0," * request_validation.MAX_DOCUMENT_VALUES)
     response = httpx.put(f"{server.url}/v1/runs/r1", content=body, timeout=120)
     assert (response.status_code, response.json()["code"]) == (413, "limit_exceeded")
 

@@ -15,9 +15,9 @@ from forkline.errors import (
 )
 from forkline.metadata.group_layout import Names
 from forkline.schema import LossAcceptance, RunConfig
+from forkline.service.background.run_mover import RunMover
 from forkline.service.request_guard import ChangeRequest
 from forkline.service.run_service import RunService
-from forkline.service.scaling.run_mover import RunMover
 from tests.simulator.checker import ClientView, require
 from tests.simulator.cluster import Cluster, ClusterOptions, Ingress, Machine
 from tests.simulator.disk import resolve_future

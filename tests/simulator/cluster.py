@@ -12,8 +12,6 @@ from dataclasses import dataclass
 from types import UnionType
 from typing import Any
 
-from forkline.concurrency import retry_until_available
-from forkline.context import NodeContext, format_peer_namespace
 from forkline.errors import ConfigurationError, CorruptDataError, SupersededError
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.group_layout import HomeGroup, Layout, build_initial_layout
@@ -25,6 +23,7 @@ from forkline.reduce.client import ReducerClient
 from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
 from forkline.replication.replica_messages import GetStatus
 from forkline.rpc.liveness import Ping
+from forkline.rpc.node_context import NodeContext, format_peer_namespace
 from forkline.rpc.node_updates import follow_replica_nodes
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE, Handlers
@@ -35,6 +34,7 @@ from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.settings import MIB, NodeSettings
 from forkline.storage.log import Log
+from forkline.utils.concurrency import retry_until_available
 from tests.simulator.checker import Checker
 from tests.simulator.disk import FileSystem, InjectedDiskError, SimulatedDisk
 from tests.simulator.event_loop import TICKS_PER_SECOND, ProcessLoop, Scheduler

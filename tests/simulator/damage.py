@@ -2,13 +2,13 @@
 
 from collections.abc import Collection
 
-from forkline.batch_sets import BatchSet, add_batch, subtract_batches
 from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream, decode_value
-from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
-from forkline.replication.recovery.disk_history import Checkpoint, DiskHistory, hash_stream_id
+from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
+from forkline.replication.disks.disk_history import Checkpoint, DiskHistory, hash_stream_id
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.batch_sets import BatchSet, add_batch, subtract_batches
 from forkline.storage.segment import TableEntry, scan_segment
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.disk import File, Volume

@@ -3,7 +3,7 @@
 import asyncio
 import zlib
 
-from forkline.replication.recovery.hosts import CpuTimes, ProcessIdentity
+from forkline.replication.disks.hosts import CpuTimes, ProcessIdentity
 from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
 from tests.simulator.disk import FileSystem

@@ -10,11 +10,11 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError, build_error
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.model import Node
 from forkline.rpc.transport import Endpoint, Handlers, PeerRequest, R, RefusedConnectionError
+from forkline.utils.concurrency import discard_outcome
 from tests.simulator.disk import resolve_future
 from tests.simulator.event_loop import Handle, ProcessLoop
 

@@ -14,9 +14,9 @@ from forkline.metadata.registry import (
     decode_generation,
 )
 from forkline.metadata.store import Entry
-from forkline.replication.recovery import local_checkpoint
-from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX
-from forkline.replication.recovery.disk_history import Checkpoint
+from forkline.replication.checkpoints import CHECKPOINTS_PREFIX
+from forkline.replication.disks import local_checkpoint
+from forkline.replication.disks.disk_history import Checkpoint
 from forkline.replication.witness.witness_store import (
     COPIES_PREFIX,
     HEADER_KEY,

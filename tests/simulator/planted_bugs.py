@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from forkline.archives.archive_manager import ArchiveManager
 from forkline.archives.archive_producer import ArchiveProducer
-from forkline.batch_sets import unite_batches
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run
@@ -18,12 +17,13 @@ from forkline.metadata.registry import Registry
 from forkline.reconciliation.catch_up import CatchUp
 from forkline.reconciliation.reconciler import Reconciler
 from forkline.reduce.local_storage import LocalStorage
-from forkline.replication import quorum_reader
+from forkline.replication import checkpoints, quorum_reader
+from forkline.replication.disks import disk_history
+from forkline.replication.disks.disk_history import Trust
+from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.quorum import Epochs
-from forkline.replication.recovery import checkpoints, disk_history, repair, startup
-from forkline.replication.recovery.disk_history import Trust
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.recovery import repair, startup
 from forkline.replication.reducers import Selection
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import ListBatches, Listing, QuorumReply
@@ -33,19 +33,20 @@ from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.handoff import Handoffs
 from forkline.replication.witness.homes import HomeGroups
 from forkline.replication.witness.run_recall import RunRecall
-from forkline.replication.witness.witness_service import WitnessService
 from forkline.replication.witness.witness_store import ClockReading, WitnessStore
+from forkline.replication.witness_service import WitnessService
 from forkline.service import lifecycle, run_listing
 from forkline.service.background import replica_node
 from forkline.service.background.maintenance import Maintenance
 from forkline.service.background.node_replacer import NodeReplacer
 from forkline.service.background.retention import Retention
+from forkline.service.background.run_mover import RunMover
 from forkline.service.replacement_plan import ClusterSurvey, ReplacementStep
 from forkline.service.request_guard import RunRequestGuard
 from forkline.service.run_service import RunService
-from forkline.service.scaling.run_mover import RunMover
 from forkline.service.submissions import Submissions
 from forkline.storage import batch_store, segment
+from forkline.storage.batch_sets import unite_batches
 from forkline.storage.log import Log
 from forkline.storage.positions import CommitMemory
 from tests.simulator.disk import SimulatedDisk

@@ -11,7 +11,6 @@ from collections.abc import Collection, Iterable
 
 import msgspec
 
-from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.records.formats.archive_format import HEADER, find_description, write_frame
 from forkline.records.record_layout import RECORD_ID_SIZE
@@ -21,6 +20,7 @@ from forkline.reduce.local_storage import LocalStorage, StreamFiles
 from forkline.reduce.partitions.root_placement import RootAssigner, RootLocator
 from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.rpc.liveness import Ping
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Handlers
 from forkline.storage.disk import Disk
 from forkline.storage.os_errors import convert_no_space_errors

@@ -31,8 +31,8 @@ from forkline.archives.tier import (
 from forkline.metadata import change_log, registry
 from forkline.reconciliation import reconciler
 from forkline.reduce import client, local_storage
-from forkline.replication import appender, metadata_poller, replica
-from forkline.replication.recovery import checkpoints, repair, resumption, startup
+from forkline.replication import appender, checkpoints, metadata_poller, replica
+from forkline.replication.recovery import repair, resumption, startup
 from forkline.replication.witness import confirmation, handoff, metadata_recovery, run_recall
 from forkline.rpc import liveness
 from forkline.service import cluster_service, run_service

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
 from forkline.schema import RunConfig
 from forkline.service import losses

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from forkline.replication.recovery.local_checkpoint import declare_current
+from forkline.replication.disks.local_checkpoint import declare_current
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.disk import SimulatedDisk
 from tests.simulator.test_forced_recoveries import (

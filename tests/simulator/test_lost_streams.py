@@ -14,8 +14,8 @@ from forkline.replication.streams import StreamTable
 from forkline.schema import LossAcceptance, RunConfig
 from forkline.service import lifecycle, roster
 from forkline.service.background import maintenance
+from forkline.service.background.run_mover import RunMover
 from forkline.service.cluster_service import ClusterService
-from forkline.service.scaling.run_mover import RunMover
 from forkline.storage.archive_store import ArchiveStore
 from tests.simulator import progress
 from tests.simulator.client import RunClient

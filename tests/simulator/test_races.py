@@ -11,8 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
+from forkline.service.background.run_mover import RunMover
 from forkline.service.cluster_service import ClusterService
-from forkline.service.scaling.run_mover import RunMover
 from forkline.storage.archive_store import ArchiveStore
 from tests.simulator import progress
 from tests.simulator.checker import require

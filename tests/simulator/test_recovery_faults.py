@@ -14,8 +14,8 @@ from forkline.errors import ConflictError, RunSealedError, UnavailableError
 from forkline.metadata.model import Node, encode_value
 from forkline.metadata.registry import CLUSTER_ID_KEY, NODES_PREFIX
 from forkline.metadata.store import Entry
-from forkline.replication.recovery.checkpoints import HISTORIES_PREFIX
-from forkline.replication.recovery.local_checkpoint import SLOT_PATHS
+from forkline.replication.checkpoints import HISTORIES_PREFIX
+from forkline.replication.disks.local_checkpoint import SLOT_PATHS
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.handoff import Handoffs
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME

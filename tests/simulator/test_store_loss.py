@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Node, decode_value
 from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, RUNS_PREFIX
-from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
+from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
 from forkline.replication.witness.store_witness import Witness
 from forkline.schema import RunConfig
 from forkline.service.cluster_service import ClusterService

@@ -4,14 +4,14 @@ import asyncio
 
 import pytest
 
-from forkline.batch_sets import (
+from forkline.replication import appender
+from forkline.replication.replica_messages import ListOpenStreams, PeekStream
+from forkline.service.background.maintenance import LATE_STREAM_SECONDS
+from forkline.storage.batch_sets import (
     MAX_TRANSACTION_BATCHES,
     build_transaction_origin,
     omit_unfinished_transactions,
 )
-from forkline.replication import appender
-from forkline.replication.replica_messages import ListOpenStreams, PeekStream
-from forkline.service.background.maintenance import LATE_STREAM_SECONDS
 from tests.simulator.cluster_client import read_export
 from tests.simulator.reducers import create_record
 from tests.simulator.script import RECORD, RUN_ID, run_script, wait_one_step

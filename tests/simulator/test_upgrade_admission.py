@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from tests.simulator.disk import CAPACITY_BYTES
 from tests.simulator.host import SimulatedHost

@@ -13,7 +13,7 @@ import pytest
 import typer
 
 import forkline
-from forkline.cli.simulate import print_report
+from forkline.cli.commands.simulate_commands import print_report
 from forkline.synthetic.sandbox import SandboxJob
 from forkline.synthetic.scenario import Scenario
 from forkline.synthetic.workload import Traffic, Workload

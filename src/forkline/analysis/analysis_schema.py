@@ -5,8 +5,8 @@ from typing import Annotated, Literal, TypedDict
 
 import msgspec
 
-from forkline.documents import build_pooling_options, convert_document
 from forkline.gates.gate_schema import GateOptions, MissingShare
+from forkline.request_validation import build_pooling_options, convert_document
 from forkline.results import Interval
 
 MAX_RUN_COUNT = 1000

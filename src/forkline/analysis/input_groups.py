@@ -7,11 +7,11 @@ from pathlib import Path
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.importers.directories import expand_directory
-from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.file_reader import get_file_name, open_file
 from forkline.importers.file_set import build_file_labels
-from forkline.importers.import_options import ImportOptions, format_names
-from forkline.importers.imported_log import ImportedLog
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_options import ImportOptions, format_names
+from forkline.importers.model.imported_log import ImportedLog
 from forkline.importers.tables.cells import Table, format_cell, normalize_cell
 from forkline.importers.tables.coded_columns import Column, find_first_row, split_rows
 from forkline.importers.tables.columns import TableHeader, find_columns

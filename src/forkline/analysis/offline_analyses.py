@@ -25,7 +25,7 @@ from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.gates.completeness import check_complete
 from forkline.gates.gate_schema import GateReport
 from forkline.importers import FileSet, ImportOptions
-from forkline.importers.imported_log import DiagnosticHandler
+from forkline.importers.model.imported_log import DiagnosticHandler
 from forkline.pooling.comparison import IndexedRecords, evaluate_gate
 from forkline.pooling.pool import ScoreArguments, encode_records
 from forkline.records.ingest import RecordLike

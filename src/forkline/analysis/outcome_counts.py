@@ -9,7 +9,7 @@ from typing import get_args
 from forkline.analysis.analysis_schema import TestHealth, TestProblem, TestReport
 from forkline.analysis.score_rows import decode_scored_fields, iterate_repeats
 from forkline.errors import InvalidRequestError
-from forkline.importers.import_options import format_names
+from forkline.importers.model.import_options import format_names
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD
 from forkline.records.record_layout import DEFAULT_METRIC, RECORD_ID_SIZE
 

@@ -16,9 +16,9 @@ from forkline.analysis.score_rows import ScoredFields, decode_scored_fields, lis
 from forkline.analysis.table_files import RowBlock, ScoreTable, write_table
 from forkline.errors import ConflictError, InvalidRequestError
 from forkline.gates.completeness import Completeness
-from forkline.importers.definition_checks import check_pooled_scores
-from forkline.importers.import_options import ImportOptions
-from forkline.importers.score_definition import ImportedRecords, read_import_description
+from forkline.importers.checks.definition_checks import check_pooled_scores
+from forkline.importers.checks.score_definition import ImportedRecords, read_import_description
+from forkline.importers.model.import_options import ImportOptions
 from forkline.importers.tables.cells import normalize_column_name
 from forkline.importers.tables.columns import (
     DETAILS_COLUMN,

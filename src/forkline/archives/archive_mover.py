@@ -10,7 +10,6 @@ from forkline.archives.archive_placement import (
 )
 from forkline.archives.archive_transfer import CHECK_TIMEOUT_SECONDS, ArchiveTransfer
 from forkline.archives.archive_verifier import ArchiveVerifier
-from forkline.context import NodeContext
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run, Stream
 from forkline.replication.replica import Replica
@@ -21,6 +20,7 @@ from forkline.replication.replica_messages import (
     ScrubArchive,
 )
 from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import call_replicas
 
 

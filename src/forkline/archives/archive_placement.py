@@ -14,8 +14,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from forkline.context import NodeContext
 from forkline.metadata.model import Node, Run, Stream, get_replication_factor
+from forkline.rpc.node_context import NodeContext
 
 
 class Membership(NamedTuple):

@@ -13,7 +13,6 @@ from forkline.archives.archive_schedule import ArchiveSchedule
 from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.archives.archive_verifier import check_archive_digest
 from forkline.archives.salvage import require_unlisted, salvage_batches, salvage_unlisted_stream
-from forkline.batch_sets import omit_unfinished_transactions
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Run, Stream
 from forkline.records.formats.archive_description import ArchiveDescription
@@ -23,6 +22,7 @@ from forkline.replication.reducers import Reducers
 from forkline.replication.replica import Replica
 from forkline.replication.result_reader import ResultReader
 from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.storage.batch_sets import omit_unfinished_transactions
 
 MAX_CONCURRENT_BUILDS = 1  # they share the disk with the log's commits
 

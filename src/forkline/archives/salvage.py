@@ -8,7 +8,6 @@ from pathlib import PurePosixPath
 import msgspec
 from msgspec.structs import replace
 
-from forkline.batch_sets import omit_unfinished_transactions
 from forkline.errors import ForklineError, RunNotFoundError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id, precedes_forced_recovery
 from forkline.records.formats.archive_description import ArchiveDescription
@@ -16,6 +15,7 @@ from forkline.replication.reducers import Reducers, Selection
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.schema import RunConfig
+from forkline.storage.batch_sets import omit_unfinished_transactions
 
 SALVAGE_DIRECTORY = "salvaged"
 

@@ -10,7 +10,6 @@ from forkline.archives.run_queue import RunQueue
 from forkline.archives.tier.archive_cache import MIN_FREE_RESERVE_MULTIPLE
 from forkline.archives.tier.archive_tier import ArchiveTier
 from forkline.archives.tier.object_store import MissingObjectError, read_whole_object
-from forkline.concurrency import repeat_forever
 from forkline.errors import CorruptDataError
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.records.formats import summary_format
@@ -18,6 +17,7 @@ from forkline.records.formats.summary_format import SUMMARY_DIRECTORY, SUMMARY_S
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import FetchSummary, ScanSummaries
 from forkline.rpc.transport import Handlers
+from forkline.utils.concurrency import repeat_forever
 
 MAX_FILE_COUNT, MAX_TOTAL_BYTES = 2**14, 2**34
 MAX_CACHE_FRACTION = 1 / 8  # of `archive_cache_bytes`, and in addition to it

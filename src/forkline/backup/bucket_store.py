@@ -8,8 +8,8 @@ from pathlib import Path
 import obstore
 from obstore.exceptions import AlreadyExistsError
 
-from forkline.buckets import convert_errors, open_bucket
 from forkline.errors import ConflictError, CorruptDataError
+from forkline.utils.buckets import convert_errors, open_bucket
 
 
 class BucketStore:

@@ -31,7 +31,7 @@ def _run_gate_command(name: str, arguments: list[str] | None) -> None:
     if arguments is None:  # The process is the command. Its imports create no garbage.
         gc.set_threshold(1_000_000)
     from forkline.cli.command_groups import build_group, run_group
-    from forkline.cli.decisions import check_run, compare_runs
+    from forkline.cli.commands.gate_commands import check_run, compare_runs
 
     group = build_group("", **{name: check_run if name == "check" else compare_runs})
     group.callback()(lambda: None)  # Typer would take a sole command for the whole program.

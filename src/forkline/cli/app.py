@@ -4,38 +4,38 @@ from typing import Annotated
 
 import typer
 
-from forkline.cli import (
-    amend,
+from forkline.cli.command_groups import build_group, run_group
+from forkline.cli.commands import (
+    amend_command,
     analysis_commands,
     backup_commands,
     cluster_commands,
-    cluster_up,
+    cluster_up_command,
     compile_command,
-    decisions,
     export_command,
+    gate_commands,
     node_command,
     plan_command,
     policy_command,
     pool_command,
     run_commands,
-    simulate,
+    simulate_commands,
+    submit_command,
     token_command,
-    transfer,
 )
-from forkline.cli.command_groups import build_group, run_group
 
 app = build_group(
     "Pool estimates from forked eval sandboxes into one honest confidence interval.",
-    demo=simulate.run_demo,
+    demo=simulate_commands.run_demo,
     pool=pool_command.pool_files,
-    check=decisions.check_run,
-    compare=decisions.compare_runs,
+    check=gate_commands.check_run,
+    compare=gate_commands.compare_runs,
     gate=policy_command.gate_policy,
     rank=analysis_commands.rank_sources,
     trend=analysis_commands.show_trend,
     tests=analysis_commands.list_tests,
     plan=plan_command.plan_runs,
-    simulate=simulate.simulate_run,
+    simulate=simulate_commands.simulate_run,
     node=node_command.run_node_command,
     compile=compile_command.compile_all_kernels,
 )
@@ -48,11 +48,11 @@ app.add_typer(
         watch=run_commands.watch_run,
         missing=run_commands.list_missing_workers,
         roster=run_commands.print_roster,
-        submit=transfer.submit_files,
+        submit=submit_command.submit_files,
         seal=run_commands.seal_run,
         explain=run_commands.explain_run,
         export=export_command.export_runs,
-        amend=amend.amend_run,
+        amend=amend_command.amend_run,
         label=run_commands.edit_labels,
         pin=run_commands.pin_run,
         unpin=run_commands.unpin_run,
@@ -63,7 +63,7 @@ app.add_typer(
 app.add_typer(
     build_group(
         "Start a local cluster, or inspect and maintain one.",
-        up=cluster_up.start_cluster,
+        up=cluster_up_command.start_cluster,
         init=cluster_commands.initialize_cluster,
         status=cluster_commands.show_status,
         drain=cluster_commands.drain_node,

@@ -56,6 +56,9 @@ def _check_confidence(value: float | None) -> float | None:
 
 RunId = Annotated[str, typer.Argument(metavar="RUN", help="The run ID.")]
 JsonFlag = Annotated[bool, typer.Option("--json", help="Print JSON instead of tables.")]
+MarkdownFlag = Annotated[
+    bool, typer.Option("--markdown", help="Print Markdown for a pull request.")
+]
 YesFlag = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
 AllowIncompleteFlag = Annotated[
     bool,
@@ -224,7 +227,7 @@ class MethodSelection:
 
     def build_arguments(self, where: list[str] | None = None) -> dict[str, Any]:
         """Return the options that were given, as validated keyword arguments of `pool`."""
-        from forkline.documents import build_pooling_options
+        from forkline.request_validation import build_pooling_options
 
         arguments = dataclasses.asdict(self) | {
             "fixed_kinds": self.fixed_kinds and tuple(sorted(set(map(str, self.fixed_kinds)))),
@@ -393,7 +396,7 @@ class ImportSelection:
         run_arguments: dict[str, Any] | None = None,
     ) -> "ImportOptions":
         """Return the options of an import, from the method's options: the caller's and a run's."""
-        from forkline.importers.import_options import ImportOptions, select_method_fields
+        from forkline.importers.model.import_options import ImportOptions, select_method_fields
 
         fields = dataclasses.asdict(self)
         fields["score_values"] = self._parse_score_values()

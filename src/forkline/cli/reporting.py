@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable
 
 from forkline.cli.exit_codes import ExitCode, get_exit_code
-from forkline.cli.text import print_diagnostic
+from forkline.cli.views.text import print_diagnostic
 from forkline.errors import ForklineError, SupersededError, UnauthenticatedError, UnreachableError
 
 HINTS: dict[type[Exception], str] = {

@@ -10,7 +10,7 @@ from contextlib import nullcontext
 from typing import Any
 
 from forkline.cli.reporting import run_command
-from forkline.cli.text import format_count, print_json
+from forkline.cli.views.text import format_count, print_json
 from forkline.client import AsyncClient
 from forkline.client.batches import RequestBatch, encode_json
 from forkline.errors import InvalidRecordError, LimitExceededError, RunIncompleteError

@@ -37,7 +37,6 @@ from forkline.client.client_options import ClientArguments, ClientOptions, parse
 from forkline.client.connection_pool import ApiReply
 from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest, build_options_query, build_query, build_run_path
-from forkline.documents import build_run_filter, convert_document
 from forkline.errors import (
     ForklineError,
     InvalidRequestError,
@@ -53,6 +52,7 @@ from forkline.gates.policy import (
 )
 from forkline.records import Record
 from forkline.records.roster_entries import RosterLike, pack_roster, unpack_roster
+from forkline.request_validation import build_run_filter, convert_document
 from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
     ARCHIVE_TYPE,

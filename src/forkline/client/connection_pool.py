@@ -33,7 +33,7 @@ from forkline.errors import (
     WrongClusterError,
 )
 from forkline.schema import CLUSTER_ID_HEADER, REQUEST_ID_HEADER
-from forkline.url_digests import URL_DIGESTS_HEADER, compute_url_digest
+from forkline.utils.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 
 T = TypeVar("T")
 

@@ -13,7 +13,6 @@ import msgspec
 
 from forkline import errors
 from forkline.client.fork_guard import FORK_LOCK
-from forkline.documents import build_pooling_options
 from forkline.errors import (
     ForklineError,
     InvalidRequestError,
@@ -21,6 +20,7 @@ from forkline.errors import (
     UnavailableError,
     UnreachableError,
 )
+from forkline.request_validation import build_pooling_options
 from forkline.schema import RUN_ID_PATTERN
 
 TRANSIENT_STATUSES = frozenset({408, 502, 503, 504})

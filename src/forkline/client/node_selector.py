@@ -11,8 +11,8 @@ import msgspec
 
 from forkline.client.connection_pool import ApiReply, ConnectionPool
 from forkline.client.exchange import build_run_path
-from forkline.concurrency import BackgroundTasks
 from forkline.schema import RunInfo
+from forkline.utils.concurrency import BackgroundTasks
 
 MAX_CACHED_RUNS = 4096
 RECOVERY_PROBE_INTERVAL_SECONDS = 0.5

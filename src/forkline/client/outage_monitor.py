@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from forkline.client.client_options import ClientOptions
 from forkline.client.connection_pool import ConnectionPool
 from forkline.client.handshake_budget import HandshakeBudget
-from forkline.concurrency import BackgroundTasks
+from forkline.utils.concurrency import BackgroundTasks
 
 CHECK_INTERVAL_SECONDS = 0.25  # between the calls of `watch_node` for one silent connection
 PROBE_INTERVAL_SECONDS = 1.0  # also a probe's timeout, beyond `failover_seconds`

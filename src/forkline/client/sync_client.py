@@ -21,9 +21,9 @@ from forkline.client.batches import (
 )
 from forkline.client.client_options import ClientArguments
 from forkline.client.log_thread import LogThread
-from forkline.documents import convert_value
 from forkline.errors import InvalidRequestError
 from forkline.records import Record
+from forkline.request_validation import convert_value
 
 P = ParamSpec("P")
 T = TypeVar("T")

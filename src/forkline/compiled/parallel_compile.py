@@ -17,7 +17,7 @@ from typing import TypeVar
 import numba
 
 from forkline.compiled.kernel_list import ListedKernel, read_kernel_list
-from forkline.directory_lock import DirectoryLockedError, lock_directory
+from forkline.utils.directory_lock import DirectoryLockedError, lock_directory
 
 T = TypeVar("T")
 

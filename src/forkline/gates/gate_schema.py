@@ -6,8 +6,8 @@ from typing import Annotated, Literal, TypedDict
 
 import msgspec
 
-from forkline.documents import convert_document
 from forkline.gates.completeness import Completeness
+from forkline.request_validation import convert_document
 from forkline.results import Comparison, Interval, Result, ScoreSummary
 
 Decision = Literal["pass", "fail", "inconclusive"]

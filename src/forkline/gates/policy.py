@@ -6,9 +6,9 @@ from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
 
-from forkline.documents import build_pooling_options
 from forkline.errors import ForklineError, InvalidRequestError
 from forkline.gates.gate_schema import Decision, GateOptions, GateReport, split_gate_arguments
+from forkline.request_validation import build_pooling_options
 from forkline.schema import MethodOptions
 
 PolicyLike: TypeAlias = str | Mapping[str, Any]  # TOML text, or the same document as a mapping

@@ -4,6 +4,6 @@ Importing this package loads neither NumPy, Numba nor Inspect AI.
 """
 
 from forkline.importers.file_set import FileSet, read_records
-from forkline.importers.import_options import ImportOptions
+from forkline.importers.model.import_options import ImportOptions
 
 __all__ = ["FileSet", "ImportOptions", "read_records"]

@@ -8,12 +8,12 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from forkline.importers.directories import list_siblings, list_sidecar_files
-from forkline.importers.file_errors import name_file_in_errors
-from forkline.importers.import_description import AbsentLog
-from forkline.importers.import_options import ImportOptions, InputKind, format_names
-from forkline.importers.imported_log import ImportedLog, ManifestEntry
 from forkline.importers.inspect import manifests
 from forkline.importers.lm_eval import results_file
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_description import AbsentLog
+from forkline.importers.model.import_options import ImportOptions, InputKind, format_names
+from forkline.importers.model.imported_log import ImportedLog, ManifestEntry
 
 _MAX_ABSENT_LOG_COUNT = 100  # keeps a record's metadata within its limit
 _MAX_TASK_NAME_LENGTH = 64

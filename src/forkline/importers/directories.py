@@ -8,9 +8,9 @@ from pathlib import Path
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.agents.harnesses import find_job_reader, list_json_keys
-from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.file_reader import is_inspect_json
-from forkline.importers.import_options import format_names
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_options import format_names
 from forkline.records.record_files import CHUNK_SIZE
 
 # A spreadsheet is listed so that it is refused, and not silently left out.

@@ -15,11 +15,11 @@ from typing import IO, BinaryIO, Literal, TypeAlias, cast
 from forkline.errors import InvalidRecordError
 from forkline.importers.agents.agent_job import convert_jobs
 from forkline.importers.agents.harnesses import find_job_reader, list_json_keys
-from forkline.importers.file_errors import name_file_in_errors
-from forkline.importers.import_options import ImportOptions
-from forkline.importers.imported_log import ImportedLog
 from forkline.importers.lm_eval.results_file import find_task_results
 from forkline.importers.lm_eval.samples_file import import_samples
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_options import ImportOptions
+from forkline.importers.model.imported_log import ImportedLog
 from forkline.importers.tables.cells import PARQUET_MAGIC, Table
 from forkline.importers.tables.columns import count_known_columns
 from forkline.records import record_files

@@ -13,19 +13,33 @@ from typing import Any, Self
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.gates.exports import format_run_options
 from forkline.importers.absent_logs import add_absent_logs
-from forkline.importers.archived_runs import read_archived_runs
-from forkline.importers.consistency import check_consistency
-from forkline.importers.definition_checks import check_pooled_scores
+from forkline.importers.checks.archived_runs import read_archived_runs
+from forkline.importers.checks.consistency import check_consistency
+from forkline.importers.checks.definition_checks import check_pooled_scores
+from forkline.importers.checks.sample_counts import add_missing_samples, impute_missing_scores
+from forkline.importers.checks.score_definition import (
+    DefinedScores,
+    ImportedRecords,
+    define_log_scores,
+)
+from forkline.importers.checks.trial_counts import remove_possible_reruns
 from forkline.importers.directories import expand_directory, is_log
-from forkline.importers.file_errors import name_file_in_errors
 from forkline.importers.file_reader import (
     ArchiveRecords,
     ResultsFileError,
     get_file_name,
     open_file,
 )
-from forkline.importers.import_options import ArrowTable, ImportOptions, InputKind, format_names
-from forkline.importers.imported_log import (
+from forkline.importers.inspect.manifests import is_manifest, read_manifest
+from forkline.importers.log_records import encode_logs
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_options import (
+    ArrowTable,
+    ImportOptions,
+    InputKind,
+    format_names,
+)
+from forkline.importers.model.imported_log import (
     DiagnosticHandler,
     ImportedLog,
     RepeatsByTest,
@@ -33,17 +47,8 @@ from forkline.importers.imported_log import (
     compute_mean,
     list_present_scores,
 )
-from forkline.importers.inspect.manifests import is_manifest, read_manifest
-from forkline.importers.log_records import encode_logs
-from forkline.importers.sample_counts import add_missing_samples, impute_missing_scores
-from forkline.importers.score_definition import (
-    DefinedScores,
-    ImportedRecords,
-    define_log_scores,
-)
+from forkline.importers.model.tag_selection import assign_tags
 from forkline.importers.tables.cells import Table
-from forkline.importers.tag_selection import assign_tags
-from forkline.importers.trial_counts import remove_possible_reruns
 from forkline.records.export_ids import ExportCounter
 from forkline.records.export_mark import (
     ID_EXPORT_FIELD,

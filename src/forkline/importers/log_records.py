@@ -10,10 +10,10 @@ from typing import Any
 import msgspec
 
 from forkline.errors import LimitExceededError
-from forkline.importers.file_errors import name_file_in_errors
-from forkline.importers.import_options import ImportOptions
-from forkline.importers.imported_log import Execution, ImportedLog, RepeatsByTest
-from forkline.importers.score_definition import IMPORT_FIELD, describe_import
+from forkline.importers.checks.score_definition import IMPORT_FIELD, describe_import
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_options import ImportOptions
+from forkline.importers.model.imported_log import Execution, ImportedLog, RepeatsByTest
 from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
@@ -99,11 +99,9 @@ def encode_logs(logs: Sequence[ImportedLog], options: ImportOptions) -> Iterator
     """Yield the stored records of `logs`."""
     if eval_logs := [log for log in logs if log.kind != "table"]:
         yield from _encode_eval_logs(eval_logs, options)
-    for scores, group in groupby(logs, lambda log: log.table_scores):
-        if scores is not None:
-            from forkline.importers.tables.table_records import TableEncoder  # loads NumPy
-
-            yield from TableEncoder(scores, list(group), options).iterate_records()
+    for encode_table, group in groupby(logs, lambda log: log.encode_table):
+        if encode_table is not None:
+            yield from encode_table(list(group), options)
 
 
 def _encode_eval_logs(logs: Sequence[ImportedLog], options: ImportOptions) -> Iterator[bytes]:

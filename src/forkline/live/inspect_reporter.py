@@ -10,7 +10,7 @@ from forkline.client import Client
 from forkline.errors import ConflictError, ForbiddenError, RunExistsError, RunNotFoundError
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.inspect.running_task import RunningTask
-from forkline.importers.run_labels import MODEL_LABEL, TEST_ID_LABEL
+from forkline.importers.model.run_labels import MODEL_LABEL, TEST_ID_LABEL
 from forkline.live.record_sender import RecordSender
 from forkline.schema import MAX_LABEL_LENGTH
 

@@ -6,8 +6,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Generic, TypeVar
 
-from forkline.concurrency import BackgroundTasks
 from forkline.errors import UnavailableError
+from forkline.utils.concurrency import BackgroundTasks
 
 T = TypeVar("T")
 

@@ -7,11 +7,11 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from forkline.concurrency import discard_outcome
 from forkline.errors import UnavailableError
 from forkline.metadata.history import includes_node
 from forkline.metadata.model import Node, Run, Stream
 from forkline.metadata.registry import Registry
+from forkline.utils.concurrency import discard_outcome
 
 MAX_AGE_SECONDS = 0.25
 REFRESH_WAIT_SECONDS = 0.05

@@ -7,14 +7,14 @@ from collections.abc import Sequence
 
 import msgspec
 
-from forkline.concurrency import HedgedCalls, discard_outcome
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata import authentication, etcd_messages
 from forkline.metadata.etcd_messages import EtcdResponse
 from forkline.metadata.member_connections import ConnectError, MemberConnections
 from forkline.metadata.quota import RAISE_QUOTA_ADVICE
 from forkline.settings import MetadataLogin, TlsSettings
-from forkline.tls import create_client_context
+from forkline.utils.concurrency import HedgedCalls, discard_outcome
+from forkline.utils.tls import create_client_context
 
 HEDGE_DELAY_SECONDS = 0.25  # doubles after each round over the endpoints
 QUOTA_ERROR_TEXT = "database space exceeded"

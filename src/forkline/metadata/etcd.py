@@ -8,8 +8,6 @@ from contextlib import asynccontextmanager
 
 from msgspec.structs import replace
 
-from forkline.call_batching import CallBatcher
-from forkline.concurrency import retry_while_unavailable
 from forkline.errors import UnavailableError
 from forkline.metadata import etcd_messages
 from forkline.metadata.endpoints import (
@@ -33,6 +31,8 @@ from forkline.metadata.etcd_space import MAINTENANCE_TIMEOUT_SECONDS, EtcdSpace
 from forkline.metadata.quota import StoreUsage
 from forkline.metadata.store import Entry, KeyValueStore, Snapshot
 from forkline.settings import MetadataLogin, TlsSettings
+from forkline.utils.call_batching import CallBatcher
+from forkline.utils.concurrency import retry_while_unavailable
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
 KEY_PAGE_SIZE = 5000

@@ -8,7 +8,6 @@ import time
 import msgspec
 from msgspec.structs import replace
 
-from forkline.concurrency import BackgroundTasks
 from forkline.errors import ForklineError
 from forkline.metadata import etcd_messages
 from forkline.metadata.cached_read import CachedRead
@@ -28,6 +27,7 @@ from forkline.metadata.etcd_messages import (
     TxnRequest,
 )
 from forkline.metadata.quota import StoreUsage, parse_usage
+from forkline.utils.concurrency import BackgroundTasks
 
 MAINTENANCE_TIMEOUT_SECONDS = 60.0
 USAGE_WAIT_SECONDS = 0.5

@@ -8,10 +8,10 @@ from typing import Literal, TypeVar
 import msgspec
 from xxhash import xxh3_64_digest
 
-from forkline.batch_sets import BatchSet
 from forkline.errors import ConfigurationError, CorruptDataError, UnavailableError
 from forkline.schema import RestoreOwner, RunConfig, RunRestoration, RunState
 from forkline.settings import NodeSettings
+from forkline.storage.batch_sets import BatchSet
 
 # Version 1 has no checksum. Only a run with a `StoredObject` or an abridged result has version 4,
 # which is compressed: a reader of version 2 would ignore those fields. Version 3 is uncompressed.

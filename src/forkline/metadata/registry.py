@@ -14,7 +14,7 @@ Keys, under one prefix:
     backup_position       see `forkline.archives.tier.metadata_backup`
     nodes/NAME
     last_node             a copy of the entry under nodes/ that was written last
-    checkpoints/NAME      and disks/NAME: see `forkline.replication.recovery.checkpoints`
+    checkpoints/NAME      and disks/NAME: see `forkline.replication.checkpoints`
     runs/RUN_ID           every run, including the tombstones of deleted ones
     active/RUN_ID         a copy of each run that still lives in the logs; empty for a large one
     changes/RUN_ID        and changes_floor, changes_series: see `forkline.metadata.change_log`

@@ -13,10 +13,10 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from forkline.browser_guard import refuse_foreign_page
 from forkline.errors import ForbiddenError
 from forkline.metadata import etcd_messages
 from forkline.metadata.sqlite import SqliteDatabase
+from forkline.utils.browser_guard import refuse_foreign_page
 
 MAX_REQUEST_BYTES = 2 * 2**20  # etcd's default limit, 1.5 MiB, once encoded in base64
 

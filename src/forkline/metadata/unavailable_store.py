@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
-from forkline.concurrency import MAX_RETRY_DELAY_SECONDS
 from forkline.errors import UnavailableError
+from forkline.utils.concurrency import MAX_RETRY_DELAY_SECONDS
 
 
 class UnavailableStore:

@@ -10,7 +10,7 @@ store, its log counts only after a recovery from the peers, so it needs no such 
 """
 
 from forkline.errors import ConfigurationError
-from forkline.replication.recovery.local_checkpoint import read_last_checkpoint
+from forkline.replication.disks.local_checkpoint import read_last_checkpoint
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.storage.archive_store import ARCHIVE_DIRECTORY
 from forkline.storage.disk import Disk

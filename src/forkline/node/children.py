@@ -12,8 +12,8 @@ from forkline.errors import ConfigurationError, SupersededError
 from forkline.metadata.model import NodeRestartError
 from forkline.node.linux import exit_with_parent, set_process_name
 from forkline.node.throttle import STARVATION_SIGNAL, Throttle
-from forkline.restart_memory import RestartMemory
 from forkline.rpc.shared_listener import SharedListener
+from forkline.utils.restart_memory import RestartMemory
 
 TERMINATION_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
 # Children block the termination signals and stop on this one. A SIGTERM or Ctrl-C sent to the

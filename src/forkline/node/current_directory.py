@@ -3,10 +3,10 @@
 import os
 from pathlib import Path
 
-from forkline.directory_lock import lock_directory
 from forkline.errors import ConfigurationError
-from forkline.replication.recovery.local_checkpoint import declare_current
+from forkline.replication.disks.local_checkpoint import declare_current
 from forkline.storage.disk import LocalDisk
+from forkline.utils.directory_lock import lock_directory
 
 
 def mark_directory_current(data_directory: Path) -> int:

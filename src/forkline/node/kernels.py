@@ -1,7 +1,7 @@
 """Loads every Numba kernel once, in the supervisor, so that forked children inherit them."""
 
 from forkline.compiled.parallel_compile import FIRST_USE_COMPILER
-from forkline.records.kernels import record_warmup
+from forkline.records import record_warmup
 from forkline.reduce import reduce_warmup
 from forkline.server.http.kernels import socket_warmup as server_warmup
 

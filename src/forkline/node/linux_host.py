@@ -13,13 +13,13 @@ from pathlib import Path
 from xxhash import xxh3_128_hexdigest
 
 from forkline.node.atomic_files import write_file_atomically
-from forkline.replication.recovery.hosts import CpuTimes, ProcessIdentity
-from forkline.replication.recovery.local_checkpoint import SLOT_PATHS
-from forkline.restart_memory import RestartMemory
+from forkline.replication.disks.hosts import CpuTimes, ProcessIdentity
+from forkline.replication.disks.local_checkpoint import SLOT_PATHS
 from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.log import LOG_DIRECTORY
 from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
+from forkline.utils.restart_memory import RestartMemory
 
 STATE_FIELD, START_TICKS_FIELD = 0, 19  # of /proc/PID/stat, counted after the command name
 # Of a line of /proc/stat: user to steal; and among those, idle and iowait.

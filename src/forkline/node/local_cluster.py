@@ -12,7 +12,6 @@ from typing import Self
 
 import msgspec
 
-from forkline.directory_lock import lock_directory
 from forkline.errors import ConfigurationError
 from forkline.migrations.preconditions import UNCLEAN_UPGRADE_OPTION, require_upgradable
 from forkline.node import configuration
@@ -24,6 +23,7 @@ from forkline.node.supervisor import PROCESS_FILE_NAME
 from forkline.settings import TlsSettings
 from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
+from forkline.utils.directory_lock import lock_directory
 
 CLUSTER_FILE_NAME = "cluster.json"
 NODE_NAME_PREFIX = "node-"

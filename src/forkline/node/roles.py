@@ -11,21 +11,19 @@ from typing import Any, TypeAlias
 
 import uvloop
 
-from forkline.concurrency import BackgroundTasks, wait_unless_stopped
-from forkline.context import NodeContext, open_context
 from forkline.errors import ConfigurationError
-from forkline.logs import configure_logging, log_loop_exception
 from forkline.metadata.model import NodeRestartError
 from forkline.node.certificate_expiry import read_expiry_times
 from forkline.node.children import STOP_SIGNAL, Child
 from forkline.node.configuration import PEER_PORT_COUNT
 from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
+from forkline.node.logs import configure_logging, log_loop_exception
 from forkline.node.throttle import STARVATION_SIGNAL
 from forkline.reduce.memory.node_usage import create_usage_memory, has_decisions
 from forkline.reduce.reducer_process import run_archiver, run_reducer
 from forkline.replication.witness.witness_store import WitnessFormatError
-from forkline.restart_memory import RestartMemory
+from forkline.rpc.node_context import NodeContext, open_context
 from forkline.rpc.shared_listener import share_listener
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE
 from forkline.server.ingress_process import run_ingress
@@ -34,6 +32,8 @@ from forkline.server.shared_counters import create_counter_file
 from forkline.service.background.replica_process import run_replica
 from forkline.settings import NodeSettings
 from forkline.storage.identity import IdentityError
+from forkline.utils.concurrency import BackgroundTasks, wait_unless_stopped
+from forkline.utils.restart_memory import RestartMemory
 
 INGRESS_ROLE_PREFIX = "ingress-"
 # A reducer sets the niceness of each thread: see `forkline.reduce.scheduling`.

@@ -13,14 +13,14 @@ import resource
 from collections.abc import Sequence
 from pathlib import Path
 
-from forkline.directory_lock import lock_directory
-from forkline.logs import configure_logging
 from forkline.node.atomic_files import write_file_atomically
 from forkline.node.children import Child, ChildGroup
 from forkline.node.configuration import validate_settings
 from forkline.node.linux import retain_freed_memory, set_process_name
 from forkline.node.listeners import reserve_port
+from forkline.node.logs import configure_logging
 from forkline.settings import NodeSettings
+from forkline.utils.directory_lock import lock_directory
 
 PROCESS_FILE_NAME = "processes.json"
 SUPERVISOR_ROLE = "supervisor"

@@ -7,7 +7,6 @@ from typing import Unpack
 
 import msgspec
 
-from forkline.documents import build_pooling_options
 from forkline.gates import decision
 from forkline.gates.completeness import Completeness
 from forkline.gates.evidence import GateEvidence, GateInput
@@ -15,7 +14,7 @@ from forkline.gates.exports import list_omitted_options
 from forkline.gates.gate_schema import GateArguments, GateOptions, GateReport, split_gate_arguments
 from forkline.gates.policy import PolicyLike, PolicyReport, evaluate_checks
 from forkline.gates.verdicts import decide_verdicts
-from forkline.importers.import_options import ArrowTable
+from forkline.importers.model.import_options import ArrowTable
 from forkline.pooling.index.pair_snapshot import PairSnapshot
 from forkline.pooling.methods import compute_comparison, needs_union
 from forkline.pooling.pool import (
@@ -27,10 +26,11 @@ from forkline.pooling.pool import (
     run_rounds,
     validate_roster,
 )
-from forkline.pooling.record_survey import RecordSurvey, add_import_checks, compute_survey
+from forkline.pooling.surveys.record_survey import RecordSurvey, add_import_checks, compute_survey
 from forkline.records.encoding import Buffer
 from forkline.records.placeholders import ValidRoster
 from forkline.records.roster_entries import RosterLike
+from forkline.request_validation import build_pooling_options
 from forkline.results import Comparison, Result
 from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
 

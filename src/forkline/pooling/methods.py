@@ -9,11 +9,11 @@ import msgspec
 import numpy as np
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
-from forkline.pooling.empty_result import build_empty_result
 from forkline.pooling.means.explanation import explain_means
 from forkline.pooling.means.imputation import ReportedMeans
 from forkline.pooling.means.mean_comparison import compare_means
 from forkline.pooling.means.mean_run import MeanRun, pool_means
+from forkline.pooling.numerics.reference_intervals import compute_reference_intervals
 from forkline.pooling.paired.run_summary import (
     IndexRequiredError,
     RunSummary,
@@ -28,7 +28,6 @@ from forkline.pooling.queries import (
     gather_rounds,
     route_queries,
 )
-from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.pooling.scores.score_explanation import explain_scores
 from forkline.pooling.scores.score_scale import choose_scale
 from forkline.pooling.scores.scored_run import (
@@ -40,6 +39,7 @@ from forkline.pooling.scores.scored_run import (
     pool_scores,
 )
 from forkline.pooling.scores.strata import find_weight_error
+from forkline.pooling.structure.empty_result import build_empty_result
 from forkline.records.record_layout import DEFAULT_METRIC, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range
 from forkline.records.score_summary import select_default_metric

@@ -9,17 +9,16 @@ from typing import Any, Protocol, TypeAlias, TypeVar, Unpack
 
 import msgspec
 
-from forkline.documents import build_pooling_options
 from forkline.importers import FileSet
-from forkline.importers.import_options import ArrowTable, ImportOptions, select_method_fields
+from forkline.importers.model.import_options import ArrowTable, ImportOptions, select_method_fields
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
+from forkline.pooling.index.kinds import build_fixed_mask
 from forkline.pooling.index.record_chunk import join_buffers
 from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
-from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import check_metric, compute_explanation, compute_result
 from forkline.pooling.queries import Query, RecordColumns, Rounds, SideQuery, merge_answers
-from forkline.pooling.roster_status import RosterStatus, RosterTracker
-from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
+from forkline.pooling.surveys.roster_status import RosterStatus, RosterTracker
+from forkline.pooling.surveys.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records import ingest
 from forkline.records.encoding import Buffer
 from forkline.records.formats.roster_format import RosterWorkers
@@ -27,6 +26,7 @@ from forkline.records.ingest import RecordLike
 from forkline.records.placeholders import ValidRoster
 from forkline.records.roster_entries import RosterLike
 from forkline.records.score_policy import ScorePolicy
+from forkline.request_validation import build_pooling_options
 from forkline.results import Explanation, Result
 from forkline.schema import DEFAULT_CONFIDENCE, OptionArguments, PoolingOptions
 

@@ -34,13 +34,6 @@ from typing import Literal, NoReturn
 import msgspec
 
 from forkline.archives.archive_manager import ArchiveManager
-from forkline.batch_sets import (
-    BatchSet,
-    omit_unfinished_transactions,
-    subtract_batches,
-    unite_batches,
-)
-from forkline.concurrency import Jobs
 from forkline.errors import StorageFullError
 from forkline.metadata.group_layout import Names
 from forkline.metadata.model import Run, Stream
@@ -55,6 +48,13 @@ from forkline.replication.replica_messages import (
 )
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
+from forkline.storage.batch_sets import (
+    BatchSet,
+    omit_unfinished_transactions,
+    subtract_batches,
+    unite_batches,
+)
+from forkline.utils.concurrency import Jobs
 
 TICK_SECONDS = 0.1
 INSPECTION_INTERVAL_SECONDS = 0.5

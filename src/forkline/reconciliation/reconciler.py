@@ -17,15 +17,14 @@ from forkline.archives.archive_placement import get_membership
 from forkline.archives.archive_uploads import ArchiveUploads
 from forkline.archives.descriptions import read_file_description
 from forkline.archives.result_archiver import ResultArchiver
-from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.reconciliation.catch_up import CatchUp
 from forkline.reconciliation.last_copies import LastCopies
 from forkline.reconciliation.redundancy_check import RedundancyCheck
+from forkline.replication.blockers import MAX_NAMED_RUNS, find_removed_quorum
 from forkline.replication.metadata_poller import MetadataPoller
-from forkline.replication.recovery.blockers import MAX_NAMED_RUNS, find_removed_quorum
 from forkline.replication.recovery.repair import Repairer
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import (
@@ -55,6 +54,7 @@ from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import ReportDeletionBlocker
 from forkline.rpc.transport import Handlers
 from forkline.schema import ObjectStoreStatus, PendingRun, ReplicaStatus
+from forkline.utils.concurrency import Jobs, repeat_forever
 
 POLL_INTERVAL_SECONDS = 0.5
 # Of all nodes together. A poll only follows up: confirmations bring each urgent change at once.

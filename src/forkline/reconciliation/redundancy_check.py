@@ -10,8 +10,6 @@ import asyncio
 import itertools
 from collections.abc import Callable, Collection
 
-from forkline.batch_sets import unite_batches
-from forkline.concurrency import Coalescer
 from forkline.errors import UnavailableError
 from forkline.reconciliation.catch_up import (
     INSPECTION_PAGE_SIZE,
@@ -30,6 +28,8 @@ from forkline.replication.replica_messages import (
     ReportCopies,
 )
 from forkline.rpc.transport import Endpoint
+from forkline.storage.batch_sets import unite_batches
+from forkline.utils.concurrency import Coalescer
 
 # For one silent peer, and for a poll of the metadata store. The check then continues without it.
 MAX_WAIT_SECONDS = 0.2

@@ -33,7 +33,7 @@ _HAS_NUMBA = importlib.util.find_spec("numba") is not None
 
 @functools.cache
 def _load_shortcuts() -> Any:
-    return importlib.import_module("forkline.records.kernels.shortcuts")
+    return importlib.import_module("forkline.records.shortcuts")
 
 
 def parse_body(body: bytes) -> list[bytes]:

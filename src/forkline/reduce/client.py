@@ -6,8 +6,6 @@ import itertools
 from collections.abc import AsyncIterator
 from typing import Any
 
-from forkline.concurrency import BackgroundTasks, retry_while_unavailable
-from forkline.context import NodeContext
 from forkline.errors import ForklineError, UnavailableError
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.dispatch import Dispatcher
@@ -40,8 +38,10 @@ from forkline.replication.reducers import (
     Selection,
     SelectionRefresher,
 )
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import ARCHIVER_ROLE, Endpoint, PeerRequest, R
 from forkline.schema import PoolingOptions
+from forkline.utils.concurrency import BackgroundTasks, retry_while_unavailable
 
 ARCHIVE_TIMEOUT_SECONDS = 3600
 # An archiver has the lowest priority, so it may miss pings on a busy node.

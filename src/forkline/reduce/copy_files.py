@@ -9,8 +9,8 @@ from dataclasses import dataclass
 from typing import IO
 
 from forkline.errors import StorageFullError
-from forkline.memory_files import create_memory_file
 from forkline.settings import NodeSettings
+from forkline.utils.memory_files import create_memory_file
 
 # A node refuses records below its reserve, and they keep arriving during a copy.
 MIN_FREE_RESERVE_MULTIPLE = 2

@@ -6,8 +6,6 @@ import functools
 import math
 from collections.abc import Callable, Iterable
 
-from forkline.concurrency import HedgedCalls
-from forkline.context import NodeContext
 from forkline.errors import (
     ConflictError,
     ForklineError,
@@ -23,7 +21,9 @@ from forkline.reduce.partitions.partition_placement import choose_slot, list_can
 from forkline.reduce.reducer_messages import AnswerRound
 from forkline.replication.replica_messages import CountRecords, CountReducedRecords
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, PeerRequest, R
+from forkline.utils.concurrency import HedgedCalls
 
 # A hedge indexes the whole stream again, so it starts only after a silence about that long.
 MIN_HEDGE_DELAY_SECONDS = 0.3

@@ -9,8 +9,6 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from forkline.archives.archive_verifier import check_archive_digest
-from forkline.batch_sets import BatchSet, iterate_ranges
-from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Stream
 from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks
@@ -30,7 +28,9 @@ from forkline.replication.replica_messages import (
     ReportCorruption,
 )
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, Ping
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, PeerRequest, R
+from forkline.storage.batch_sets import BatchSet, iterate_ranges
 from forkline.storage.positions import EXTENT
 from forkline.storage.segment import compute_checksum
 

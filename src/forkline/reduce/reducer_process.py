@@ -8,8 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 
-from forkline.concurrency import Jobs, repeat_forever
-from forkline.context import NodeContext, serve_peers
 from forkline.pooling.index.arrays import MAPPING_POOL
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS, MAX_EXTRA_THREAD_COUNT
 from forkline.reduce import reducer_messages
@@ -33,8 +31,10 @@ from forkline.reduce.summaries.run_summaries import RunSummaries
 from forkline.reduce.summaries.summary_files import SummaryFiles
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION
 from forkline.rpc.liveness import Ping
+from forkline.rpc.node_context import NodeContext, serve_peers
 from forkline.rpc.shared_listener import SharedListener
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint, Handlers
+from forkline.utils.concurrency import Jobs, repeat_forever
 
 # The rest of a node's budget is for process images, ingest queues and the reduces in progress.
 INDEX_BUDGET_FRACTION = 0.5

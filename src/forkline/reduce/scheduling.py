@@ -16,12 +16,12 @@ from typing import Any, Literal, NamedTuple, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
-from forkline.batch_sets import subtract_batches
 from forkline.errors import OverloadedError
 from forkline.pooling.pool import QuerySource, run_rounds
 from forkline.pooling.queries import Query, Rounds
 from forkline.replication.reducers import Selection
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING, SharedCallers, require_waiting_caller
+from forkline.storage.batch_sets import subtract_batches
 
 P = ParamSpec("P")
 T = TypeVar("T")

@@ -9,8 +9,6 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from forkline.batch_sets import BatchSet, subtract_batches
-from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import get_run_id
 from forkline.records.formats.roster_format import RosterWorkers
@@ -29,7 +27,9 @@ from forkline.reduce.stored_ids import read_stored_ids
 from forkline.reduce.stored_paths import read_roster_workers
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import ReportCorruption
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint
+from forkline.storage.batch_sets import BatchSet, subtract_batches
 from forkline.storage.positions import EXTENT
 
 T = TypeVar("T")

@@ -9,15 +9,15 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
-from forkline.batch_sets import ORIGIN_SIZE, build_staging_origin, build_transaction_origin
-from forkline.concurrency import BackgroundTasks
-from forkline.context import NodeContext
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Stream
 from forkline.replication.append_pacer import AppendPacer
 from forkline.replication.quorum import Quorums
 from forkline.replication.replica_messages import Append, AppendItem, AppendReply, Refusal
+from forkline.rpc.node_context import NodeContext
+from forkline.storage.batch_sets import ORIGIN_SIZE, build_staging_origin, build_transaction_origin
 from forkline.storage.segment import Batch, compute_checksum
+from forkline.utils.concurrency import BackgroundTasks
 
 # These three count records before coding.
 MAX_REQUEST_BYTES = 4 * 2**20
@@ -37,7 +37,7 @@ MIN_DELAY_SECONDS = 0.0015
 
 
 class _Part(NamedTuple):
-    """A staged batch, or one batch of a transaction. See `forkline.batch_sets`."""
+    """A staged batch, or one batch of a transaction. See `forkline.storage.batch_sets`."""
 
     buffers: list[bytes]
     origin: bytes

@@ -1,6 +1,5 @@
 """Telling the peers and the node's reducers which of a replica's streams have grown."""
 
-from forkline.batch_sets import omit_unfinished_transactions
 from forkline.metadata.model import get_run_id
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.reducers import get_roster
@@ -15,6 +14,7 @@ from forkline.replication.replica_messages import (
     StreamContent,
 )
 from forkline.rpc.transport import Handlers
+from forkline.storage.batch_sets import omit_unfinished_transactions
 
 VERSIONS_PER_EPOCH = 2**40
 

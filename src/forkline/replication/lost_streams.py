@@ -2,12 +2,16 @@
 
 from collections.abc import Mapping
 
-from forkline.batch_sets import omit_unfinished_transactions, subtract_batches, unite_batches
-from forkline.context import NodeContext
 from forkline.metadata.model import Run, Stream
 from forkline.records.formats.roster_format import count_roster_records
 from forkline.replication.replica_messages import CopyState, InspectCopy
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import call_replicas
+from forkline.storage.batch_sets import (
+    omit_unfinished_transactions,
+    subtract_batches,
+    unite_batches,
+)
 
 INSPECTION_TIMEOUT_SECONDS = 1.0
 

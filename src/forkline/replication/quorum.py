@@ -10,12 +10,12 @@ import functools
 from collections.abc import Callable, Mapping, Sequence
 from typing import Generic, Protocol, TypeVar
 
-from forkline.concurrency import RETRY_DELAY_SECONDS
 from forkline.errors import ForklineError, StorageFullError, UnavailableError
-from forkline.replication.recovery.blockers import advise_start
+from forkline.replication.blockers import advise_start
 from forkline.replication.replica_messages import QuorumReply, Refusal
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, IsolatedError, LivenessMonitor
 from forkline.rpc.transport import Endpoint, PeerRequest, Transport
+from forkline.utils.concurrency import RETRY_DELAY_SECONDS
 
 Q = TypeVar("Q", bound=QuorumReply)
 

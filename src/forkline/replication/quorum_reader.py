@@ -4,12 +4,6 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from forkline.batch_sets import (
-    BatchSet,
-    omit_unfinished_transactions,
-    subtract_batches,
-    unite_batches,
-)
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run, Stream
 from forkline.replication.quorum import Epochs, Quorums
@@ -20,6 +14,12 @@ from forkline.replication.replica_messages import (
     Listing,
     ListingBeforeFence,
     StoreBatches,
+)
+from forkline.storage.batch_sets import (
+    BatchSet,
+    omit_unfinished_transactions,
+    subtract_batches,
+    unite_batches,
 )
 
 

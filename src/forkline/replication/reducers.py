@@ -6,11 +6,11 @@ from typing import Literal, Protocol
 
 import msgspec
 
-from forkline.batch_sets import BatchSet
 from forkline.gates.completeness import Completeness
 from forkline.gates.gate_schema import GateOptions
 from forkline.metadata.model import Run, Stream
 from forkline.schema import PoolingOptions, RunConfig
+from forkline.storage.batch_sets import BatchSet
 
 ResultState = Literal["provisional", "sealed"]
 

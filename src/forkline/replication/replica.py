@@ -10,8 +10,6 @@ from collections.abc import Iterable
 from contextlib import aclosing, nullcontext
 from weakref import WeakValueDictionary
 
-from forkline.batch_sets import BatchSet, iterate_ranges
-from forkline.context import NodeContext
 from forkline.errors import (
     CorruptDataError,
     OverloadedError,
@@ -21,8 +19,8 @@ from forkline.errors import (
 )
 from forkline.metadata.model import Stream, get_run_id
 from forkline.replication.append_pacer import GATHER_SECONDS
+from forkline.replication.blockers import describe_blocker
 from forkline.replication.quorum import Epochs, build_recovery_error
-from forkline.replication.recovery.blockers import describe_blocker
 from forkline.replication.replica_messages import (
     Append,
     AppendReply,
@@ -46,8 +44,10 @@ from forkline.replication.replica_messages import (
 )
 from forkline.replication.streams import StreamTable
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, Ping
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, Handlers
 from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.batch_sets import BatchSet, iterate_ranges
 from forkline.storage.batch_store import BatchStore
 from forkline.storage.segment import Batch, compute_checksum
 

@@ -2,10 +2,10 @@
 
 import msgspec
 
-from forkline.batch_sets import BatchSet
 from forkline.metadata.model import Stream
 from forkline.rpc.transport import PeerRequest
 from forkline.schema import RunConfig
+from forkline.storage.batch_sets import BatchSet
 from forkline.storage.positions import Extents
 from forkline.storage.segment import Batch
 

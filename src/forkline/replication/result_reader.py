@@ -4,9 +4,9 @@ import asyncio
 import hashlib
 from collections.abc import Sequence
 
-from forkline.context import NodeContext
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Run
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, PeerRequest
 
 MAX_CACHED_BYTES = 2**22

@@ -12,9 +12,9 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
-from forkline.batch_sets import BatchSet
 from forkline.metadata.model import Stream
-from forkline.replication.recovery.disk_history import DiskHistory, Trust, hash_stream_id
+from forkline.replication.disks.disk_history import DiskHistory, Trust, hash_stream_id
+from forkline.storage.batch_sets import BatchSet
 from forkline.storage.batch_store import BatchStore
 
 

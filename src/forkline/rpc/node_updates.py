@@ -9,11 +9,11 @@ from typing import NoReturn
 
 import msgspec
 
-from forkline.concurrency import MAX_RETRY_DELAY_SECONDS
 from forkline.errors import ForklineError
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.model import Node
 from forkline.rpc.transport import Endpoint, Handlers, PeerRequest, Transport, call_replicas
+from forkline.utils.concurrency import MAX_RETRY_DELAY_SECONDS
 
 MAX_WATCH_SECONDS = 2.0
 REPLY_TIMEOUT_SECONDS = 1.0

@@ -10,7 +10,6 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, LimitExceededError, UnavailableError, build_error
 from forkline.rpc.dialing import dial_repeatedly
 from forkline.rpc.peer_connection import (
@@ -28,6 +27,7 @@ from forkline.rpc.transport import (
     R,
     RefusedConnectionError,
 )
+from forkline.utils.concurrency import discard_outcome
 
 # A replica that is this far behind is skipped, and repaired later.
 MAX_UNSENT_REPLICA_BYTES = 16 * 2**20

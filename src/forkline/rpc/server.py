@@ -10,12 +10,12 @@ from typing import Any
 
 import msgspec
 
-from forkline.concurrency import BackgroundTasks
 from forkline.errors import ForklineError, UnavailableError
 from forkline.rpc.peer_connection import PeerConnection, PeerKey, check_frame_size
 from forkline.rpc.shared_listener import SharedListener
 from forkline.rpc.transport import Handlers, PeerRequest
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING
+from forkline.utils.concurrency import BackgroundTasks
 
 STOPPING_MESSAGE = "the process is stopping"
 

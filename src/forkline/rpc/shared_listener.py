@@ -10,8 +10,8 @@ import ssl
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from forkline.concurrency import BackgroundTasks
 from forkline.rpc.peer_connection import HANDSHAKE_TIMEOUT_SECONDS
+from forkline.utils.concurrency import BackgroundTasks
 
 MAX_PROCESS_COUNT = 256
 

@@ -4,11 +4,11 @@ import time
 from collections.abc import Sequence
 from functools import lru_cache, partial
 
-from forkline.browser_guard import refuse_foreign_page
 from forkline.errors import UnauthenticatedError
 from forkline.server.http.parsing import RequestHead
 from forkline.settings import NodeSettings
 from forkline.tokens import Claims, Permission, verify_token
+from forkline.utils.browser_guard import refuse_foreign_page
 
 _TOKEN_CACHE_SIZE = 16_384
 

@@ -2,13 +2,13 @@
 
 import contextlib
 
-from forkline.concurrency import BackgroundTasks, repeat_forever
-from forkline.context import NodeContext
 from forkline.errors import UnavailableError
 from forkline.replication.replica_messages import CheckRestoredCopy
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint
 from forkline.service.cluster_identity import COPY_FLAG_POLL_SECONDS, COPY_FLAG_TIMEOUT_SECONDS
-from forkline.url_digests import compute_url_digest
+from forkline.utils.concurrency import BackgroundTasks, repeat_forever
+from forkline.utils.url_digests import compute_url_digest
 
 
 class AdvertisedUrls:

@@ -9,7 +9,6 @@ from typing import Any
 
 import msgspec
 
-from forkline.concurrency import BackgroundTasks
 from forkline.errors import (
     ForklineError,
     InvalidRequestError,
@@ -42,7 +41,8 @@ from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.settings import NodeSettings
 from forkline.tokens import derive_signing_key
-from forkline.url_digests import URL_DIGESTS_HEADER
+from forkline.utils.concurrency import BackgroundTasks
+from forkline.utils.url_digests import URL_DIGESTS_HEADER
 
 logger = logging.getLogger(__name__)
 

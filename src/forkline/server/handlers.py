@@ -9,7 +9,6 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from forkline.concurrency import limit_duration
 from forkline.errors import ForklineError, OverloadedError, RunSealedError
 from forkline.gates.exports import build_export_marks
 from forkline.records.export_ids import format_export_id
@@ -50,6 +49,7 @@ from forkline.server.submission import Submitter
 from forkline.service.cluster_service import ClusterService
 from forkline.service.request_guard import ChangeRequest
 from forkline.service.run_service import RunService
+from forkline.utils.concurrency import limit_duration
 
 # Below Prometheus's default scrape timeout of 10 s: a scrape must succeed during an outage.
 LATE_COUNT_TIMEOUT_SECONDS = 2.0

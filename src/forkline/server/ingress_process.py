@@ -6,9 +6,8 @@ import ssl
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from forkline.concurrency import BackgroundTasks
-from forkline.context import NodeContext
 from forkline.reduce.client import ReducerClient
+from forkline.rpc.node_context import NodeContext
 from forkline.server.advertised_urls import AdvertisedUrls
 from forkline.server.application import Application
 from forkline.server.http.http_limits import derive_limits
@@ -20,7 +19,8 @@ from forkline.server.systemd import notify_when_ready
 from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.settings import TlsSettings
-from forkline.tls import create_server_context
+from forkline.utils.concurrency import BackgroundTasks
+from forkline.utils.tls import create_server_context
 
 
 async def run_ingress(

@@ -8,9 +8,9 @@ from typing import Annotated, Literal
 import msgspec
 
 from forkline.analysis.analysis_schema import AnalysisOptions
-from forkline.documents import build_pooling_options, build_run_filter, convert_document
 from forkline.errors import InvalidRequestError
 from forkline.gates.gate_schema import GateOptions, split_gate_arguments
+from forkline.request_validation import build_pooling_options, build_run_filter, convert_document
 from forkline.schema import RUN_ID_PATTERN, PoolingOptions, RunFilter, RunOrder, RunState
 
 

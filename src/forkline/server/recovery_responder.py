@@ -6,10 +6,10 @@ import socket
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from forkline.context import NodeContext
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import get_replication_factor
 from forkline.replication.witness.metadata_recovery import WAIT_REASON_PATH
+from forkline.rpc.node_context import NodeContext
 from forkline.schema import ClusterStatus
 from forkline.server import handlers
 from forkline.server.access import AccessPolicy
@@ -23,7 +23,7 @@ from forkline.server.http.responses import (
 from forkline.server.routes import ROUTES
 from forkline.server.routing import match_route
 from forkline.settings import NodeSettings
-from forkline.tls import create_server_context
+from forkline.utils.tls import create_server_context
 
 POLL_INTERVAL_SECONDS = 0.2
 REQUEST_TIMEOUT_SECONDS = 5.0

@@ -7,10 +7,10 @@ from typing import TypeVar
 
 import msgspec
 
-from forkline.documents import DocumentT, decode_document
 from forkline.errors import InvalidRequestError
 from forkline.records.formats.roster_format import encode_roster
 from forkline.records.slow_calls import SlowCall
+from forkline.request_validation import DocumentT, decode_document
 from forkline.schema import Roster, RunConfig, RunRequest
 
 T = TypeVar("T")

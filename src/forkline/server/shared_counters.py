@@ -7,7 +7,7 @@ answers a scrape sums the rows. A restarted process continues its row, so sums n
 import mmap
 import os
 
-from forkline.memory_files import create_memory_file
+from forkline.utils.memory_files import create_memory_file
 
 _COUNTER_SIZE = 8
 

@@ -4,8 +4,8 @@ import logging
 import os
 import socket
 
-from forkline.concurrency import retry_until_available
 from forkline.service.cluster_service import ClusterService
+from forkline.utils.concurrency import retry_until_available
 
 logger = logging.getLogger(__name__)
 

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import AsyncGenerator
 
 from forkline.archives.archive_uploads import InstallUpload, WriteUpload
-from forkline.context import NodeContext
 from forkline.errors import (
     ConflictError,
     CorruptDataError,
@@ -16,6 +15,7 @@ from forkline.metadata.group_layout import HomeGroup
 from forkline.metadata.model import Run, Stream, StreamKind
 from forkline.replication.replica import FETCH_TIMEOUT_SECONDS
 from forkline.replication.replica_messages import Locate, Location, ReadArchive
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, PeerRequest
 from forkline.schema import ArchivedRunRestoration, UploadedArchive
 from forkline.service.cluster_identity import set_restored_copy

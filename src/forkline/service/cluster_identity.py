@@ -2,11 +2,11 @@
 
 import asyncio
 
-from forkline.context import NodeContext
 from forkline.errors import ConflictError
 from forkline.metadata.cluster_flags import AWAITS_INIT_KEY, RESTORED_COPY_KEY
 from forkline.replication.replica_messages import CheckRestoredCopy, ClaimObjects
 from forkline.replication.witness.former_cluster import describe_other_claim
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, call_replicas
 
 # Each ingress process asks its node's replica this often whether the cluster is a restored copy.

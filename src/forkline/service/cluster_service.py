@@ -7,8 +7,6 @@ from typing import Literal
 from msgspec.structs import replace
 
 from forkline.archives.archive_placement import get_membership
-from forkline.concurrency import Coalescer
-from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from forkline.metadata.cached_read import CachedRead
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
@@ -16,7 +14,7 @@ from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run, format_cluster_id, get_replication_factor
 from forkline.metadata.quota import RAISE_QUOTA_ADVICE
-from forkline.replication.recovery.blockers import (
+from forkline.replication.blockers import (
     advise_start,
     describe_blocker,
     find_removed_quorum,
@@ -41,6 +39,7 @@ from forkline.replication.witness.homes import (
 from forkline.replication.witness.lost_homes import describe_lost_home, find_lost_homes
 from forkline.replication.witness.run_counts import UnderReplicatedCounts
 from forkline.replication.witness.store_witness import RECOVERY_HINT
+from forkline.rpc.node_context import NodeContext, describe_other_protocol
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
 from forkline.schema import ClusterStatus, NodeReplacement, NodeStatus, ReplicaStatus
@@ -56,6 +55,7 @@ from forkline.service.replacement_plan import (
 )
 from forkline.service.request_guard import REQUEST_WITHOUT_ID, ChangeRequest, ClusterRequestGuard
 from forkline.service.request_ids import issue_cluster_request_id
+from forkline.utils.concurrency import Coalescer
 
 STATUS_TIMEOUT_SECONDS = 0.5
 METADATA_TIMEOUT_SECONDS = 2.0

@@ -5,17 +5,17 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from forkline.concurrency import limit_duration
-from forkline.documents import resolve_pooling_options
 from forkline.errors import RunIncompleteError, UnavailableError
 from forkline.gates.completeness import Completeness
 from forkline.gates.gate_schema import GateOptions
 from forkline.metadata.model import Run
 from forkline.replication.reducers import GateRequest, Selection
+from forkline.request_validation import resolve_pooling_options
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, DesignSummary
 from forkline.schema import GAP_LABEL, PoolingOptions
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.progress import has_late_records
+from forkline.utils.concurrency import limit_duration
 
 LABEL_READ_SECONDS = 2.0  # A comparison of open runs is served without the store.
 

@@ -12,9 +12,6 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from forkline.concurrency import Coalescer
-from forkline.context import NodeContext
-from forkline.documents import convert_document, validate_names
 from forkline.errors import (
     ConflictError,
     ForklineError,
@@ -25,6 +22,7 @@ from forkline.errors import (
 )
 from forkline.metadata.history import advance_edit_version
 from forkline.metadata.model import Node, Run, Stream, format_stream_id
+from forkline.replication.blockers import describe_blocker, find_missing_streams
 from forkline.replication.lost_streams import finish_roster
 from forkline.replication.quorum import DamagedMajorityError, Quorums
 from forkline.replication.quorum_reader import (
@@ -33,15 +31,17 @@ from forkline.replication.quorum_reader import (
     select_sealed,
     unite_parts,
 )
-from forkline.replication.recovery.blockers import describe_blocker, find_missing_streams
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.replication.replica_messages import ApplyRun
 from forkline.replication.result_reader import ResultReader
 from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.request_validation import convert_document, validate_names
+from forkline.rpc.node_context import NodeContext
 from forkline.schema import MissingWorkers, RunConfig, RunRestoration
 from forkline.service.cluster_service import broadcast
 from forkline.service.request_guard import RunRequestGuard
 from forkline.service.scaling.placer import request_replicas
+from forkline.utils.concurrency import Coalescer
 
 MAX_NAMED_WORKER_COUNT = 5
 

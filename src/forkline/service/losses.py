@@ -6,16 +6,16 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from forkline.context import NodeContext
 from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
+from forkline.replication.blockers import describe_blocker, find_removed_quorum
 from forkline.replication.lost_streams import abandon_stream, is_stream_lost
-from forkline.replication.recovery.blockers import describe_blocker, find_removed_quorum
 from forkline.replication.witness.lost_homes import (
     describe_lost_home,
     find_lost_homes,
     list_unaccepted_names,
 )
+from forkline.rpc.node_context import NodeContext
 from forkline.schema import AcceptedLosses, LossAcceptance
 from forkline.service.cluster_service import (
     ADOPTION_POLL_SECONDS,

@@ -4,9 +4,9 @@ import asyncio
 import itertools
 import math
 
-from forkline.concurrency import Coalescer
-from forkline.context import NodeContext
 from forkline.errors import LimitExceededError
+from forkline.rpc.node_context import NodeContext
+from forkline.utils.concurrency import Coalescer
 
 COUNT_INTERVAL_SECONDS = 1.0
 COMMIT_SECONDS = 1.0  # an admitted run counts for this long even if the store lacks it

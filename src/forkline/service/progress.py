@@ -6,9 +6,6 @@ from itertools import compress
 
 import msgspec
 
-from forkline.batch_sets import omit_unfinished_transactions, unite_batches
-from forkline.concurrency import limit_duration
-from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.metadata.model import Run, Stream
 from forkline.records.set_digest import compute_record_set_digest
@@ -16,10 +13,13 @@ from forkline.replication.quorum_reader import select_final, unite_parts
 from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
 from forkline.replication.replica_messages import ListStreams, StreamListing, StreamListings
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Interval, MissingScores
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint
 from forkline.schema import GAP_LABEL, RunConfig, RunInfo
 from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
 from forkline.service.lifecycle import Lifecycle
+from forkline.storage.batch_sets import omit_unfinished_transactions, unite_batches
+from forkline.utils.concurrency import limit_duration
 
 _EMPTY_SET_DIGEST = compute_record_set_digest(())
 

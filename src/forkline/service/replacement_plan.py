@@ -14,7 +14,7 @@ import msgspec
 
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, get_replication_factor
-from forkline.replication.recovery.blockers import format_nodes
+from forkline.replication.blockers import format_nodes
 from forkline.rpc.transport import PeerRequest
 from forkline.schema import NodeReplacement, ReplacementState, ReplicaStatus
 from forkline.service.scaling.placement import list_replica_groups

@@ -17,7 +17,6 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from forkline.context import NodeContext
 from forkline.errors import (
     ForklineError,
     OverloadedError,
@@ -29,6 +28,7 @@ from forkline.errors import (
 from forkline.metadata.model import ChangeKind, Node, RequestLog, RequestLogs, Run
 from forkline.metadata.registry import MEMBERSHIP_KEY, MembershipChange
 from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.rpc.node_context import NodeContext
 from forkline.schema import REQUEST_ID_HEADER
 from forkline.service.request_ids import KEY_SIZE, parse_request_id
 

@@ -6,10 +6,10 @@ import re
 from contextlib import suppress
 from typing import NamedTuple, get_args
 
-from forkline.context import NodeContext
 from forkline.errors import InvalidRequestError, RequestExpiredError, UnavailableError
 from forkline.metadata.model import ChangeKind, RequestLog, RequestLogs
 from forkline.replication.witness.confirmation import RECALL_DELAY_SECONDS, ConfirmedRuns
+from forkline.rpc.node_context import NodeContext
 from forkline.schema import REQUEST_ID_HEADER
 
 KEY_SIZE = 8

@@ -15,9 +15,9 @@ from forkline.metadata.model import Run
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.replication.reducers import RecordCounts, Selection
 from forkline.schema import RestoreCompletion, RestoreOwner, RunContent, RunRestoration
+from forkline.service.background.run_mover import RunMover
 from forkline.service.lifecycle import Lifecycle, get_restored_digest, require_live
 from forkline.service.request_guard import RunRequestGuard
-from forkline.service.scaling.run_mover import RunMover
 
 
 async def restore_run(

@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from forkline.concurrency import discard_outcome
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run
 from forkline.records.formats.batch import pack_batch, pack_raw_batch
@@ -14,6 +13,7 @@ from forkline.replication.appender import FULL_BYTES, Appender, StreamWriter, Su
 from forkline.replication.lost_streams import abandon_stream, finish_roster
 from forkline.replication.quorum_reader import select_final
 from forkline.service.lifecycle import Lifecycle, require_live
+from forkline.utils.concurrency import discard_outcome
 
 MAX_PENDING_PART_COUNT = 8  # each of FULL_BYTES; they share the fsyncs
 

@@ -15,11 +15,11 @@ from forkline.analysis.gate_queries import (
     advance_analysis,
 )
 from forkline.analysis.run_selection import check_matches, check_selection, remove_amended_runs
-from forkline.concurrency import limit_duration
 from forkline.errors import InvalidRequestError, RequestDroppedError
 from forkline.gates.gate_schema import GateReport
 from forkline.schema import RunFilter, RunInfo
 from forkline.service.run_service import RunService
+from forkline.utils.concurrency import limit_duration
 
 T = TypeVar("T")
 

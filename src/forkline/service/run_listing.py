@@ -9,7 +9,6 @@ import functools
 from collections.abc import Collection
 from contextlib import suppress
 
-from forkline.context import NodeContext
 from forkline.errors import InvalidRequestError, UnavailableError
 from forkline.metadata.change_log import ChangeCursor, has_mark, read_changes, write_mark
 from forkline.metadata.endpoints import MetadataQuotaError
@@ -30,6 +29,7 @@ from forkline.replication.witness.witness_messages import (
     SearchCopies,
     SearchReply,
 )
+from forkline.rpc.node_context import NodeContext
 from forkline.schema import RunChanges, RunFilter, RunOrder
 
 

@@ -18,8 +18,6 @@ from typing import TypeVar
 
 import msgspec
 
-from forkline.concurrency import Coalescer, limit_duration, retry_while_unavailable
-from forkline.context import NodeContext
 from forkline.errors import (
     ConflictError,
     ForklineError,
@@ -29,7 +27,7 @@ from forkline.errors import (
 )
 from forkline.gates.gate_schema import GateOptions
 from forkline.metadata.model import ChangeKind, Run, StreamKind
-from forkline.pooling.reference_intervals import compute_reference_intervals
+from forkline.pooling.numerics.reference_intervals import compute_reference_intervals
 from forkline.records.encoding import split_records
 from forkline.records.formats.batch import pack_batch, unpack_batches
 from forkline.records.record_layout import RECORD_ID_SIZE
@@ -39,6 +37,7 @@ from forkline.replication.quorum_reader import StaleStreamError
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
 from forkline.results import Explanation, Result
 from forkline.rpc.liveness import IsolatedError
+from forkline.rpc.node_context import NodeContext
 from forkline.schema import (
     AcceptedLosses,
     ArchivedRunRestoration,
@@ -77,6 +76,7 @@ from forkline.service.roster import RosterWriter, omit_restored_roster, require_
 from forkline.service.run_listing import find_changes, find_runs
 from forkline.service.submissions import Submissions, build_score_policy
 from forkline.service.transactions import Transactions
+from forkline.utils.concurrency import Coalescer, limit_duration, retry_while_unavailable
 
 T = TypeVar("T")
 # Fields of `PoolingOptions` that replace a run's own in one read. None replaces nothing.

@@ -8,12 +8,6 @@ from contextlib import suppress
 from itertools import takewhile
 from typing import NamedTuple
 
-from forkline.concurrency import (
-    MAX_RETRY_DELAY_SECONDS,
-    BackgroundTasks,
-    limit_duration,
-    retry_while_unavailable,
-)
 from forkline.errors import (
     ForklineError,
     InvalidRecordError,
@@ -42,6 +36,12 @@ from forkline.replication.quorum_reader import (
 )
 from forkline.service.lifecycle import Lifecycle, require_live, require_restored
 from forkline.service.roster import require_stored_roster
+from forkline.utils.concurrency import (
+    MAX_RETRY_DELAY_SECONDS,
+    BackgroundTasks,
+    limit_duration,
+    retry_while_unavailable,
+)
 
 # Of the node's memory budget, for all ingress processes together.
 PENDING_BUDGET_FRACTION = 1 / 16

@@ -15,9 +15,6 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
-from forkline.batch_sets import STAGING_PREFIX
-from forkline.concurrency import retry_while_unavailable
-from forkline.context import NodeContext
 from forkline.errors import (
     InvalidRequestError,
     LimitExceededError,
@@ -31,9 +28,12 @@ from forkline.records.record_limits import MAX_TRANSACTION_RECORDS, MAX_TRANSACT
 from forkline.replication.appender import StagedRange
 from forkline.replication.quorum import MAX_SILENCE_SECONDS
 from forkline.replication.replica_messages import FetchBatches
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint
 from forkline.service.submissions import Submissions
+from forkline.storage.batch_sets import STAGING_PREFIX
 from forkline.storage.segment import Batch, compute_checksum
+from forkline.utils.concurrency import retry_while_unavailable
 
 MAX_STAGED_BATCHES = 2**16  # of one commit
 READ_AHEAD_BATCHES = 4  # A commit holds this many in memory, so it reads a short transaction once.

@@ -5,11 +5,11 @@ import hashlib
 import logging
 from collections.abc import Sequence
 
-from forkline.call_batching import CallBatcher
-from forkline.concurrency import Coalescer
 from forkline.errors import UnavailableError
 from forkline.storage.disk import Disk
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
+from forkline.utils.call_batching import CallBatcher
+from forkline.utils.concurrency import Coalescer
 
 ARCHIVE_DIRECTORY = "archives"
 FILES_PER_CHECK = 50

@@ -8,7 +8,7 @@ from collections.abc import AsyncGenerator, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from forkline.batch_sets import (
+from forkline.storage.batch_sets import (
     BatchSet,
     add_batch,
     copy_batches,

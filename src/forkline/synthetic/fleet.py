@@ -10,9 +10,9 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from forkline.concurrency import run_concurrently
 from forkline.errors import ForklineError, build_error
 from forkline.synthetic.sandbox import SandboxJob, SandboxReport
+from forkline.utils.concurrency import run_concurrently
 
 MAX_REPORT_BYTES = 2**24
 

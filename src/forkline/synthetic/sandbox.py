@@ -14,10 +14,10 @@ import msgspec
 from forkline.client import AsyncClient
 from forkline.client.batches import RequestBatch
 from forkline.client.client_options import ClientOptions
-from forkline.concurrency import run_concurrently
 from forkline.errors import ForklineError
 from forkline.synthetic.generator import RecordGenerator
 from forkline.synthetic.workload import Traffic, Workload
+from forkline.utils.concurrency import run_concurrently
 
 RECORDS_PER_REPORT = 100
 

@@ -10,7 +10,6 @@ import numpy as np
 
 from forkline.client import AsyncClient
 from forkline.client.batches import MAX_BATCH_BYTES, group_by_size, join_lines
-from forkline.concurrency import run_concurrently
 from forkline.errors import RunExistsError, RunSealedError
 from forkline.records.set_digest import compute_record_set_digest
 from forkline.results import Result
@@ -19,6 +18,7 @@ from forkline.synthetic.fleet import Acknowledgements, run_fleet
 from forkline.synthetic.generator import RecordGenerator
 from forkline.synthetic.sandbox import SandboxJob, SandboxReport
 from forkline.synthetic.workload import Workload
+from forkline.utils.concurrency import run_concurrently
 
 
 class Check(msgspec.Struct, frozen=True):

@@ -5,7 +5,7 @@ import pytest
 
 import forkline
 from forkline import Record, pool
-from forkline.cli.result_views import list_warnings
+from forkline.cli.views.result_views import list_warnings
 from tests.pooling.means.builders import (
     build_record,
     flatten_evidence,

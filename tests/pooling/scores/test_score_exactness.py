@@ -10,9 +10,9 @@ import pytest
 
 import forkline
 from forkline.pooling.comparison import compare_stored
+from forkline.pooling.index.kinds import build_fixed_mask
 from forkline.pooling.index.moment_kernels import sum_tests
 from forkline.pooling.index.run_index import RunIndex
-from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
 from forkline.pooling.scores.moment_queries import MANTISSA_SPLIT_BITS

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from forkline import compare, pool
-from forkline.cli.result_views import list_warnings
+from forkline.cli.views.result_views import list_warnings
 from forkline.pooling.comparison import compare_stored
 from forkline.pooling.pool import encode_records
 from forkline.schema import PoolingOptions

@@ -10,10 +10,10 @@ from typing import NamedTuple
 from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.object_reconciler import ObjectReconciler
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.concurrency import Jobs, run_concurrently
 from forkline.errors import CorruptDataError, ForklineError, ObjectStoreError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
 from forkline.replication.replica import Replica
+from forkline.utils.concurrency import Jobs, run_concurrently
 
 MAX_CONCURRENT_FETCHES = 4
 MAX_CONCURRENT_EVICTIONS = 4

@@ -5,10 +5,10 @@ import asyncio
 from forkline.archives.archive_placement import get_replica_rank
 from forkline.archives.tier.object_reconciler import ObjectReconciler
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.metadata.model import Run
 from forkline.replication.witness.store_witness import Witness
+from forkline.rpc.node_context import NodeContext
 
 PAGE_SIZE = 200
 MAX_CONCURRENT_COPIES = 4

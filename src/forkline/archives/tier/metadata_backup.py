@@ -17,12 +17,12 @@ from forkline.archives.tier.backup_segments import SegmentName, encode_segment, 
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_store import ObjectStore, read_whole_object
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, ObjectStoreError, UnavailableError
 from forkline.metadata.change_log import ChangeCursor, ChangedRuns, read_changes
 from forkline.metadata.model import Run, decode_value, encode_value
 from forkline.metadata.registry import get_revision
 from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.rpc.node_context import NodeContext
 
 POSITION_KEY = "forkline/backup_position"
 INTERVAL_SECONDS = 5.0

@@ -20,13 +20,13 @@ import msgspec
 
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
-from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.change_log import SERIES_KEY
 from forkline.metadata.model import decode_value, encode_value
 from forkline.metadata.registry import get_revision
-from forkline.replication.recovery.checkpoints import read_checkpoint
-from forkline.replication.recovery.hosts import ProcessIdentity
+from forkline.replication.checkpoints import read_checkpoint
+from forkline.replication.disks.hosts import ProcessIdentity
+from forkline.rpc.node_context import NodeContext
 
 CLAIM_KEY = "forkline/object_store_claim"
 RENEWAL_SECONDS = 60.0

@@ -7,11 +7,11 @@ from forkline.archives.archive_placement import get_replica_rank
 from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.object_reconciler import ObjectReconciler
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.concurrency import run_concurrently
-from forkline.context import NodeContext
 from forkline.errors import ForklineError, StorageFullError
 from forkline.metadata.model import Run
 from forkline.replication.witness.store_witness import Witness
+from forkline.rpc.node_context import NodeContext
+from forkline.utils.concurrency import run_concurrently
 
 PAGE_SIZE = 200
 MAX_CONCURRENT_READS = 4

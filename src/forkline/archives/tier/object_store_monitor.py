@@ -6,10 +6,10 @@ import logging
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import ObjectOwnership
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
-from forkline.concurrency import repeat_forever
-from forkline.context import NodeContext
 from forkline.errors import ObjectStoreError, UnavailableError
 from forkline.replication.replica_messages import ClaimObjects
+from forkline.rpc.node_context import NodeContext
+from forkline.utils.concurrency import repeat_forever
 
 STORE_ID_KEY = "forkline/object_store_id"
 PROBE_INTERVAL_SECONDS = 2.0

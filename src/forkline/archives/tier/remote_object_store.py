@@ -6,7 +6,7 @@ from contextlib import suppress
 import obstore
 
 from forkline.archives.tier.object_store import MissingObjectError
-from forkline.buckets import convert_errors, open_bucket
+from forkline.utils.buckets import convert_errors, open_bucket
 
 READ_CHUNK_BYTES = 2**20
 PART_BYTES = 16 * 2**20  # S3 allows 10,000 parts, so an archive can have 156 GiB

@@ -10,8 +10,8 @@ from typing import TypeVar
 import msgspec
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.import_options import ImportOptions, select_choice
-from forkline.importers.imported_log import (
+from forkline.importers.model.import_options import ImportOptions, select_choice
+from forkline.importers.model.imported_log import (
     Execution,
     ImportedLog,
     RepeatsByTest,
@@ -20,7 +20,7 @@ from forkline.importers.imported_log import (
     describe_samples,
     shorten_name,
 )
-from forkline.importers.json_values import iterate_json_values
+from forkline.importers.model.json_values import iterate_json_values
 from forkline.records.record_layout import DEFAULT_METRIC
 
 T = TypeVar("T")

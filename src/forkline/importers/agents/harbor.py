@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.agents.agent_job import AgentJob, Episode, parse_document
-from forkline.importers.file_errors import name_file_in_errors
+from forkline.importers.model.file_errors import name_file_in_errors
 
 
 class _Model(Struct):

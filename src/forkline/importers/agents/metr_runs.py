@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.agents.agent_job import AgentJob, Episode, parse_documents
-from forkline.importers.imported_log import hash_content
+from forkline.importers.model.imported_log import hash_content
 
 _METRICS = "score_binarized", "score_cont", "generation_cost"
 _TAGS = "task_family", "task_source", "human_minutes"

@@ -5,7 +5,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from forkline.importers.agents.agent_job import AgentJob, Episode, parse_document
-from forkline.importers.imported_log import describe_samples, hash_content
+from forkline.importers.model.imported_log import describe_samples, hash_content
 
 
 class _Report(Struct):

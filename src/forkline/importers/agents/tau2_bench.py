@@ -7,7 +7,7 @@ from typing import Any
 from msgspec import Struct
 
 from forkline.importers.agents.agent_job import AgentJob, Episode, parse_document
-from forkline.importers.imported_log import hash_content
+from forkline.importers.model.imported_log import hash_content
 
 
 class _Participant(Struct):

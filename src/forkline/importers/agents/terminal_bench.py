@@ -7,8 +7,8 @@ from typing import Any
 from msgspec import Struct
 
 from forkline.importers.agents.agent_job import AgentJob, Episode, parse_document
-from forkline.importers.file_errors import name_file_in_errors
-from forkline.importers.imported_log import hash_content
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.imported_log import hash_content
 
 
 class _Trial(Struct):

@@ -11,8 +11,12 @@ from inspect_ai.log import EvalLog, EvalSample, read_eval_log
 from inspect_ai.model import ChatMessage
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
-from forkline.importers.import_options import ImportOptions
-from forkline.importers.imported_log import (
+from forkline.importers.inspect.log_scores import LogScores, list_declared_metrics
+from forkline.importers.inspect.log_settings import get_scoring, get_seeds, get_settings
+from forkline.importers.inspect.manifests import build_manifest_keys
+from forkline.importers.inspect.trials import LogTrials, get_task_id
+from forkline.importers.model.import_options import ImportOptions
+from forkline.importers.model.imported_log import (
     Attempt,
     ImportedLog,
     SampleOrigin,
@@ -20,10 +24,6 @@ from forkline.importers.imported_log import (
     describe_samples,
     hash_content,
 )
-from forkline.importers.inspect.log_scores import LogScores, list_declared_metrics
-from forkline.importers.inspect.log_settings import get_scoring, get_seeds, get_settings
-from forkline.importers.inspect.manifests import build_manifest_keys
-from forkline.importers.inspect.trials import LogTrials, get_task_id
 
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
 _MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags

@@ -11,8 +11,8 @@ from inspect_ai.scorer import CORRECT, INCORRECT, NOANSWER, PARTIAL, Score, Scor
 from inspect_ai.scorer._reducer import create_reducers  # No public function parses a logged name.
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.import_options import ImportOptions, format_names, select_choice
-from forkline.importers.imported_log import (
+from forkline.importers.model.import_options import ImportOptions, format_names, select_choice
+from forkline.importers.model.imported_log import (
     RepeatsByTest,
     check_reported_score,
     compute_mean,

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.imported_log import ManifestEntry, hash_content
+from forkline.importers.model.imported_log import ManifestEntry, hash_content
 
 _EVAL_SET_NAME = "eval-set.json"  # written before the first task starts
 _MANIFEST_NAMES = (_EVAL_SET_NAME, "logs.json", "listing.json")

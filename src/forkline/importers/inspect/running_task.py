@@ -9,13 +9,13 @@ from dataclasses import replace
 
 from inspect_ai.log import EvalLog, EvalSample
 
-from forkline.importers.import_description import AbsentLog
-from forkline.importers.import_options import ImportOptions
-from forkline.importers.imported_log import ImportedLog, hash_content
 from forkline.importers.inspect.log_reader import convert_log, convert_plan, describe_question
 from forkline.importers.inspect.log_scores import find_cluster_keys, list_declared_metrics
 from forkline.importers.log_records import encode_logs
-from forkline.importers.tag_selection import assign_tags
+from forkline.importers.model.import_description import AbsentLog
+from forkline.importers.model.import_options import ImportOptions
+from forkline.importers.model.imported_log import ImportedLog, hash_content
+from forkline.importers.model.tag_selection import assign_tags
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import MAX_RETRY
 

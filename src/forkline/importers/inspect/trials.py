@@ -8,8 +8,8 @@ from datetime import datetime
 
 from inspect_ai.log import EvalLog, EvalSample
 
-from forkline.importers.imported_log import Execution, hash_content, shorten_name
 from forkline.importers.inspect.log_settings import get_seeds
+from forkline.importers.model.imported_log import Execution, hash_content, shorten_name
 from forkline.records.record_limits import MAX_RETRY
 
 

@@ -10,13 +10,13 @@ from pathlib import Path
 import msgspec
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.imported_log import (
+from forkline.importers.lm_eval.run_settings import ResultsDocument, get_model
+from forkline.importers.model.imported_log import (
     ManifestEntry,
     ReportedGroup,
     convert_score,
     hash_content,
 )
-from forkline.importers.lm_eval.run_settings import ResultsDocument, get_model
 
 _SAMPLES_FILE_NAME = re.compile(
     r"(?:samples_(?=.))?(?P<task>.*?)(?:_(?P<date>\d{4}-\d\d-\d\dT[\d.:-]+?))?(?:\.jsonl?)?(?:\.gz)?",

@@ -11,8 +11,10 @@ from itertools import chain
 from typing import Any
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
-from forkline.importers.import_options import ImportOptions, select_choice
-from forkline.importers.imported_log import (
+from forkline.importers.lm_eval import run_settings
+from forkline.importers.lm_eval.results_file import TaskResults, build_manifest_keys
+from forkline.importers.model.import_options import ImportOptions, select_choice
+from forkline.importers.model.imported_log import (
     MAX_AUTOMATIC_TAG_LENGTH,
     Execution,
     ImportedLog,
@@ -28,8 +30,6 @@ from forkline.importers.imported_log import (
     list_present_scores,
     shorten_name,
 )
-from forkline.importers.lm_eval import run_settings
-from forkline.importers.lm_eval.results_file import TaskResults, build_manifest_keys
 from forkline.records.record_limits import MAX_RETRY
 from forkline.records.validation import build_field_error, prefix_error
 

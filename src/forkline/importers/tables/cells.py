@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 from functools import cache, cached_property
 from typing import TYPE_CHECKING, Any
 
-from forkline.importers.imported_log import format_tag_value
+from forkline.importers.model.imported_log import format_tag_value
 
 if TYPE_CHECKING:
     from forkline.importers.tables.coded_columns import Array, Column

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 import msgspec
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.import_description import ImportDescription
-from forkline.importers.import_options import ImportOptions, format_names, format_options
+from forkline.importers.model.import_description import ImportDescription
+from forkline.importers.model.import_options import ImportOptions, format_names, format_options
 from forkline.importers.tables.cells import Table, normalize_column_name
 from forkline.importers.tables.scores import is_score
 from forkline.records.export_mark import EXPORT_FIELDS

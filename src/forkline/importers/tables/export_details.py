@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.import_options import ImportOptions, format_names
-from forkline.importers.imported_log import TagFields
+from forkline.importers.model.import_options import ImportOptions, format_names
+from forkline.importers.model.imported_log import TagFields
 from forkline.importers.tables.cells import Table, format_cell
 from forkline.importers.tables.coded_columns import Column, find_smallest_values, group_rows
 from forkline.importers.tables.columns import (

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.importers.json_values import iterate_json_batches
+from forkline.importers.model.json_values import iterate_json_batches
 from forkline.importers.tables.cells import Table, strip_cell
 from forkline.importers.tables.coded_columns import Column, concatenate_columns
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD

@@ -6,7 +6,7 @@ from urllib.parse import unquote
 
 import numpy as np
 
-from forkline.importers.import_options import ImportOptions
+from forkline.importers.model.import_options import ImportOptions
 from forkline.importers.tables.cells import Table
 from forkline.importers.tables.coded_columns import Column
 from forkline.importers.tables.columns import FILE_COLUMN, ROW_COLUMN, TableHeader

@@ -14,7 +14,7 @@ from typing import TypeAlias
 import numpy as np
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.import_options import format_names
+from forkline.importers.model.import_options import format_names
 from forkline.importers.tables.coded_columns import Column, concatenate_columns, group_rows
 from forkline.importers.tables.columns import FILE_COLUMN, ROW_COLUMN, is_counter_column
 from forkline.importers.tables.table_rows import NUMBERED_ID, TableRows

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from forkline.errors import ConflictError, ForklineError, InvalidRecordError
-from forkline.importers.import_options import format_names, format_options
+from forkline.importers.model.import_options import format_names, format_options
 from forkline.importers.tables.cells import normalize_column_name
 from forkline.importers.tables.coded_columns import (
     Column,

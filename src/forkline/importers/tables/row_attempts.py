@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.imported_log import Execution, shorten_name
+from forkline.importers.model.imported_log import Execution, shorten_name
 from forkline.importers.tables.coded_columns import (
     Array,
     Column,

@@ -8,10 +8,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.file_errors import name_file_in_errors
-from forkline.importers.import_description import ScoreScale
-from forkline.importers.import_options import MAX_LISTED_NAMES, format_names, select_choice
-from forkline.importers.imported_log import is_skipped
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_description import ScoreScale
+from forkline.importers.model.import_options import MAX_LISTED_NAMES, format_names, select_choice
+from forkline.importers.model.imported_log import is_skipped
 from forkline.importers.tables.coded_columns import (
     Array,
     Column,

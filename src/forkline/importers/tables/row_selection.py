@@ -13,9 +13,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.file_errors import name_file_in_errors
-from forkline.importers.import_options import ImportOptions, format_options
-from forkline.importers.imported_log import DiagnosticHandler
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_options import ImportOptions, format_options
+from forkline.importers.model.imported_log import DiagnosticHandler
 from forkline.importers.tables.cells import Table, normalize_cell, normalize_column_name
 from forkline.importers.tables.coded_columns import (
     Array,

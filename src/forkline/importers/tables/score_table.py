@@ -9,10 +9,10 @@ from itertools import chain
 
 import numpy as np
 
-from forkline.importers.definition_checks import check_one_model
-from forkline.importers.file_errors import name_file_in_errors
-from forkline.importers.import_options import ImportOptions
-from forkline.importers.imported_log import (
+from forkline.importers.checks.definition_checks import check_one_model
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_options import ImportOptions
+from forkline.importers.model.imported_log import (
     DiagnosticHandler,
     Execution,
     ImportedLog,

@@ -5,7 +5,7 @@ import re
 from collections.abc import Collection, Mapping
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.imported_log import BOOLEAN_WORDS, convert_score
+from forkline.importers.model.imported_log import BOOLEAN_WORDS, convert_score
 from forkline.records.validation import build_field_error
 
 _WORDS: dict[str, float] = {

@@ -2,13 +2,14 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
 
-from forkline.importers.import_description import ImportDescription
-from forkline.importers.imported_log import (
+from forkline.importers.model.import_description import ImportDescription
+from forkline.importers.model.import_options import ImportOptions
+from forkline.importers.model.imported_log import (
     ImportedLog,
     TagFields,
     hash_content,
@@ -20,6 +21,7 @@ from forkline.importers.tables.coded_columns import (
 )
 from forkline.importers.tables.row_attempts import TableAttempts, TableWorker
 from forkline.importers.tables.row_scores import RowScores
+from forkline.importers.tables.table_records import TableEncoder
 from forkline.importers.tables.table_scores import TableMetric, TableScores
 from forkline.importers.tables.tags import read_identities, read_tag_fields
 
@@ -88,6 +90,10 @@ def _group_workers(
     np.maximum.at(levels, owners, 1 + is_selected * (2 - is_null))
     logs: dict[Hashable, ImportedLog] = {}
     marked_tables = set[RowScores]()
+
+    def encode_table(selected_logs: list[ImportedLog], options: ImportOptions) -> Iterator[bytes]:
+        return TableEncoder(scores, selected_logs, options).iterate_records()
+
     for index, ((key, table), level) in enumerate(zip(workers, levels.tolist(), strict=True)):
         worker_id = key.worker_id or f"table/{hashes[index][0][:16]}"
         late_run_id, description = exported[index] if exported else (None, None)
@@ -103,7 +109,7 @@ def _group_workers(
             marked_tables.update([table] if level else ())
         if (log := logs.get(group)) is None:
             log = logs[group] = _build_log(workers[index], worker_id, tag_fields)
-            log.table_scores, log.partial_tags = scores, fields
+            log.encode_table, log.partial_tags = encode_table, fields
             log.late_run_id, log.exported_description = late_run_id, description
             log.replicate_keys = hashes[index][1] if index in hashes else ()
         scores.logs.append(log)

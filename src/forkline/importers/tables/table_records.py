@@ -13,10 +13,10 @@ import numpy as np
 
 from forkline.errors import InvalidRecordError, LimitExceededError
 from forkline.importers import log_records
-from forkline.importers.file_errors import name_file_in_errors
-from forkline.importers.import_options import ImportOptions
-from forkline.importers.imported_log import ImportedLog, get_missing_score
-from forkline.importers.score_definition import describe_import
+from forkline.importers.checks.score_definition import describe_import
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_options import ImportOptions
+from forkline.importers.model.imported_log import ImportedLog, get_missing_score
 from forkline.importers.tables.coded_columns import (
     Array,
     Column,

@@ -9,9 +9,9 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.file_errors import name_file_in_errors
-from forkline.importers.import_options import ImportOptions
-from forkline.importers.imported_log import shorten_name
+from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_options import ImportOptions
+from forkline.importers.model.imported_log import shorten_name
 from forkline.importers.tables.cells import Table, UnreadableCell, format_cell
 from forkline.importers.tables.coded_columns import (
     Array,

@@ -10,7 +10,7 @@ from json.encoder import encode_basestring_ascii as format_json_string
 
 import numpy as np
 
-from forkline.importers.imported_log import ImportedLog
+from forkline.importers.model.imported_log import ImportedLog
 from forkline.importers.tables.coded_columns import (
     Array,
     Column,

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from forkline.importers.imported_log import TableIdentities, TagFields
+from forkline.importers.model.imported_log import TableIdentities, TagFields
 from forkline.importers.tables.cells import normalize_cell, normalize_column_name
 from forkline.importers.tables.coded_columns import (
     Array,

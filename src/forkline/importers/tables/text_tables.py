@@ -12,8 +12,8 @@ from itertools import chain, islice, tee
 import numpy as np
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.import_options import format_names
-from forkline.importers.json_values import iterate_line_blocks
+from forkline.importers.model.import_options import format_names
+from forkline.importers.model.json_values import iterate_line_blocks
 from forkline.importers.tables.cells import FORMULA_PATTERN, Table
 from forkline.importers.tables.coded_columns import Column, concatenate_columns
 

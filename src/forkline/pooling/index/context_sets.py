@@ -6,6 +6,7 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, multiply_fold, prefetch
 from forkline.pooling.index.arrays import Array, allocate_zeros, hash_array
+from forkline.pooling.index.kinds import SHARED_SEED
 from forkline.pooling.index.score_index import (
     CONTEXT,
     KEY_COUNT,
@@ -14,7 +15,6 @@ from forkline.pooling.index.score_index import (
     prefetch_segments,
 )
 from forkline.pooling.index.selected_scores import SelectedScores
-from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.queries import KeyedSums
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.score_queries import ContextQuery, HolderSetsQuery

@@ -9,6 +9,7 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel, load_uint32, load_word, view_bytes
 from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.key_table import TextTable, compute_hashes, intern_text
+from forkline.pooling.index.kinds import SHARED_SEED
 from forkline.pooling.index.record_chunk import (
     HEADER_OFFSET,
     REFERENCES_END,
@@ -17,7 +18,6 @@ from forkline.pooling.index.record_chunk import (
     SCORES_OFFSET,
     RecordChunk,
 )
-from forkline.pooling.kinds import SHARED_SEED
 from forkline.records import gate_metadata
 from forkline.records.record_layout import METADATA_SIZE_OFFSET, SAMPLE_COUNT_OFFSET, TEST_CASE_MASK
 from forkline.records.record_limits import MAX_IDS_PER_RECORD

@@ -15,6 +15,7 @@ from forkline.pooling.index.evidence_snapshot import EvidenceSnapshot
 from forkline.pooling.index.kept_tables import KeptTables
 from forkline.pooling.index.key_table import KeyTable
 from forkline.pooling.index.record_chunk import RETRY, RecordChunk, iterate_chunks
+from forkline.pooling.index.record_table import RecordTable
 from forkline.pooling.index.score_index import ScoreIndex
 from forkline.pooling.index.score_snapshot import ScoreSnapshot
 from forkline.pooling.index.selected_scores import SelectedScores, choose_kept_tables
@@ -22,7 +23,6 @@ from forkline.pooling.paired.matrix_pair import MatrixPair
 from forkline.pooling.paired.paired_queries import MatricesQuery, PairedQuery
 from forkline.pooling.paired.score_matrix import MatrixBuilder
 from forkline.pooling.queries import MergedQuery, PlannedEvidenceQuery, Query, RecordColumns
-from forkline.pooling.record_table import RecordTable
 from forkline.pooling.scores.metric_columns import build_metric_columns
 from forkline.pooling.structure.holder_queries import (
     LargestSetsQuery,

@@ -9,9 +9,9 @@ from forkline.compiled.intrinsics import compile_kernel, multiply_fold
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_access import VALUE, WEIGHT, load_scores
 from forkline.pooling.index.key_table import find_keys
+from forkline.pooling.index.kinds import SHARED_SEED
 from forkline.pooling.index.score_index import CONTEXT, KEY_COUNT, get_key
 from forkline.pooling.index.selected_scores import SelectedScores
-from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.scores.score_queries import NeighborHashesQuery, ScoreEdgesQuery
 

@@ -6,7 +6,6 @@ from dataclasses import astuple, dataclass, replace
 
 import numpy as np
 
-from forkline.pooling.differences import combine_margins
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.skewed_effects import compute_pseudo_weight, compute_skewed_margins
 from forkline.pooling.numerics.arithmetic import (
@@ -18,6 +17,7 @@ from forkline.pooling.numerics.arithmetic import (
 from forkline.pooling.numerics.bounded_interval import (
     compute_bounded_interval,
 )
+from forkline.pooling.numerics.differences import combine_margins
 from forkline.pooling.numerics.long_tails import AMPLE_COST_COUNT, compute_long_tail_extension
 from forkline.pooling.structure.fork_sizes import SiblingFit
 from forkline.results import FilledEstimate, Interval

@@ -6,7 +6,6 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from forkline.pooling.differences import get_verdict
 from forkline.pooling.means.fit import Fit, fit_estimate
 from forkline.pooling.means.interval import (
     MeanEstimate,
@@ -21,6 +20,7 @@ from forkline.pooling.numerics.arithmetic import (
     round_levels,
     sum_ordered,
 )
+from forkline.pooling.numerics.differences import get_verdict
 from forkline.pooling.queries import (
     DistinctQuery,
     Integers,

@@ -3,8 +3,6 @@
 import msgspec
 import numpy as np
 
-from forkline.pooling.design_summary import build_design, build_layout, sum_worker_sizes
-from forkline.pooling.empty_result import build_empty_result
 from forkline.pooling.means.attribution import (
     compute_attempt_share,
     compute_cause_share,
@@ -31,6 +29,8 @@ from forkline.pooling.numerics.arithmetic import (
 from forkline.pooling.numerics.bounded_interval import has_outlying_rate
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.structure.branch_sizes import is_size_informative
+from forkline.pooling.structure.design_summary import build_design, build_layout, sum_worker_sizes
+from forkline.pooling.structure.empty_result import build_empty_result
 from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS
 from forkline.results import (
     DesignSummary,

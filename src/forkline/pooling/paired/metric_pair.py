@@ -6,7 +6,7 @@ from itertools import product
 
 from msgspec import structs
 
-from forkline.pooling.differences import get_verdict
+from forkline.pooling.numerics.differences import get_verdict
 from forkline.pooling.paired.paired_fits import HypothesisPair
 from forkline.pooling.paired.paired_queries import HoldersQuery
 from forkline.pooling.paired.run_summary import (

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from forkline.pooling.differences import combine_margins
+from forkline.pooling.numerics.differences import combine_margins
 from forkline.pooling.paired import paired_queries as queries
 from forkline.pooling.paired.metric_pair import MetricPair, build_difference
 from forkline.pooling.paired.run_summary import RunSummary, compute_test_stddev, list_designs

@@ -2,7 +2,6 @@
 
 from msgspec.structs import replace
 
-from forkline.pooling.design_summary import build_design, build_layout, sum_worker_sizes
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.scores.fit_statistics import (
     compute_max_weight_ratio,
@@ -15,6 +14,7 @@ from forkline.pooling.scores.metric_scores import compute_sum_scale
 from forkline.pooling.scores.moment_queries import TotalsQuery
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, SliceSumsQuery
+from forkline.pooling.structure.design_summary import build_design, build_layout, sum_worker_sizes
 from forkline.results import Result
 
 

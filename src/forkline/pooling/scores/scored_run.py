@@ -9,7 +9,6 @@ from typing import get_args
 import msgspec
 
 from forkline.errors import InvalidRequestError
-from forkline.pooling.empty_result import build_empty_result
 from forkline.pooling.queries import RecordColumns, Rounds, RoundsCache, T, gather_rounds
 from forkline.pooling.scores.branch_effects import has_informative_branch_size
 from forkline.pooling.scores.covered_fits import CoveredFit, cover_samples
@@ -31,6 +30,7 @@ from forkline.pooling.scores.score_queries import (
 )
 from forkline.pooling.scores.strata import find_weight_error
 from forkline.pooling.scores.tag_clusters import ClusterTags, find_cluster_tags
+from forkline.pooling.structure.empty_result import build_empty_result
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD, MAX_REPEATS
 from forkline.results import (

@@ -11,10 +11,10 @@ from typing import Protocol
 
 import numpy as np
 
-from forkline.pooling.canonical_order import rank_vertices
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.numerics.arithmetic import compute_fixed_point_scale, hash_keys
 from forkline.pooling.queries import Integers, OverlapQuery, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.structure.canonical_order import rank_vertices
 from forkline.pooling.structure.holder_queries import (
     MAX_EDGE_COUNT,
     MAX_SET_COUNT,

@@ -15,8 +15,6 @@ from contextlib import AbstractAsyncContextManager
 import msgspec
 import numpy as np
 
-from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
-from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.record_chunk import (
     TRIAL_END,
@@ -34,6 +32,8 @@ from forkline.reduce.scheduling import CostClass, ReduceQueues, iterate_with_pau
 from forkline.reduce.stored_paths import decode_paths
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
+from forkline.storage.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
+from forkline.utils.concurrency import BackgroundTasks, Coalescer, discard_outcome
 
 EXPIRY_SECONDS = 600
 # A counter that is still reading after this long reports no counts, and continues.

@@ -15,7 +15,7 @@ from forkline.errors import LimitExceededError
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.methods import needs_union
 from forkline.pooling.queries import Query, RecordColumns, Rounds
-from forkline.pooling.shared_evidence import (
+from forkline.pooling.surveys.shared_evidence import (
     SharedKey,
     find_records,
     merge_shared_evidence,

@@ -13,15 +13,18 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.concurrency import discard_outcome
 from forkline.errors import CorruptDataError, StorageFullError
 from forkline.gates.refusals import check_metric_of_means
 from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.pooling import methods
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.queries import RecordColumns, Rounds, route_queries
-from forkline.pooling.record_survey import RecordSurvey, add_sample_ratio, count_retry_workers
-from forkline.pooling.roster_status import (
+from forkline.pooling.surveys.record_survey import (
+    RecordSurvey,
+    add_sample_ratio,
+    count_retry_workers,
+)
+from forkline.pooling.surveys.roster_status import (
     keep_own_workers,
 )
 from forkline.records.record_layout import RECORD_ID_SIZE
@@ -62,6 +65,7 @@ from forkline.rpc.waiting_callers import IS_CALLER_WAITING
 from forkline.schema import (
     PoolingOptions,
 )
+from forkline.utils.concurrency import discard_outcome
 
 C = TypeVar("C", RecordCounts, Result)
 _SurveyedComparison = tuple[Comparison, list[RecordSurvey]]

@@ -13,7 +13,7 @@ from forkline.gates.decision import evaluate_gate
 from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.verdicts import decide_verdicts
 from forkline.pooling.queries import RecordColumns, Rounds
-from forkline.pooling.record_survey import RecordSurvey, add_import_checks, compute_survey
+from forkline.pooling.surveys.record_survey import RecordSurvey, add_import_checks, compute_survey
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.memo import Memo
 from forkline.reduce.reducer_messages import EvaluateGate, SurveySelection

@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from forkline.errors import StorageFullError
-from forkline.pooling.roster_status import (
+from forkline.pooling.surveys.roster_status import (
     ReportedWork,
     RosterStatus,
     RosterTracker,

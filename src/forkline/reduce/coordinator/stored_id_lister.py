@@ -3,7 +3,6 @@
 import asyncio
 import functools
 
-from forkline.context import NodeContext
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.memo import Memo
 from forkline.reduce.partitions.partition_placement import SMALL_RECORD_COUNT
@@ -12,6 +11,7 @@ from forkline.reduce.scheduling import CostClass, ReduceQueues
 from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint
 
 

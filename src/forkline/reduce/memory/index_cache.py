@@ -16,7 +16,7 @@ import numpy as np
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Stream
 from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
-from forkline.pooling.roster_status import ReportedWork
+from forkline.pooling.surveys.roster_status import ReportedWork
 from forkline.reduce.memory.array_files import ArrayFile, ScratchSpace, verify_files
 from forkline.reduce.memory.memory_admission import AdmissionRequiredError, MemoryAdmission
 from forkline.reduce.memory.node_usage import NodeUsage, UsageKind

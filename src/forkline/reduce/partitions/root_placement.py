@@ -15,9 +15,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import islice
 
-from forkline.call_batching import CallBatcher
-from forkline.concurrency import discard_outcome
-from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.metadata.model import Stream
 from forkline.reduce.dispatch import Dispatcher
@@ -29,7 +26,10 @@ from forkline.reduce.partitions.partition_placement import (
 from forkline.reduce.reducer_messages import AssignRoots, RootQuery
 from forkline.replication.replica_messages import CountRecords
 from forkline.rpc.liveness import Ping
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, call_replicas
+from forkline.utils.call_batching import CallBatcher
+from forkline.utils.concurrency import discard_outcome
 
 REFRESH_INTERVAL_SECONDS = 1.0
 CACHE_EXPIRY_SECONDS = 60

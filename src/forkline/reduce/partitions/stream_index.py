@@ -15,10 +15,10 @@ from typing import NamedTuple, NoReturn
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.batch_sets import BatchSet, add_batch, iterate_ranges, subtract_batches, unite_batches
 from forkline.errors import CorruptDataError, LimitExceededError, StorageFullError
 from forkline.pooling.index.arrays import EXPECTED_GROWTH_FACTOR, Array, GrowingArray
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
+from forkline.pooling.index.kinds import build_fixed_mask
 from forkline.pooling.index.record_chunk import (
     RETRY,
     RecordChunk,
@@ -26,9 +26,8 @@ from forkline.pooling.index.record_chunk import (
     iterate_large_chunks,
 )
 from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
-from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.queries import RecordColumns
-from forkline.pooling.roster_status import RosterTracker
+from forkline.pooling.surveys.roster_status import RosterTracker
 from forkline.records.encoding import Buffer
 from forkline.records.formats.archive import iterate_archive_batches, read_archive_info
 from forkline.records.record_layout import PLACEHOLDER_RETRY, RECORD_ID_SIZE
@@ -46,6 +45,13 @@ from forkline.reduce.scheduling import pause_for_urgent_work
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.schema import MAX_PARTITION_COUNT
+from forkline.storage.batch_sets import (
+    BatchSet,
+    add_batch,
+    iterate_ranges,
+    subtract_batches,
+    unite_batches,
+)
 from forkline.storage.positions import EXTENT
 
 _SEQUENCE_BITS = 40  # a batch number is the index of its origin, followed by its sequence number

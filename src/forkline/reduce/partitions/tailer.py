@@ -8,8 +8,6 @@ import time
 
 from msgspec.structs import replace
 
-from forkline.concurrency import Jobs
-from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage
@@ -24,7 +22,9 @@ from forkline.reduce.reducer_messages import (
 )
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import ListOpenStreamIds, ListOpenStreams, OpenStream
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint
+from forkline.utils.concurrency import Jobs
 
 # The interval follows the ingest rate: it halves after a poll that finds work, and otherwise grows.
 MIN_POLL_INTERVAL_SECONDS = 0.01  # only while a run of this reducer is nearly complete, or spread

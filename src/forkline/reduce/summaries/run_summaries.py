@@ -7,14 +7,13 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from forkline.concurrency import BackgroundTasks, discard_outcome
 from forkline.errors import InvalidRequestError, UnavailableError
 from forkline.pooling import methods
 from forkline.pooling.paired.matrix_pair import MatrixPair
 from forkline.pooling.paired.paired_queries import MatricesQuery
 from forkline.pooling.paired.run_summary import IndexRequiredError
 from forkline.pooling.queries import RecordColumns, Rounds
-from forkline.pooling.record_survey import RecordSurvey, add_sample_ratio, compute_survey
+from forkline.pooling.surveys.record_survey import RecordSurvey, add_sample_ratio, compute_survey
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.run_rosters import RunRosters
@@ -29,6 +28,7 @@ from forkline.replication.reducers import Selection
 from forkline.results import Comparison, Result
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING
 from forkline.schema import PoolingOptions
+from forkline.utils.concurrency import BackgroundTasks, discard_outcome
 
 MIN_STORED_SCORE_COUNT = 2**14  # A smaller run is summarized from its archive in milliseconds.
 # Few runs are ever compared. So a seal prepares no summary that a comparison builds from an archive

@@ -12,8 +12,8 @@ from xxhash import xxh3_128_digest
 from forkline.pooling.index.arrays import allocate_empty
 from forkline.pooling.paired.run_summary import RunSummary
 from forkline.pooling.paired.score_matrix import RunMatrices
-from forkline.pooling.record_survey import RecordSurvey
-from forkline.pooling.roster_status import RosterStatus
+from forkline.pooling.surveys.record_survey import RecordSurvey
+from forkline.pooling.surveys.roster_status import RosterStatus
 from forkline.records.formats.summary_format import (
     compute_summary_key,
     pack_summary,

@@ -7,7 +7,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, ForklineError, UnavailableError
 from forkline.metadata.model import Stream
 from forkline.records.formats.summary_format import (
@@ -20,6 +19,7 @@ from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import REPLICA_TIMEOUT_SECONDS
 from forkline.reduce.reducer_messages import ReadSummary, WriteSummary
 from forkline.replication.replica_messages import FetchSummary, ScanSummaries
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import ARCHIVER_ROLE, Endpoint
 
 MAX_SILENCE_SECONDS = 0.3  # of the last replica that may have a summary

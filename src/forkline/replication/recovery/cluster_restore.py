@@ -11,12 +11,12 @@ import logging
 
 import msgspec
 
-from forkline.concurrency import retry_until_available
-from forkline.context import NodeContext
 from forkline.metadata.model import NodeRestartError, encode_value
-from forkline.replication.recovery.blockers import MARK_CURRENT_HINT
-from forkline.replication.recovery.checkpoints import read_checkpoint
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.blockers import MARK_CURRENT_HINT
+from forkline.replication.checkpoints import read_checkpoint
+from forkline.replication.disks.local_checkpoint import LocalCheckpoint
+from forkline.rpc.node_context import NodeContext
+from forkline.utils.concurrency import retry_until_available
 
 RESTORED_NODES_KEY = "forkline/restored-nodes"
 RESTORE_TIMEOUT_SECONDS = 30.0

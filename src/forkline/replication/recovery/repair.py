@@ -6,10 +6,8 @@ import logging
 
 from msgspec.structs import replace
 
-from forkline.batch_sets import BatchSet, unite_batches
-from forkline.concurrency import Jobs
 from forkline.metadata.model import Run, Stream
-from forkline.replication.recovery.blockers import describe_blocker, group_blockers
+from forkline.replication.blockers import describe_blocker, group_blockers
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import (
     Blocker,
@@ -20,6 +18,8 @@ from forkline.replication.replica_messages import (
     StreamListings,
 )
 from forkline.rpc.transport import Endpoint, call_replicas
+from forkline.storage.batch_sets import BatchSet, unite_batches
+from forkline.utils.concurrency import Jobs
 
 LISTING_TIMEOUT_SECONDS = 2.0
 MAX_CHANGES_WAIT_SECONDS = 0.02

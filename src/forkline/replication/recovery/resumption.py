@@ -16,17 +16,17 @@ from typing import NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from forkline.context import NodeContext
 from forkline.errors import CorruptDataError
 from forkline.metadata.model import Node, Run, decode_value, encode_value
+from forkline.replication.checkpoints import Checkpointer
+from forkline.replication.disks.hosts import Host
+from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.metadata_poller import MetadataPoller
-from forkline.replication.recovery.checkpoints import Checkpointer
-from forkline.replication.recovery.hosts import Host
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable, StreamTableImage
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_store import WitnessHeader, WitnessStore
+from forkline.rpc.node_context import NodeContext
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
 from forkline.storage.sorted_table import SortedTable

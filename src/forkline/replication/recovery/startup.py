@@ -6,12 +6,10 @@ import logging
 
 from msgspec.structs import replace
 
-from forkline.concurrency import retry_until_available
-from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
 from forkline.metadata.registry import MEMBERSHIP_KEY, set_membership_version
-from forkline.replication.recovery.checkpoints import (
+from forkline.replication.checkpoints import (
     CHECKPOINTS_PREFIX,
     HISTORIES_PREFIX,
     Checkpointer,
@@ -19,19 +17,20 @@ from forkline.replication.recovery.checkpoints import (
     read_checkpoint,
     read_history,
 )
-from forkline.replication.recovery.disk_history import (
+from forkline.replication.disks.disk_history import (
     Checkpoint,
     DiskHistory,
     Trust,
     advance_history,
     derive_history,
 )
-from forkline.replication.recovery.hosts import Host, find_final_memory
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.disks.hosts import Host, find_final_memory
+from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import GetStatus
 from forkline.replication.streams import StreamTable
 from forkline.replication.witness.store_witness import Witness
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import REGISTERED_REPLICA_ROLE, Endpoint
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
@@ -40,6 +39,7 @@ from forkline.storage.identity import claim_directory
 from forkline.storage.log import Log
 from forkline.storage.positions import find_lost_entries
 from forkline.storage.segment import TableEntry
+from forkline.utils.concurrency import retry_until_available
 
 SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
 PROBE_TIMEOUT_SECONDS = 1.0

@@ -7,14 +7,12 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
-from forkline.context import NodeContext
 from forkline.errors import RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.history import includes_run
 from forkline.metadata.model import RequestLog, Run, Stream
 from forkline.metadata.registry import ConditionReader
+from forkline.replication.blockers import format_nodes
 from forkline.replication.quorum import DamagedMajorityError, Quorums
-from forkline.replication.recovery.blockers import format_nodes
 from forkline.replication.witness.homes import HomeGroups, Voters
 from forkline.replication.witness.lost_homes import require_no_lost_home
 from forkline.replication.witness.witness_messages import (
@@ -32,7 +30,9 @@ from forkline.replication.witness.witness_messages import (
     WitnessRuns,
 )
 from forkline.rpc.liveness import IsolatedError
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, call_replicas
+from forkline.utils.concurrency import BackgroundTasks, Coalescer, discard_outcome
 
 # How long a caller waits for further replies when it could also proceed without them.
 OPTIONAL_REPLY_SECONDS = 0.5

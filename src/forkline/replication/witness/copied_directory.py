@@ -1,7 +1,7 @@
 """Recognizing a copy of a data directory, which a recovery cannot take for the node's last disk."""
 
-from forkline.replication.recovery.hosts import ProcessIdentity
-from forkline.replication.recovery.local_checkpoint import read_last_checkpoint
+from forkline.replication.disks.hosts import ProcessIdentity
+from forkline.replication.disks.local_checkpoint import read_last_checkpoint
 from forkline.storage.disk import Disk
 
 

@@ -17,12 +17,10 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from forkline.concurrency import Jobs, repeat_forever
-from forkline.context import NodeContext
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import HomeGroup, Layout, LayoutId, Names, plan_groups
 from forkline.metadata.model import get_replication_factor
-from forkline.replication.recovery.blockers import format_nodes
+from forkline.replication.blockers import format_nodes
 from forkline.replication.replica import Replica
 from forkline.replication.witness.homes import BuildRequest, HomeGroups
 from forkline.replication.witness.lost_homes import (
@@ -38,7 +36,9 @@ from forkline.replication.witness.witness_messages import (
     CopySlots,
     HomeReply,
 )
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Handlers, call_replicas
+from forkline.utils.concurrency import Jobs, repeat_forever
 
 INTERVAL_SECONDS = 0.1
 # The node of rank k leaves a step to the others for k squared times this long.

@@ -6,8 +6,6 @@ import math
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from typing import NamedTuple, TypeAlias, TypeVar
 
-from forkline.concurrency import Coalescer
-from forkline.context import NodeContext
 from forkline.errors import UnavailableError
 from forkline.metadata.cluster_flags import AWAITS_INIT_KEY
 from forkline.metadata.group_layout import (
@@ -22,7 +20,9 @@ from forkline.metadata.model import Run, get_replication_factor
 from forkline.replication.quorum import Quorums
 from forkline.replication.witness.lost_homes import find_lost_homes, list_lost_disks
 from forkline.replication.witness.witness_messages import AuditHome, HomeReply
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import PeerRequest
+from forkline.utils.concurrency import Coalescer
 
 H = TypeVar("H", bound=HomeReply)
 BuildRequest: TypeAlias = Callable[[Names, LayoutId], PeerRequest]

@@ -11,13 +11,13 @@ import asyncio
 import functools
 from collections.abc import Collection, Mapping
 
-from forkline.context import NodeContext
 from forkline.metadata.group_layout import HomeGroup, Layout, Names
 from forkline.metadata.model import MissingDisks, Node, Run
 from forkline.metadata.registry import Registry
+from forkline.replication.blockers import MARK_CURRENT_HINT, format_nodes
 from forkline.replication.quorum import DamagedMajorityError
-from forkline.replication.recovery.blockers import MARK_CURRENT_HINT, format_nodes
 from forkline.replication.witness.missing_disks import mark_lost_home
+from forkline.rpc.node_context import NodeContext
 
 
 def find_lost_homes(layout: Layout, nodes: Mapping[str, Node]) -> dict[HomeGroup, Names]:

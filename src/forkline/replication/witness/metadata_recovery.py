@@ -25,8 +25,6 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from forkline.concurrency import retry_until_available
-from forkline.context import NodeContext
 from forkline.errors import ConfigurationError, RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.cluster_flags import AWAITS_INIT_KEY
 from forkline.metadata.damage import DamagedEntryError, correct_damaged_copies, decode_entry
@@ -53,9 +51,9 @@ from forkline.metadata.registry import (
     get_revision,
 )
 from forkline.metadata.store import Entry
-from forkline.replication.recovery.blockers import MARK_CURRENT_HINT, advise_start
-from forkline.replication.recovery.hosts import ProcessIdentity
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.blockers import MARK_CURRENT_HINT, advise_start
+from forkline.replication.disks.hosts import ProcessIdentity
+from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.witness.copied_directory import is_copied_directory
 from forkline.replication.witness.forced_recovery import (
     advance_legacy_label_version,
@@ -73,11 +71,13 @@ from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.unverified_disks import list_uncertain_nodes
 from forkline.replication.witness.witness_messages import CopyPage, ListCopies, StaleMetadataError
 from forkline.replication.witness.witness_store import Completeness, WitnessHeader, WitnessStore
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, Handlers, call_replicas
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
 from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.sorted_table import SortedTable
+from forkline.utils.concurrency import retry_until_available
 
 Serve: TypeAlias = Callable[[Handlers], AbstractAsyncContextManager[object]]
 

@@ -10,10 +10,10 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
 from forkline.metadata.group_layout import HomeGroup, Layout
 from forkline.metadata.history import EDITS_PER_GENERATION
 from forkline.metadata.model import MissingDisks, Run, Stream
+from forkline.storage.batch_sets import BatchSet, subtract_batches, unite_batches
 
 
 @dataclass(frozen=True, kw_only=True)

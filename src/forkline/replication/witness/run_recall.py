@@ -3,8 +3,6 @@
 import asyncio
 import functools
 
-from forkline.concurrency import Coalescer
-from forkline.context import NodeContext
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.history import includes_run
@@ -19,7 +17,9 @@ from forkline.replication.witness.witness_messages import (
     RecallRun,
     WitnessedRun,
 )
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Handlers
+from forkline.utils.concurrency import Coalescer
 
 COPY_TIMEOUT_SECONDS = 0.75
 

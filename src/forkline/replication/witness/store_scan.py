@@ -15,8 +15,8 @@ from forkline.metadata.registry import (
     verify_entry,
 )
 from forkline.metadata.store import Entry
-from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
-from forkline.replication.recovery.disk_history import Checkpoint, DiskHistory
+from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
+from forkline.replication.disks.disk_history import Checkpoint, DiskHistory
 
 ROOT_PREFIX = "forkline/"
 DAMAGED_PREFIX = "forkline/damaged/"

@@ -9,8 +9,6 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from forkline.concurrency import Coalescer, discard_outcome, prefetch_items, repeat_forever
-from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, Names, get_slot
 from forkline.metadata.history import includes_node, includes_run
@@ -40,8 +38,10 @@ from forkline.replication.witness.witness_store import (
     WitnessDamagedError,
     WitnessStore,
 )
+from forkline.rpc.node_context import NodeContext
 from forkline.schema import RunFilter
 from forkline.storage.archive_store import ArchiveStore
+from forkline.utils.concurrency import Coalescer, discard_outcome, prefetch_items, repeat_forever
 
 UPTIME_SAVE_SECONDS = 60.0
 MIN_BULK_RUN_COUNT = 1000

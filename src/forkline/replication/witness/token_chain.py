@@ -10,7 +10,6 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.model import Run
 from forkline.metadata.registry import RUNS_PREFIX
@@ -19,6 +18,7 @@ from forkline.replication.witness.witness_store import (
     WitnessStore,
     get_indexed_run_id,
 )
+from forkline.rpc.node_context import NodeContext
 
 TOKENS_PREFIX = "forkline/tokens/"
 COVER_INTERVAL_SECONDS = 0.5

@@ -2,17 +2,17 @@
 
 import logging
 
-from forkline.concurrency import retry_until_available
-from forkline.context import NodeContext
 from forkline.metadata.model import Generation, NodeRestartError
 from forkline.metadata.registry import CLUSTER_ID_KEY
-from forkline.replication.recovery.local_checkpoint import SLOT_PATHS
+from forkline.replication.disks.local_checkpoint import SLOT_PATHS
 from forkline.replication.witness.witness_store import WitnessHeader, WitnessStore
+from forkline.rpc.node_context import NodeContext
 from forkline.storage.archive_store import ARCHIVE_DIRECTORY
 from forkline.storage.disk import Disk
 from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.log import LOG_DIRECTORY
 from forkline.storage.sorted_table import SortedTable
+from forkline.utils.concurrency import retry_until_available
 
 logger = logging.getLogger(__name__)
 

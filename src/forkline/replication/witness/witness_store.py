@@ -22,7 +22,6 @@ from typing import Literal, NoReturn, TypeVar
 
 import msgspec
 
-from forkline.call_batching import CallBatcher
 from forkline.errors import CorruptDataError, StorageFullError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Generation, Node, Run
@@ -31,6 +30,7 @@ from forkline.schema import RunFilter
 from forkline.storage.ballast import TOMBSTONE_BYTES, release_ballast
 from forkline.storage.disk import Disk
 from forkline.storage.sorted_table import SortedTable
+from forkline.utils.call_batching import CallBatcher
 
 T = TypeVar("T")
 # partial: the table has yet to be filled with every run of this node, or the disk is provably old.

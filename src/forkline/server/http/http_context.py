@@ -6,7 +6,6 @@ from typing import Any, Protocol, TypeAlias
 
 import msgspec
 
-from forkline.concurrency import BackgroundTasks
 from forkline.errors import OverloadedError
 from forkline.server.http.http_limits import SMALL_BODY_BYTES, ConnectionLimits
 from forkline.server.http.kernels.poll_state import allocate_poll_state
@@ -14,6 +13,7 @@ from forkline.server.http.parsing import RequestHead
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.http.unread_replies import UnreadReplies
 from forkline.tokens import Claims
+from forkline.utils.concurrency import BackgroundTasks
 
 _LARGE_BODY_FRACTION = 0.75
 

@@ -8,17 +8,17 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from forkline.archives.archive_placement import get_membership, get_replica_rank
-from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunIncompleteError, UnavailableError
 from forkline.metadata.change_log import prune_changes
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import Blocker
+from forkline.service.background.run_mover import RunMover
 from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
 from forkline.service.lifecycle import Lifecycle
-from forkline.service.scaling.run_mover import RunMover
 from forkline.service.scaling.run_size import count_stored_records
+from forkline.utils.concurrency import Jobs, repeat_forever
 
 INTERVAL_SECONDS = 0.25
 TAKEOVER_SECONDS = 2.0  # each replica leaves a job to the one before it for this long

@@ -10,13 +10,12 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from forkline.concurrency import repeat_forever
-from forkline.context import NodeContext
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Node, NodeRestartError, RequestLogs
 from forkline.replication.witness.confirmation import StoreAudit
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.liveness import Ping
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, Handlers, PeerRequest, call_replicas
 from forkline.service.cluster_service import (
     STATUS_TIMEOUT_SECONDS,
@@ -30,6 +29,7 @@ from forkline.service.replacement_plan import (
     ReportSilence,
     SilenceReport,
 )
+from forkline.utils.concurrency import repeat_forever
 
 MIN_PING_COUNT = 10  # in one `replace_after_seconds`
 MIN_INTERVAL_SECONDS = 0.1

@@ -9,18 +9,16 @@ from forkline.archives.archive_manager import ArchiveManager
 from forkline.archives.summary_keeper import SummaryKeeper
 from forkline.archives.tier.archive_tier import ArchiveTier
 from forkline.archives.tier.object_store import ObjectStore
-from forkline.concurrency import Jobs, limit_duration, retry_until_available, wait_unless_stopped
-from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
 from forkline.metadata.registry import CLUSTER_ID_KEY
 from forkline.metadata.unavailable_store import UnavailableStore
 from forkline.reconciliation.reconciler import Reconciler
 from forkline.replication.change_feed import ChangeFeed
-from forkline.replication.recovery.checkpoints import Checkpointer
+from forkline.replication.checkpoints import Checkpointer
+from forkline.replication.disks.hosts import Host
+from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.recovery.cluster_restore import detect_cluster_restore
-from forkline.replication.recovery.hosts import Host
-from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.recovery.resumption import (
     ImageSaver,
     ReplicaImage,
@@ -35,19 +33,26 @@ from forkline.replication.witness.metadata_recovery import Serve, open_witness
 from forkline.replication.witness.run_recall import RunRecall
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import StaleMetadataError
-from forkline.replication.witness.witness_service import WitnessService
+from forkline.replication.witness_service import WitnessService
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.node_updates import NodeUpdateService
+from forkline.service.background.balancer import Balancer
 from forkline.service.background.maintenance import Maintenance
 from forkline.service.background.node_replacer import NodeReplacer
 from forkline.service.background.retention import Retention
 from forkline.service.background.run_monitor import RunMonitor
 from forkline.service.lifecycle import Lifecycle
-from forkline.service.scaling.balancer import Balancer
 from forkline.service.scaling.load_meter import LoadMeter
 from forkline.service.scaling.placer import Placer
 from forkline.service.scaling.run_size import RunSizeService
 from forkline.storage.log import Log
 from forkline.storage.sorted_table import SortedTable
+from forkline.utils.concurrency import (
+    Jobs,
+    limit_duration,
+    retry_until_available,
+    wait_unless_stopped,
+)
 
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
 

@@ -8,19 +8,19 @@ from contextlib import asynccontextmanager, closing
 from pathlib import Path
 
 from forkline.archives.tier.object_store import ObjectStore
-from forkline.concurrency import wait_unless_stopped
-from forkline.context import NodeContext, serve_peers
 from forkline.metadata.model import Node
 from forkline.reduce.client import ReducerClient
-from forkline.replication.recovery.hosts import Host
+from forkline.replication.disks.hosts import Host
 from forkline.replication.witness.unused_directory import release_unused_directory
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
+from forkline.rpc.node_context import NodeContext, serve_peers
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import REPLICA_ROLE, Handlers
 from forkline.service.background.replica_node import run_replica_node
 from forkline.storage.disk import LocalDisk
 from forkline.storage.log import Log
 from forkline.storage.sorted_table import SqliteTable
+from forkline.utils.concurrency import wait_unless_stopped
 
 # The log's writer thread needs the GIL between a write and its fsync.
 SWITCH_INTERVAL_SECONDS = 0.0005

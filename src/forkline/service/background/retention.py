@@ -9,7 +9,6 @@ import asyncio
 import logging
 import math
 
-from forkline.concurrency import repeat_forever
 from forkline.errors import ForklineError, UnavailableError
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import QuorumReply
@@ -18,6 +17,7 @@ from forkline.replication.witness.witness_messages import CheckExpiry
 from forkline.replication.witness.witness_store import get_indexed_run_id
 from forkline.rpc.transport import Handlers
 from forkline.service.lifecycle import Lifecycle
+from forkline.utils.concurrency import repeat_forever
 
 MAX_INTERVAL_SECONDS = 3600.0
 VOTE_TIMEOUT_SECONDS = 0.5

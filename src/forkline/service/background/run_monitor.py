@@ -4,15 +4,15 @@ import functools
 import itertools
 
 from forkline.archives.archive_placement import get_membership
-from forkline.concurrency import Jobs, repeat_forever
 from forkline.metadata.model import Run, Stream
+from forkline.replication.blockers import find_missing_streams
 from forkline.replication.lost_streams import set_missing
 from forkline.replication.metadata_poller import MetadataPoller
-from forkline.replication.recovery.blockers import find_missing_streams
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import Blocker
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.roster import has_uncounted_roster, verify_roster
+from forkline.utils.concurrency import Jobs, repeat_forever
 
 INTERVAL_SECONDS = 0.5
 MAX_JOB_COUNT = 16

@@ -6,8 +6,8 @@ import msgspec
 
 from forkline.metadata.group_layout import Names
 from forkline.metadata.model import Stream, get_run_id
+from forkline.replication.disks.hosts import Host
 from forkline.replication.metadata_poller import MetadataPoller
-from forkline.replication.recovery.hosts import Host
 from forkline.replication.replica import Replica
 from forkline.rpc.transport import Handlers, PeerRequest
 

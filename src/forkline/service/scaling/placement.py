@@ -8,7 +8,7 @@ from collections.abc import Collection, Mapping
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Layout, plan_groups
 from forkline.metadata.model import Node, get_replication_factor
-from forkline.replication.recovery.blockers import format_nodes
+from forkline.replication.blockers import format_nodes
 from forkline.settings import NodeSettings
 
 # A run on its home group has half as many witnesses, so that group is preferred at similar loads.

@@ -11,17 +11,17 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
-from forkline.concurrency import HedgedCalls
-from forkline.context import NodeContext
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Names
 from forkline.metadata.model import Node
 from forkline.replication.replica_messages import GetLoad, NodeLoad, PlaceStream
 from forkline.replication.witness.homes import HomeGroups
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, Handlers
 from forkline.service.open_run_limit import OpenRunLimit
 from forkline.service.scaling.load_forecast import LoadForecast, ReservedLoads
 from forkline.service.scaling.placement import choose_replicas, list_replica_groups
+from forkline.utils.concurrency import HedgedCalls
 
 CANDIDATE_COUNT = 3  # replicas that a caller asks before its own node's
 # A caller that has waited this long pings the placer, and asks the next one if that takes as long.

@@ -2,11 +2,11 @@
 
 import asyncio
 
-from forkline.context import NodeContext
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import CountRecords, CountReducedRecords
+from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Handlers, call_replicas
 
 COUNT_TIMEOUT_SECONDS = 0.2  # shorter than that of the request which it serves

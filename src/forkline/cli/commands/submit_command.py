@@ -1,0 +1,266 @@
+"""`forkline runs submit`."""
+
+import contextlib
+import dataclasses
+import sys
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from forkline.cli.options import (
+    AllowIncompleteFlag,
+    ConnectionOptions,
+    Files,
+    ImportSelection,
+    JsonFlag,
+    MethodSelection,
+    RunId,
+    format_method_options,
+    parse_assignments,
+)
+from forkline.cli.sources.roster_files import RosterPath, read_roster_file, read_sidecar
+from forkline.cli.views.output import print_outcome, print_result
+from forkline.cli.views.text import format_count, print_diagnostic
+from forkline.errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidRequestError,
+    RunExistsError,
+    RunNotFoundError,
+)
+from forkline.records.record_layout import DEFAULT_METRIC
+
+if TYPE_CHECKING:
+    from forkline.cli.sources.source_reader import FileSource
+    from forkline.client import Client
+    from forkline.importers import ImportOptions
+    from forkline.schema import Roster, RunInfo
+
+
+def submit_files(
+    run_id: RunId,
+    files: Files,
+    connection: ConnectionOptions,
+    method: MethodSelection,
+    selection: ImportSelection,
+    create: Annotated[
+        bool, typer.Option("--create", help="Create the run for these files unless it exists.")
+    ] = False,
+    seal: Annotated[bool, typer.Option("--seal", help="Then seal it.")] = False,
+    worker_id: Annotated[
+        str | None,
+        typer.Option(help="The worker of the logs and tables. A rerun of a job uses the same ID."),
+    ] = None,
+    labels: Annotated[
+        list[str] | None,
+        typer.Option("--label", metavar="NAME=VALUE", help="With --create. Repeatable."),
+    ] = None,
+    roster: RosterPath = None,
+    where: Annotated[
+        list[str] | None,
+        typer.Option(metavar="COLUMN=VALUE", help="Select a table's model or run. Repeatable."),
+    ] = None,
+    allow_incomplete: AllowIncompleteFlag = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Submit record files, eval logs or score tables. Repeating the same command is harmless."""
+    from forkline.cli.sources.source_reader import FileSource, resolve_arguments
+    from forkline.cli.sources.spool import spool_records
+    from forkline.cli.views.progress_bar import show_progress
+    from forkline.gates.exports import get_run_arguments
+    from forkline.importers.model.run_labels import apply_run_labels
+    from forkline.records.export_mark import remove_export_ids
+
+    given, run_labels = method.build_arguments(), parse_assignments("--label", labels)
+    if run_labels and not create:
+        raise InvalidRequestError(
+            "--label applies only with --create; use `forkline runs label` for an existing run"
+        )
+    if roster and not create:
+        raise InvalidRequestError(
+            "--roster applies only with --create; a run keeps the roster that it was created with"
+        )
+    with connection.open_client() as client, contextlib.ExitStack() as stack:
+        run = _find_target_run(client, run_id, create)
+        run_roster = read_roster_file(roster) if roster else None
+        if run is not None:
+            _check_same_run(run, run_labels, run_roster)
+        elif create and run_roster is None:
+            run_roster = read_sidecar(files)
+        run_arguments = get_run_arguments(run) if run else {}
+        options = selection.build_options(
+            method.build_arguments(where), allow_incomplete, run_arguments
+        )
+        is_existing_run = run is not None or not create
+        options = dataclasses.replace(options, allow_unscored=is_existing_run, worker_id=worker_id)
+        options = apply_run_labels(options, run.labels if run else {})
+        source = stack.enter_context(FileSource(files, options))
+        arguments = resolve_arguments(given, [source])
+        _check_worker_id(source, worker_id, run)
+        source.check_selector(options.where)
+        if is_existing_run:
+            _adapt_to_run(source, run, given, arguments, options)
+        # A record cannot be taken back, so nothing is sent until every file has proved valid.
+        records = source.iterate_records(allow_empty=is_existing_run and allow_incomplete)
+        if not allow_incomplete:
+            # Only whole exports pass the check below. A run keeps one copy of each record, so the
+            # IDs of overlapping exports would make it seem to hold a part of one.
+            records = map(remove_export_ids, records)
+        record_count, batches = stack.enter_context(spool_records(records))
+        source.files.allows_late_gaps = True  # The stored records keep that mark.
+        source.files.allows_absent_logs = not seal
+        source.check_complete(allow_incomplete)
+        for sentence in () if seal else source.files.describe_absent_logs():
+            print_diagnostic(f"{sentence}; gates refuse the run until it has them")
+        if omission := source.describe_omitted_options(given, arguments | run_arguments):
+            if run is None and create:
+                raise InvalidRequestError(omission)
+            print_diagnostic(f"{omission} to a gate on run {run_id}", "warning")
+        if run is None and create:
+            _create_run(client, run_id, arguments, run_labels, run_roster)
+        if run is not None and source.files.logs:
+            _check_against_records(client, run, source, options)
+        _label_run(client, run_id, source, run)
+        with show_progress("Submitting", record_count) as set_progress:
+            record_ids = client.submit_batches(run_id, batches, on_progress=set_progress)
+        record_ids = sorted(set(record_ids))
+        message = f"Submitted {format_count(len(record_ids), 'distinct record')} to {run_id}."
+        if seal:
+            print(message, file=sys.stderr)
+            print_result(client.seal(run_id, allow_incomplete=allow_incomplete), as_json)
+        else:
+            print_outcome(message, {"run_id": run_id, "record_ids": record_ids}, as_json)
+
+
+def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | None":
+    """Return the run, or None if it is to be created or the token may only submit."""
+    missing_errors = (RunNotFoundError,) if create else ()
+    with contextlib.suppress(ForbiddenError, *missing_errors):
+        return client.get_run(run_id)
+    return None
+
+
+def _check_worker_id(source: "FileSource", worker_id: str | None, run: "RunInfo | None") -> None:
+    """Refuse a `worker_id` that no file took. Without it, each execution of a job has its own."""
+    logs = [log for log in source.files.logs if not log.is_worker_named]
+    if worker_id is not None:
+        if all(log.worker_id != worker_id for log in source.files.logs):
+            raise InvalidRequestError(
+                f"--worker-id {worker_id!r} applies to none of the inputs; they name their workers"
+            )
+    elif logs and run and run.expected_workers:
+        print_diagnostic("the run counts its workers; pass --worker-id so that a rerun counts once")
+    elif run and any(log.kind == "table" and not log.replicate_keys for log in logs):
+        print_diagnostic("pass --worker-id if other submissions have tables of the same tests")
+
+
+def _check_against_records(
+    client: "Client", run: "RunInfo", source: "FileSource", options: "ImportOptions"
+) -> None:
+    """Refuse logs that contradict the run's first records. A gate checks all of its records."""
+    from forkline.cli.sources.run_imports import probe_run_imports
+    from forkline.importers.checks.definition_checks import check_pooled_scores
+
+    parts = source.files.list_defined_scores()
+    imports = probe_run_imports(client, run)
+    check_pooled_scores([*imports.list_scores(parts[0].metric), *parts], options)
+
+
+def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInfo | None") -> None:
+    """Record the files' model and gaps in the run's labels, for later submissions and gates."""
+    from forkline.importers.model.run_labels import MODEL_LABEL
+    from forkline.schema import GAP_LABEL, MAX_LABEL_LENGTH
+
+    logs, gaps = source.files.logs, source.gaps
+    models = {log.model for log in logs if log.model}
+    labels = {MODEL_LABEL: min(models)[:MAX_LABEL_LENGTH]} if len(models) == 1 else {}
+    labels |= {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
+    labels = {name: value for name, value in labels.items() if not (run and name in run.labels)}
+    try:
+        if labels and (run is None or run.state == "open"):
+            client.edit_labels(run_id, labels)
+    except ForbiddenError:
+        if gaps:
+            raise ForbiddenError(
+                "a partial log must mark its run as incomplete, which needs the role operate"
+            ) from None
+
+
+def _check_same_run(run: "RunInfo", labels: dict[str, str], roster: "Roster | None") -> None:
+    """Refuse an existing run without the `labels` or `roster`. It may be of another evaluation."""
+    from forkline.records.formats.roster_format import encode_roster
+
+    if roster is not None and encode_roster(roster).digest != run.roster_digest:
+        raise ConflictError(f"--roster is not the roster of run {run.run_id!r}; use a new run ID")
+    for name, value in labels.items():
+        if run.labels.get(name) != value:
+            raise ConflictError(
+                f"--label {name}={value} does not match run {run.run_id!r}, whose {name} is "
+                f"{run.labels.get(name)!r}; use a new run ID, or `forkline runs label`"
+            )
+
+
+def _create_run(
+    client: "Client",
+    run_id: str,
+    arguments: dict[str, Any],
+    labels: dict[str, str],
+    roster: "Roster | None",
+) -> None:
+    """Create a run that pools the files as `forkline pool` does."""
+    from forkline.gates.exports import get_run_arguments
+
+    try:
+        client.create_run(run_id, labels=labels, roster=roster, **arguments)
+    except RunExistsError:
+        # Another process created it after `_find_target_run`.
+        _check_same_run(run := client.get_run(run_id), labels, roster)
+        if not arguments.items() <= get_run_arguments(run).items():
+            raise
+
+
+def _adapt_to_run(
+    source: "FileSource",
+    run: "RunInfo | None",
+    given: dict[str, Any],
+    arguments: dict[str, Any],
+    options: "ImportOptions",
+) -> None:
+    """Make the run use the logs' selected metric, and refuse what it would pool wrongly."""
+    from forkline.gates.exports import get_run_arguments
+    from forkline.importers.model.run_labels import MODEL_LABEL
+    from forkline.schema import MAX_LABEL_LENGTH
+
+    logs, required = source.files.logs, dict(arguments)
+    run_arguments = get_run_arguments(run) if run else {}
+    if logs and run_arguments.get("metric", DEFAULT_METRIC) == DEFAULT_METRIC:
+        del required["metric"]
+        # An unscored log that does not declare its keys needs --score-key, as several keys do.
+        has_unknown_keys = options.score_key and not any(log.offered_metrics for log in logs)
+        has_several = has_unknown_keys or any(len(log.scores) > 1 for log in logs)
+        if "metric" in run_arguments or has_several:
+            source.files.alias_metric(DEFAULT_METRIC)
+    for name, value in required.items():
+        if run_arguments.get(name) == value:
+            continue
+        flags = " ".join(format_method_options({name: value}))
+        if run is None:
+            print_diagnostic(f"this token cannot read the run; it must be created with {flags}")
+        elif name == "score_range" and name not in given:
+            if run.score_range is None:
+                print_diagnostic(
+                    f"the run has no score range; pass {flags} to create or to gate it"
+                )
+        else:
+            raise ConflictError(
+                f"these files are pooled with {flags}, but run {run.run_id!r} has the {name} "
+                f"{run_arguments.get(name)!r}; create a run with that option, or pass --create "
+                "and a new run ID"
+            )
+    models = {log.model[:MAX_LABEL_LENGTH] for log in logs if log.model}
+    run_model = run.labels.get(MODEL_LABEL) if run else None
+    if run_model and models - {run_model} and not options.allow_mixed_models:
+        raise ConflictError(
+            f"the run holds scores of the model {run_model!r}, and these files of "
+            f"{min(models - {run_model})!r}; pass --allow-mixed-models to pool them"
+        )

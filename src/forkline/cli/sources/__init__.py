@@ -1,0 +1,1 @@
+"""The files and runs that commands read."""

@@ -1,0 +1,177 @@
+"""Runs an analysis on the sources of a command: in their cluster, or here if some are files."""
+
+import contextlib
+import dataclasses
+import functools
+import itertools
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from forkline.analysis.analysis_schema import AnalysisOptions, RankReport, TestReport, Trend
+from forkline.analysis.gate_queries import Analysis, AnalyzedRun, GateQuery, run_analysis
+from forkline.analysis.ranks import compute_ranking
+from forkline.analysis.regressions import compute_trend
+from forkline.analysis.run_selection import (
+    check_selection,
+    remove_amended_runs,
+    select_runs,
+    sort_by_step,
+)
+from forkline.cli.options import (
+    ConnectionOptions,
+    ImportSelection,
+    MethodSelection,
+    parse_assignments,
+)
+from forkline.cli.sources.analysis_selection import AnalysisSelection, RunSelection
+from forkline.cli.sources.source_gates import gate_sources
+from forkline.cli.sources.source_reader import (
+    FILE_SUFFIXES,
+    FileSource,
+    RunSource,
+    Source,
+    collect_test_names,
+    download_ndjson,
+    is_file_argument,
+    open_sources,
+    resolve_arguments,
+)
+from forkline.cli.views.progress_bar import show_progress
+from forkline.errors import InvalidRequestError
+from forkline.gates.gate_schema import GateReport
+from forkline.request_validation import convert_document
+
+T = TypeVar("T")
+
+
+@dataclasses.dataclass
+class AnalysisCommand:
+    """The flags of `rank`, `trend` or `tests`."""
+
+    runs: RunSelection
+    method: MethodSelection
+    selection: ImportSelection
+    connection: ConnectionOptions
+    flags: AnalysisSelection
+    roster_path: Path | None
+    order_by: str | None = None
+
+    def __post_init__(self) -> None:
+        self.runs.check_flags()
+        self.test_names: dict[str, str] = {}  # of the logs that were read, by test ID
+        self._names = self.runs.names or []
+        self._given = self.method.build_arguments(self.runs.where)
+        fields = vars(self.selection) | vars(self.flags)
+        fields = {name: fields[name] for name in AnalysisOptions.__struct_fields__}
+        self._options = convert_document(fields, AnalysisOptions)
+        self._filter: dict[str, Any] = {
+            "labels": parse_assignments("--label", self.runs.labels),
+            "prefix": self.runs.prefix,
+        }
+        check_selection(self._names, not self._names)
+        # Files have no labels, so for them --order-by names a column.
+        has_files = any(
+            is_file_argument(name) or name.lower().endswith(FILE_SUFFIXES) or Path(name).exists()
+            for name in self._names
+        )
+        self._by = self.runs.by or (self.order_by if has_files else None)
+        shared = {name: fields[name] for name in fields.keys() & vars(self.selection)}
+        has_file_flags = self.roster_path or self.selection != ImportSelection(**shared)
+        self._is_in_cluster = not (has_files or self._by or has_file_flags)
+
+    def rank_runs(self) -> RankReport:
+        """Return the ranking of the selected runs."""
+        if self._is_in_cluster:
+            with self.connection.open_client() as client, show_progress("Ranking", unit=None):
+                return client.rank_runs(self._names, **self._build_client_arguments())
+        with self._open_runs(None) as sources:
+            if len(sources) == 1 and not self._by:
+                raise InvalidRequestError("pass two or more runs, or --by to split a table")
+            analysis = compute_ranking(list(sources), self._options, is_filtered=bool(self._by))
+            return self._answer_queries(analysis, sources)
+
+    def find_regressions(self) -> Trend:
+        """Return the trend of the selected runs."""
+        if self._is_in_cluster:
+            arguments = self._build_client_arguments()
+            with self.connection.open_client() as client, show_progress("Comparing", unit=None):
+                return client.find_regressions(self._names, order_by=self.order_by, **arguments)
+        with self._open_runs(order_by := self.order_by or self._by) as sources:
+            if len(sources) == 1 and not self._by:
+                raise InvalidRequestError("pass two or more runs, or --by to split a table")
+            analysis = compute_trend(list(sources), self._options, order_by)
+            return self._answer_queries(analysis, sources)
+
+    def summarize_tests(self, pass_score: float | None) -> TestReport:
+        """Return the health of the selected runs' tests. Runs in a cluster are downloaded."""
+        from forkline.analysis.outcome_counts import OutcomeCounter, render_distinct_records
+
+        with self._open_runs(self.order_by) as sources:
+            files = [item for item in sources.values() if isinstance(item, FileSource)]
+            metric = resolve_arguments({}, files).get("metric") or self._given.get("metric")
+            counter = OutcomeCounter(metric, pass_score, self._given.get("where"))
+            for run, source in sources.items():
+                if isinstance(source, RunSource):
+                    chunks = download_ndjson(source.client, source.run, raw=False)
+                    counter.add_run(
+                        run.name, itertools.chain.from_iterable(chunks), source.run.metric
+                    )
+                else:
+                    lines = render_distinct_records(source.iterate_records(allow_empty=True))
+                    counter.add_run(run.name, lines, None)
+            return counter.build_report()
+
+    def _build_client_arguments(self) -> dict[str, Any]:
+        return {**self._filter, **self._given, **msgspec.to_builtins(self._options)}
+
+    @contextlib.contextmanager
+    def _open_runs(self, order_by: str | None) -> Iterator[dict[AnalyzedRun, Source]]:
+        """Yield the sources in order."""
+        from forkline.analysis.input_groups import read_input_groups
+
+        names, groups, allow_incomplete = self._names, [], self.flags.allow_incomplete
+        if self._by:
+            options = self.selection.build_options(self._given, allow_incomplete)
+            options = dataclasses.replace(options, allow_unscored=True)
+            with show_progress("Reading", unit=None):
+                names, groups = [], read_input_groups(names, self._by, order_by, options)
+        elif not names:
+            with self.connection.open_client() as client:
+                names = [x.run_id for x in remove_amended_runs(client.find_runs(**self._filter))]
+        with open_sources(
+            [[name] for name in names],
+            self.connection,
+            self.selection,
+            self._given,
+            allow_incomplete,
+            self.roster_path,
+            groups=groups,
+        ) as sources:
+            runs = [AnalyzedRun(group.name, group.step) for group in groups] or [
+                select_runs([item.run], order_by)[0]
+                if isinstance(item, RunSource)
+                else AnalyzedRun(name)
+                for name, item in zip(names, sources, strict=True)
+            ]
+            by_name = {run.name: source for run, source in zip(runs, sources, strict=True)}
+            self.test_names = collect_test_names(sources)
+            yield {x: by_name[x.name] for x in (sort_by_step(runs, order_by) if order_by else runs)}
+
+    def _answer_queries(self, analysis: Analysis[T], sources: dict[AnalyzedRun, Source]) -> T:
+        from forkline.pooling.comparison import IndexedRecords
+
+        read_records = functools.cache(lambda source: IndexedRecords(source.iterate_records()))
+        by_name, counter = {run.name: item for run, item in sources.items()}, itertools.count(1)
+        with show_progress("Comparing", unit="gates") as set_progress:
+
+            def evaluate_query(query: GateQuery) -> GateReport:
+                set_progress(next(counter))
+                pair = [by_name[name] for name in query.names]
+                return gate_sources(
+                    pair, {**self._given, **query.overrides}, query.gate, read_records
+                )
+
+            return run_analysis(analysis, evaluate_query)

@@ -1,0 +1,1 @@
+"""Output of the commands: JSON, tables, Markdown and progress bars."""

@@ -1,0 +1,242 @@
+"""The checks that scores mean the same, whether they are in logs, tables or a run's records."""
+
+import re
+from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
+
+from forkline.errors import ConflictError
+from forkline.importers.checks.score_definition import DefinedScores
+from forkline.importers.checks.trial_counts import build_rerun_error
+from forkline.importers.model.import_options import ImportOptions, format_names, format_options
+from forkline.records.record_layout import DEFAULT_METRIC
+
+# Shards of one task may differ in the settings that choose their samples, and in their host.
+_SHARD_SETTINGS = ("task_args.", "dataset.", "environment.")
+# A task computes these from its arguments.
+_DERIVED_SETTINGS = ("solver", "sandbox")
+# A task can take its judge as an argument, which then appears among no scorer's options.
+_JUDGE_SETTING = re.compile(r".*[._](judge|grader|grading)(_(model|llm|prompt|template))?(_name)?")
+
+
+def _has_same_definition(first: DefinedScores, second: DefinedScores) -> bool:
+    return first.metric == second.metric and first.definition == second.definition
+
+
+def _register_holder(
+    holders_by_key: dict[Hashable, tuple[DefinedScores, ...]],
+    keys: Collection[Hashable],
+    part: DefinedScores,
+) -> list[DefinedScores]:
+    """Keep the first holder of each key and definition. Return the earlier holders of `keys`."""
+    updates: dict[tuple[DefinedScores, ...], tuple[DefinedScores, ...]] = {}
+    for key in keys:
+        if (holders := holders_by_key.get(key, ())) not in updates:
+            is_known = any(_has_same_definition(holder, part) for holder in holders)
+            updates[holders] = holders if is_known else (*holders, part)
+        holders_by_key[key] = updates[holders]
+    return [holder for holders in updates for holder in holders]
+
+
+def _iterate_related_pairs(
+    parts: Sequence[DefinedScores],
+) -> Iterator[tuple[DefinedScores, DefinedScores, bool]]:
+    """Pair each part with every other definition of its tests (True), and of its task (False).
+
+    An unknown field matches any value, so agreement with one definition implies no other.
+    """
+    holders: dict[Hashable, tuple[DefinedScores, ...]] = {}  # by test ID, and by kind and task
+    is_uniform = all(_has_same_definition(parts[0], part) for part in parts)
+    for part in () if is_uniform else parts:
+        task = part.definition.kind, part.definition.task
+        related = dict.fromkeys(_register_holder(holders, [task], part), False)
+        related |= dict.fromkeys(_register_holder(holders, part.test_ids, part), True)
+        for first, has_shared_tests in related.items():
+            if not _has_same_definition(first, part):
+                yield first, part, has_shared_tests
+
+
+def _check_reducers(first: DefinedScores, second: DefinedScores) -> None:
+    a, b = first.definition, second.definition
+    if a.reducer and b.reducer and a.reducer != b.reducer:
+        raise ConflictError(
+            f"{first.name} scores a sample by {a.reducer!r} and {second.name} by "
+            f"{b.reducer!r}; choose one with --reducer or --filter"
+        )
+    if a.epoch_count and b.epoch_count and a.epoch_count != b.epoch_count:
+        raise ConflictError(
+            f"{first.name} scores a sample by {a.reducer!r} of {a.epoch_count} epochs and "
+            f"{second.name} of {b.epoch_count}; run as many epochs, or pass --reducer mean"
+        )
+    for label in sorted(a.score_values.keys() & b.score_values.keys()):
+        if a.score_values[label] != b.score_values[label]:
+            raise ConflictError(
+                f"{first.name} scores {label!r} as {a.score_values[label]} and {second.name} as "
+                f"{b.score_values[label]}; pass the same --score-value"
+            )
+
+
+def _check_score_scales(first: DefinedScores, second: DefinedScores) -> None:
+    names = {part.definition.score_scales.get(part.metric): part.name for part in (first, second)}
+    if "percentages" in names and "points" in names:
+        raise ConflictError(
+            f"{names['percentages']} has percentages, which count as 0 to 1, and {names['points']} "
+            "has numbers above 1; write all scores with a percent sign or all without"
+        )
+
+
+def _check_metrics(
+    first: DefinedScores, second: DefinedScores, has_shared_tests: bool, is_pooled: bool
+) -> None:
+    a, b = first.definition, second.definition
+    subject = f"{first.name} and {second.name}"
+    remedy = f"pass --metric {DEFAULT_METRIC} if these are one metric"
+    for part, other in (first, second), (second, first):
+        is_unnamed = part.source_metric is None
+        if is_unnamed and other.source_metric in part.definition.excluded_metrics:
+            raise ConflictError(
+                f"{other.name} has the metric {other.source_metric!r} and {part.name} another; "
+                + remedy
+            )
+    if (name_a := first.source_metric) is None or (name_b := second.source_metric) is None:
+        return
+    is_other_choice = name_a in b.offered_metrics or name_b in a.offered_metrics
+    # In a comparison, a metric without a name of its own stands for that of the other side.
+    are_named = is_pooled or DEFAULT_METRIC not in (name_a, name_b)
+    if name_a != name_b and (is_other_choice or (has_shared_tests and are_named)):
+        raise ConflictError(f"{subject} have the metrics {name_a!r} and {name_b!r}; {remedy}")
+
+
+def _list_differences(first: Mapping[str, str], second: Mapping[str, str]) -> list[str]:
+    """Return the names whose hashes differ. An empty mapping is unknown, and matches any."""
+    return sorted({name for name, _ in first.items() ^ second.items()}) if first and second else []
+
+
+def _check_scoring(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
+    a, b = first.definition, second.definition
+    names = _list_differences(a.scoring, b.scoring)
+    if a.scoring and b.scoring:  # It is empty if the import waived it, or was by 0.4.0.
+        names += filter(_JUDGE_SETTING.fullmatch, _list_differences(a.settings, b.settings))
+    hashes = {
+        part.definition.scorer_options.get(part.source_metric or "") for part in (first, second)
+    }
+    if len(hashes - {None}) > 1 and not options.declares_one_metric:
+        names.append(f"the scorer's options for {first.source_metric!r}")
+    if names:
+        raise ConflictError(
+            f"{first.name} and {second.name} differ in {format_names(names)}, so equal responses "
+            "may have different scores. Score both in the same way, or pass --allow-mixed-scoring "
+            "if you know that the difference changes no score"
+        )
+
+
+def _check_settings(first: DefinedScores, second: DefinedScores, has_shared_tests: bool) -> None:
+    a, b = first.definition, second.definition
+    names = _list_differences(a.settings, b.settings)
+    if a.settings_version != b.settings_version:
+        names = [name for name in names if name in a.settings and name in b.settings]
+    if not has_shared_tests:
+        has_other_arguments = any(name.startswith("task_args.") for name in names)
+        prefixes = _SHARD_SETTINGS + (_DERIVED_SETTINGS if has_other_arguments else ())
+        names = [name for name in names if not name.startswith(prefixes)]
+    if names:
+        raise ConflictError(
+            f"{first.name} and {second.name} have the same "
+            f"{'tests' if has_shared_tests else 'task'}, but differ in {format_names(names)}. Use "
+            "`forkline compare`, or pass --allow-mixed-models for the mean of both"
+        )
+
+
+def _check_same_task(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
+    """Raise `ConflictError` unless two holders of one test have the same task."""
+    a, b = first.definition, second.definition
+    subject = f"{first.name} and {second.name} hold the same tests"
+    is_declared = options.test_id or a.test_id or b.test_id
+    are_known = all(item.task and item.is_task_certain for item in (a, b))
+    if are_known and a.task != b.task and not is_declared:
+        raise ConflictError(
+            f"{subject}, in the tasks {a.task!r} and {b.task!r}. Pass --test-id name if each task "
+            "has its own tests, or --test-id content if the tasks repeat one measurement"
+        )
+
+
+def _check_test_identities(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
+    """Raise `ConflictError` if one sample may have several test IDs."""
+    first_by_task: dict[str, DefinedScores] = {}
+    first_by_key: dict[str, tuple[DefinedScores, str]] = {}
+    for part in parts:
+        if task := (b := part.definition).task:
+            first = first_by_task.setdefault(task.rpartition("/")[2].casefold(), part)
+            a, subject = first.definition, f"{first.name} and {part.name} identify the samples"
+            if (a.test_id == "name") != (b.test_id == "name"):
+                raise ConflictError(
+                    f"{subject} of task {task!r} by name and by content; use one --test-id for both"
+                )
+            if a.kind != b.kind and "content" not in (options.test_id, a.test_id, b.test_id):
+                raise ConflictError(
+                    f"{subject} of task {task!r} as different tools do, so a sample of both would "
+                    "count twice; pass --test-id content if they have no sample in common"
+                )
+        for key, digest in part.sample_digests if options.test_id is None else ():
+            first, first_digest = first_by_key.setdefault(key, (part, digest))
+            if digest != first_digest:
+                names = format_names(dict.fromkeys((first.name, part.name)))
+                raise ConflictError(
+                    f"a sample has different content in the logs of {names}. Import each log with "
+                    "--test-id name if it is one test, or with --test-id content if they are two"
+                )
+
+
+def _check_pairs(parts: Sequence[DefinedScores], options: ImportOptions, is_pooled: bool) -> None:
+    for first, second, has_shared_tests in _iterate_related_pairs(parts):
+        _check_reducers(first, second)
+        _check_score_scales(first, second)
+        if not options.declares_one_metric:
+            _check_metrics(first, second, has_shared_tests, is_pooled)
+        if has_shared_tests and is_pooled:
+            _check_same_task(first, second, options)
+        if not options.allow_mixed_scoring:
+            _check_scoring(first, second, options)
+        if is_pooled and not options.allow_mixed_models:
+            _check_settings(first, second, has_shared_tests)
+    _check_test_identities(parts, options)
+
+
+def check_compared_scores(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
+    """Raise `ConflictError` unless the `parts` of two sides define tests and scores alike."""
+    _check_pairs(parts, options, is_pooled=False)
+
+
+def check_one_model(sources_by_model: Mapping[str | None, str], options: ImportOptions) -> None:
+    """Raise `ConflictError` if there are several models, unless `options` allow that."""
+    models = [f"{model!r} in {name}" for model, name in sources_by_model.items() if model]
+    if len(models) > 1 and not options.allow_mixed_models:
+        listed = format_names(models)
+        raise ConflictError(
+            f"the scores are of different models: {listed}. Use `forkline compare`, select the "
+            "rows of a table with --where, or pass --allow-mixed-models for the mean of all"
+        )
+
+
+def check_pooled_scores(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
+    """Raise `ConflictError` unless `parts` measure one system in one way."""
+    check_one_model({part.definition.model: part.name for part in parts}, options)
+    _check_pairs(parts, options, is_pooled=True)
+    required_tags = options.method_tags
+    for part in parts:
+        if names := [name for name in part.definition.omitted_tags if name in required_tags]:
+            raise ConflictError(
+                f"{part.name} was imported without its field {format_names(names)}; gate the "
+                f"files, or submit them to a new run with {format_options('--tag-column', names)}"
+            )
+        if names := [name for name in part.definition.partial_tags if name in options.where]:
+            raise ConflictError(
+                f"{part.name} has tests without a score and without the field "
+                f"{format_names(names)}, which may be in the slice; gate the files, which counts "
+                "them as missing"
+            )
+        for name in {options.weight_by, options.stratify_by} & {*part.definition.partial_tags}:
+            raise ConflictError(
+                f"{part.name} has tests without a score and without the field {name}, so their "
+                "weight is unknown; give every row that field"
+            )
+        if (counts := part.unequal_trial_counts) and not options.has_planned_repeats:
+            raise build_rerun_error(f"{part.name} or other submissions", counts)

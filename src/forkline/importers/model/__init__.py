@@ -1,0 +1,1 @@
+"""What all importers share: their options, and the form into which they read a file."""

@@ -1,0 +1,63 @@
+"""The stored description that each imported record has in its metadata."""
+
+from typing import Literal, TypeAlias
+
+import msgspec
+
+from forkline.importers.model.import_options import InputKind
+
+# Raise it when the importers record further settings, which earlier records then lack.
+SETTINGS_VERSION = 2
+# "percentages": mostly cells such as 48%, none above 100%. "points": plain numbers such as 52.
+ScoreScale: TypeAlias = Literal["percentages", "points"]
+
+
+class AbsentLog(msgspec.Struct, frozen=True):
+    """A log that a manifest lists, and its directory lacks."""
+
+    task: str
+    keys: tuple[str, ...]  # a log with any of these among its `manifest_keys` is this log
+
+
+class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What was measured, and how. An empty field is unknown, or was declared not to matter."""
+
+    kind: InputKind
+    task: str | None = None
+    is_task_certain: bool = True
+    model: str | None = None
+    settings: dict[str, str] = {}  # hashes, because a model's arguments may hold a secret
+    settings_version: int = 1
+    scoring: dict[str, str] = {}  # hashes of the task's settings that turn a response into a score
+    reducer: str | None = None
+    epoch_count: int | None = None
+    scorer_options: dict[str, str] = {}  # hashes, by the metric's name in the file
+    score_values: dict[str, float | None] = {}
+    # The name in the file of each metric that is stored under another. None matches any name.
+    source_metrics: dict[str, str | None] = {}
+    excluded_metrics: list[str] = []  # of an import by 0.3.0: those that differ from `score`
+    offered_metrics: list[str] = []  # the metrics of a log, or the columns of a table
+    score_scales: dict[str, ScoreScale] = {}  # by stored name, of a table's selected metric
+    omitted_tags: list[str] = []  # fields that the file has, and its records do not
+    partial_tags: list[str] = []  # tags that a test without a score lacks
+    test_id: Literal["content", "name"] | None = None
+
+
+class ImportDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The value of `IMPORT_FIELD`."""
+
+    version: Literal[1]
+    definition: ScoreDefinition
+    # The hash of a sample's test ID, by the hash of its key. The lowest keys are a sample that
+    # overlapping files have in common.
+    sample_digests: dict[str, str] = {}
+    shard_hash: str | None = None  # equal for reruns of a job whose worker ID is derived
+    # One for each of its trials, with its lineage. A rerun shares one. Empty if unknown.
+    trial_hashes: list[str] = []
+    # Only release 0.4.0 wrote it: the tables with this `shard_hash` that one command accepted.
+    table_count: int = 1
+    test_count: int | None = None  # of an execution that has several records
+    execution_count: int = 1  # the pairs of trial and retry that the worker's file has
+    has_planned_repeats: bool = False
+    absent_logs: list[AbsentLog] = []  # at the time of the import
+    manifest_keys: list[str] = []  # by which this log meets an `AbsentLog` of another record

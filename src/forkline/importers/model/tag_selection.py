@@ -1,0 +1,74 @@
+"""Which fields of the tests become tags. Files that are read together keep the same ones."""
+
+import json
+from collections import defaultdict
+from collections.abc import Sequence
+
+from forkline.importers.model.imported_log import (
+    MAX_AUTOMATIC_TAG_COUNT,
+    MAX_AUTOMATIC_TAG_LENGTH,
+    ImportedLog,
+    TagFields,
+    format_tag_value,
+    shorten_name,
+)
+from forkline.records import record_limits
+
+
+def _format_fields(source: TagFields) -> dict[str, dict[str, str]]:
+    """Return the text of each field, by name and test ID."""
+    texts_by_name: dict[str, dict[str, str]] = defaultdict(dict, source.texts_by_name)
+    for test_id, fields in source.fields_by_test.items():
+        for name, value in fields.items():
+            is_compound = name in source.required_names and isinstance(value, list | tuple | dict)
+            if (text := json.dumps(value) if is_compound else format_tag_value(value)) is not None:
+                texts_by_name[name][test_id] = text
+    return texts_by_name
+
+
+def _count_categories(name: str, texts_by_source: dict[TagFields, dict[str, str]]) -> int | None:
+    """Return the number of a field's values, or None unless they are short and repeat."""
+    values = {text for texts in texts_by_source.values() for text in texts.values()}
+    test_count = len(set[str]().union(*texts_by_source.values()))
+    limit = max(test_count // 2, *(source.min_value_limit for source in texts_by_source))
+    is_short = all(
+        len(text) <= MAX_AUTOMATIC_TAG_LENGTH and text.strip() and text.isprintable()
+        for text in (name, *values)
+    )
+    return len(values) if is_short and len(values) <= limit else None
+
+
+def assign_tags(logs: Sequence[ImportedLog]) -> None:
+    """Set the tags of `logs`: the required fields, and those with the fewest values."""
+    sources = dict.fromkeys(log.tag_fields for log in logs)
+    columns: dict[str, dict[TagFields, dict[str, str]]] = defaultdict(dict)
+    kept_names: dict[TagFields, set[str]] = {}
+    free_counts, all_names = {}, {}
+    for source in sources:
+        texts_by_name = _format_fields(source)
+        for name, texts in texts_by_name.items():
+            columns[name][source] = texts
+        all_names[source] = {*texts_by_name, *source.other_names}
+        kept_names[source] = {name for name in texts_by_name if name in source.required_names}
+        remaining_count = record_limits.MAX_TAG_NAMES_PER_RECORD - len(kept_names[source])
+        free_counts[source] = min(MAX_AUTOMATIC_TAG_COUNT, remaining_count)
+    counts = {name: _count_categories(name, column) for name, column in columns.items()}
+    for _, name in sorted((count, name) for name, count in counts.items() if count):
+        lacking_sources = [source for source in columns[name] if name not in kept_names[source]]
+        if all(free_counts[source] > 0 for source in lacking_sources):
+            for source in lacking_sources:
+                kept_names[source].add(name)
+                free_counts[source] -= 1
+    tags = {
+        source: {name: _shorten_texts(columns[name][source]) for name in sorted(names)}
+        for source, names in kept_names.items()
+    }
+    for log in logs:
+        source = log.tag_fields
+        log.tags, log.omitted_tags = tags[source], all_names[source] - kept_names[source]
+        log.partial_tags = kept_names[source].intersection(log.partial_tags)
+
+
+def _shorten_texts(texts: dict[str, str]) -> dict[str, str]:
+    is_short = max(map(len, texts.values())) <= record_limits.MAX_ID_LENGTH
+    return texts if is_short else {test_id: shorten_name(text) for test_id, text in texts.items()}

@@ -1,0 +1,1 @@
+"""Facts about a run's records that are read from its index, without a statistical method."""

@@ -1,0 +1,208 @@
+"""What a gate must know of a run's records, and no result holds. It comes from their index."""
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from forkline.errors import ConflictError, InvalidRecordError
+from forkline.gates.bounds import get_metric
+from forkline.gates.evidence import GateEvidence
+from forkline.gates.gate_schema import GateOptions
+from forkline.importers.checks.definition_checks import check_compared_scores, check_pooled_scores
+from forkline.importers.checks.score_definition import ImportSummary
+from forkline.importers.model.import_options import ImportOptions
+from forkline.pooling.index import copy_table
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.copy_table import FIELDS, METADATA_SIZE, NOTE, TEST_COUNT, CopySet
+from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.structure.declared_trials import find_first_executions
+from forkline.pooling.surveys.import_survey import summarize_imports
+from forkline.records.export_ids import ExportCounter, format_export_id
+from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
+from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
+from forkline.records.set_digest import hash_sorted_ids
+from forkline.results import Result, SurveySummary
+
+
+class RecordSurvey(msgspec.Struct, frozen=True):
+    """Of the copies of a record, it describes the one that a run exports."""
+
+    summary: SurveySummary = SurveySummary()
+    option_marks: list[str] = []  # the distinct values of OPTIONS_EXPORT_FIELD
+    imports: ImportSummary | None = None
+    import_error: str | None = None  # why a record's description is invalid
+
+    def get_imports(self) -> ImportSummary:
+        """Return `imports`, which may be empty, or raise `InvalidRecordError`."""
+        if self.import_error:
+            raise InvalidRecordError(self.import_error)
+        return self.imports or ImportSummary()
+
+
+def compute_survey(
+    columns: RecordColumns, *, is_stored_run: bool = False, has_order: bool = True
+) -> Rounds[RecordSurvey]:
+    """Return the survey of `columns`. It takes at most one round."""
+    if not len(columns.record_ids):
+        return RecordSurvey()
+    positions, copies = columns.copies.list_copies()
+    kept = copies.take(_find_kept_copies(columns.copies, positions, copies), axis=0)
+    is_first = yield from find_first_executions(columns, kept[:, TEST_COUNT])
+    summary = _count_tests(columns, kept.T.astype(np.int64), is_first)
+    if has_order:
+        summary = msgspec.structs.replace(summary, order_z_score=_score_order(columns, positions))
+    if copies[:, NOTE].max() < 0:
+        return RecordSurvey(summary)
+    groups = list(_group_by_marks(columns.copies, np.arange(len(kept)), kept))
+    exports = ExportCounter()
+    # An archive has only the kept copies, and archiving must not change a gate's decision.
+    for marks, keys in (
+        groups if is_stored_run else _group_by_marks(columns.copies, positions, copies)
+    ):
+        exports.add_items(marks.get(ID_EXPORT_FIELD, ""), keys)
+    exports.accept_export(format_export_id(len(kept), hash_sorted_ids(columns.record_ids.data)))
+    gaps = exports.describe_partial_exports()
+    gaps += list_marked_gaps(marks for marks, keys in groups if marks for _ in keys)
+    imports = import_error = None
+    try:
+        imports = summarize_imports(columns, kept[:, NOTE])
+    except InvalidRecordError as error:
+        import_error = str(error)
+    has_imports = bool(imports or import_error)
+    options = {marks[OPTIONS_EXPORT_FIELD] for marks, _ in groups if OPTIONS_EXPORT_FIELD in marks}
+    summary = msgspec.structs.replace(summary, marked_gaps=gaps, has_imports=has_imports)
+    return RecordSurvey(summary, sorted(options), imports, import_error)
+
+
+def count_retry_workers(columns: RecordColumns) -> Rounds[int]:
+    """Return only the `retry_worker_count` of the survey."""
+    if columns.trial_indexes.max(initial=-1) < 0:
+        return 0
+    (positions, copies), test_counts = columns.copies.list_copies(), np.empty_like(columns.retries)
+    test_counts[positions] = copies[:, TEST_COUNT]
+    return _count_other_workers(columns, (yield from find_first_executions(columns, test_counts)))
+
+
+def add_sample_ratio(result: Result, columns: RecordColumns) -> Result:
+    """Return the `result` of `columns` with its `max_sample_ratio`."""
+    if not len(counts := columns.sample_counts):
+        return result
+    ratio = int(counts.max()) * len(counts) / sum(counts.tolist())
+    return msgspec.structs.replace(result, max_sample_ratio=ratio)
+
+
+def _count_other_workers(columns: RecordColumns, is_first: Array) -> int:
+    return int(np.sum(np.bincount(columns.worker_indexes, is_first) == 0))
+
+
+def _find_kept_copies(copy_set: CopySet, positions: Array, copies: Array) -> Array:
+    """Return each record's copy with the shortest metadata, and then the lowest fields."""
+    ranks, is_noted = copies[:, METADATA_SIZE].astype(np.int64) << 32, copies[:, NOTE] >= 0
+    texts, indexes = np.unique(copy_set.notes[copies[is_noted, NOTE], FIELDS], return_inverse=True)
+    order = sorted(range(len(texts)), key=lambda index: copy_set.get_text(texts[index]))
+    ranks[is_noted] += 1 + np.argsort(order)[indexes]
+    lowest, kept = np.full((2, positions.max() + 1), ranks.max())
+    np.minimum.at(lowest, positions, ranks)
+    candidates = np.flatnonzero(ranks == lowest[positions])
+    kept[positions[candidates]] = candidates
+    return np.asarray(kept)
+
+
+def _group_by_marks(
+    copy_set: CopySet, positions: Array, copies: Array
+) -> Iterator[tuple[dict[str, str], list[int]]]:
+    """Yield export marks, and the record positions of those `copies` that have them."""
+    is_noted = copies[:, NOTE] >= 0
+    texts = copy_set.notes[copies[is_noted, NOTE], FIELDS]
+    distinct, counts = np.unique(texts, return_counts=True)
+    groups = np.split(positions[is_noted][np.argsort(texts)], np.cumsum(counts))
+    for text, group in zip(distinct, groups, strict=False):
+        yield select_export_marks(copy_set.get_text(text)), group.tolist()
+
+
+def _reduce_groups(function: Any, groups: Array, values: Array) -> Array:
+    """Return the sum or the maximum of each group's positive `values`, without empty groups."""
+    results = np.zeros(groups.max() + 1, np.int64)
+    function.at(results, groups, values)
+    return results[results > 0]
+
+
+def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> SurveySummary:
+    tests, samples, paths = kept[TEST_COUNT], kept[copy_table.SAMPLE_COUNT], columns.node_indexes
+    sizes, totals = _reduce_groups(np.maximum, paths, tests), _reduce_groups(np.add, paths, tests)
+    scored_tests = np.minimum(tests, samples)
+    sample_count = int(_reduce_groups(np.maximum, paths, scored_tests).sum())
+    # If every record is one sample, a sample is an episode that covers all of its tests.
+    has_episodes = samples.max() == 1
+    jobs = np.unique(paths << 32 | columns.trial_indexes + 1, return_inverse=True)[1]
+    test_sets, indexes = np.unique(jobs << 32 | columns.test_set_indexes, return_inverse=True)
+    set_sizes = _reduce_groups(np.maximum, indexes, tests if has_episodes else scored_tests)
+    job_sizes = _reduce_groups(np.add, test_sets >> 32, set_sizes)[np.bincount(jobs, is_first) > 0]
+    size_counts = np.column_stack(np.unique(job_sizes, return_counts=True))
+    return SurveySummary(
+        min_worker_test_count=int(sizes.min()),
+        total_test_count=int(totals.sum()),
+        total_sample_count=sample_count,
+        unscored_id_count=int(sizes.sum()) - sample_count,
+        has_unscored_ids=not has_episodes and bool(kept[copy_table.IS_FLAT, samples < tests].any()),
+        has_equal_tests=not np.ptp(columns.test_set_indexes),
+        has_equal_worker_totals=not np.ptp(totals),
+        has_trials=bool(columns.trial_indexes.min() >= 0),
+        worker_counts_by_size=dict(size_counts.tolist()),
+        retry_worker_count=_count_other_workers(columns, is_first),
+    )
+
+
+def _score_order(columns: RecordColumns, positions: Array) -> float:
+    """Return, in standard errors, how well the arrival of a worker predicts its first score."""
+    arrivals = np.unique(columns.node_indexes[positions], return_index=True)[1]
+    estimates = columns.estimates[positions[np.sort(arrivals)]]
+    if len(estimates) < 3:
+        return 0.0
+    estimates = estimates / (np.abs(estimates).max() or 1)
+    trend = _compute_correlation(np.arange(len(estimates)), estimates)
+    serial = _compute_correlation(estimates[:-1], estimates[1:])
+    return max(abs(trend), serial) * math.sqrt(len(estimates) - 1)
+
+
+def _compute_correlation(first: Array, second: Array) -> float:
+    first, second = first - first.mean(), second - second.mean()
+    norm = math.sqrt(np.square(first).sum() * np.square(second).sum())
+    return float((first * second).sum()) / norm if norm else 0.0
+
+
+def add_import_checks(
+    evidence: GateEvidence, surveys: Sequence[RecordSurvey], gate: GateOptions, is_run_metric: bool
+) -> GateEvidence:
+    """Return `evidence` with what the definitions in its imported records lack or contradict."""
+    options = ImportOptions(
+        metric=evidence.options.metric,
+        is_run_metric=is_run_metric,
+        cluster_by=evidence.options.cluster_by,
+        stratify_by=evidence.options.stratify_by,
+        weight_by=evidence.options.weight_by,
+        where=evidence.options.where,
+        allow_mixed_models=gate.allow_mixed_models,
+        allow_mixed_scoring=gate.allow_mixed_scoring,
+        test_id=gate.test_id,
+    )
+    inputs, all_scores = [], []
+    try:
+        sides = zip(evidence.inputs, evidence.results, surveys, strict=True)
+        for side, (run, result, survey) in enumerate(sides):
+            name = f"run {run.name!r}" if run.name == result.run_id else run.name
+            imports = survey.get_imports()
+            completeness = run.completeness.add_partial_inputs(imports.list_gaps(name, result))
+            inputs.append(replace(run, completeness=completeness))
+            scores = imports.list_scores(name, get_metric(evidence))
+            is_planned = evidence.options.select_side(side).repeats == "planned"
+            check_pooled_scores(scores, replace(options, has_planned_repeats=is_planned))
+            all_scores += scores
+        check_compared_scores(all_scores, options)
+    except (ConflictError, InvalidRecordError) as error:
+        return replace(evidence, conflict=str(error))
+    return replace(evidence, inputs=inputs)

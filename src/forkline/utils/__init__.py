@@ -1,0 +1,1 @@
+"""Small helpers that several packages share. None knows runs or records."""
