@@ -495,6 +495,9 @@ class PollMerger:
     def __init__(self) -> None:
         self._polls: defaultdict[Hashable, _Polls] = defaultdict(_Polls)
 
+    def has_polls(self, stream_id: str) -> bool:
+        return stream_id in self._polls
+
     @contextlib.asynccontextmanager
     async def acquire_slot(self, key: Hashable, selection: Selection) -> AsyncIterator[Selection]:
         """Yield a superset of `selection`, for the document that `key` names.
