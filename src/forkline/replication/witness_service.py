@@ -98,8 +98,10 @@ class WitnessService:
         return CopyReply(epochs, has_layout, run)
 
     async def search_copies(self, request: SearchCopies) -> SearchReply:
+        """Uses only the disk. The caller reads the runs from the store, and then audits that."""
         witness = self._witness
-        await witness.audit_store()
+        if witness.refusal:
+            await witness.check_store()
         await self._prepare_vote(request.layout_id, is_read=True)
         page = await witness.search_copies(request.run_filter, request.after, request.limit)
         has_layout = request.layout_id == witness.layout.layout_id

@@ -1,7 +1,7 @@
 """Finding runs by state, label, ID prefix and creation time, one page at a time.
 
 Every confirmed run is in the index of a member of each majority of its home group. So the groups
-name the candidates, and the store supplies their current values.
+name the candidates, the store supplies their current values, and the groups then audit the store.
 """
 
 import asyncio
@@ -71,7 +71,7 @@ async def find_runs(
             if _is_match(run, run_filter) and _get_position(order, run) in positions
         }
         after = page.end
-    await homes.audit_homes(candidate_ids)  # the store may have been replaced since the search
+    await homes.audit_homes(candidate_ids)
     ordered = sorted(runs.values(), key=functools.partial(_get_position, order))
     return ordered[:limit], _format_cursor(order, ordered[limit - 1]) if len(runs) > limit else None
 
@@ -105,7 +105,7 @@ async def find_changes(
 async def _read_with_anchor(
     registry: Registry, run_ids: Collection[str], replies: list[SearchReply]
 ) -> list[Run]:
-    """An old store can be in place for this read alone, and so pass both the search and audit."""
+    """An old store can be in place for this read alone, and be replaced before the audit."""
     anchors = (reply.anchor for reply in replies if reply.anchor)
     if (anchor := max(anchors, key=lambda run: run.revision, default=None)) is None:
         return await registry.find_runs(run_ids)
