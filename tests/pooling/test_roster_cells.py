@@ -104,6 +104,8 @@ def test_tracker_follows_any_sequence_of_subsets_of_a_growing_index(monkeypatch,
             reported_ids = {record.worker_id for record, _ in subset.values()}
             missing_ids = work.find_missing_workers("run", None).missing_worker_ids
             assert missing_ids == sorted(set(roster.worker_ids) - reported_ids)
+            unplanned_workers = index.table.list_unplanned_workers(order.rows)
+            assert len(work.list_unplanned_numbers()) == len(unplanned_workers)
 
 
 def test_method_lacks_as_many_scores_as_the_roster_lacks_cells():

@@ -127,11 +127,13 @@ class RecordTable:
         """Return the `cell_count` of `find_missing_cells`."""
         return int(sum(map(np.sum, self._count_cells_by_owner(rows)[:2])))
 
+    def are_all_planned(self, rows: Array) -> bool:
+        """Return whether each record has the test list of a placeholder of one of its owners."""
+        assert self._cells
+        return self._cells.are_all_planned(*self._describe_owners(rows))
+
     def list_unplanned_workers(self, rows: Array) -> Array:
         """Return the indexes of the workers that have a record without any cell of the roster."""
-        assert self._cells
-        if self._cells.are_all_planned(*self._describe_owners(rows)):
-            return np.zeros(0, np.int32)
         *_, is_unplanned = self._count_cells_by_owner(rows)
         return np.unique(self._rows.values[rows[is_unplanned], _NODE + _WORKER])
 

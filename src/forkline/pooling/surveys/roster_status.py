@@ -138,10 +138,12 @@ class RosterTracker:
         self._is_planned[self._roster.intern_ids(workers.planned_worker_ids)] = True
         self._is_counted = np.zeros(0, np.bool_)  # by row: the set of `_missing_cell_count`
         self._missing_cell_count = 0
+        self._has_planned_tests = np.zeros(0, np.bool_)  # by row: passed `are_all_planned`
 
     @property
     def size_bytes(self) -> int:
-        return self._roster.size_bytes + self._is_planned.nbytes + self._is_counted.nbytes
+        masks = self._is_planned, self._is_counted, self._has_planned_tests
+        return self._roster.size_bytes + sum(mask.nbytes for mask in masks)
 
     def match_ids(self, worker_ids: set[str]) -> ReportedWork:
         """Describe a record set by its `worker_ids`, if the roster lists no tests."""
@@ -156,8 +158,18 @@ class RosterTracker:
             numbers[table.list_worker_indexes(rows)],
             self._count_missing_cells(table, rows) if table.has_cells else None,
             partial(table.find_missing_cells, rows),
-            lambda: numbers[table.list_unplanned_workers(rows)],
+            lambda: numbers[self._list_unplanned_workers(table, rows)],
         )
+
+    def _list_unplanned_workers(self, table: RecordTable, rows: Array) -> Array:
+        """Every set has all placeholders, so a record that has passed the check always does."""
+        known = self._has_planned_tests
+        self._has_planned_tests = known = np.pad(known, (0, table.row_count - len(known)))
+        is_related = table.mark_related_rows(new_rows := rows[~known[rows]])
+        if not table.are_all_planned(rows[is_related[rows]]):
+            return table.list_unplanned_workers(rows)
+        known[new_rows] = True
+        return np.zeros(0, np.int32)
 
     def _count_missing_cells(self, table: RecordTable, rows: Array) -> int:
         was_counted, is_counted = np.zeros((2, table.row_count), np.bool_)
