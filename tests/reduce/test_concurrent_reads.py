@@ -100,6 +100,25 @@ def test_reads_during_a_reduce_share_the_next_reduce(tmp_path, monkeypatch, read
     assert len(paths.reduces.read_text()) == 2
 
 
+def test_read_during_a_seal_shares_its_reduce(tmp_path, monkeypatch):
+    paths = block_reduces(monkeypatch, tmp_path)
+    cluster = ReduceCluster(tmp_path, generate_records())
+    earlier, prepared = cluster.select({ORIGINS[0]: [0, 1]}), cluster.select()
+    paths.reduces.touch()
+
+    async def read_during_seal():
+        async with cluster.start() as client:
+            await client.prepare_seal(prepared, 0)
+            await wait_until(paths.reduces.read_text)
+            read = asyncio.create_task(client.poll_result(earlier, "provisional"))
+            await wait_until(paths.requests.read_text)
+            paths.release.touch()
+            return await read
+
+    assert asyncio.run(read_during_seal()) == (cluster.pool_offline(prepared), prepared)
+    assert len(paths.reduces.read_text()) == 1
+
+
 def test_reads_and_the_seal_share_one_record_set_until_after_archiving(tmp_path, monkeypatch):
     monkeypatch.setattr(index_cache, "SMALL_RECORD_COUNT", 0)
     monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 60)

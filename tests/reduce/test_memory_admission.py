@@ -11,13 +11,14 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import StorageFullError, UnavailableError
+from forkline.reduce.coordinator.poll_merger import PollMerger
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory import index_cache, reservations
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.memory.node_usage import NodeUsage, create_usage_memory
 from forkline.reduce.reducer_messages import Reduction
-from forkline.reduce.scheduling import PollMerger, ReduceQueues
+from forkline.reduce.scheduling import ReduceQueues
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING
 from forkline.settings import MIB, NodeSettings
 from tests.reduce.harness import (
@@ -325,8 +326,10 @@ def test_shared_computation_begins_only_if_any_caller_waits(cluster, is_poll, is
         IS_CALLER_WAITING.set(lambda: is_waiting or not is_queued.is_set())
         if not is_poll:
             return await memo.get("key", compute_value)
-        async with polls.acquire_slot("run", cluster.select()):
-            return await memo.get("key", compute_value)
+        value, _ = await polls.answer_poll(
+            "run", cluster.select(), lambda _: memo.get("key", compute_value)
+        )
+        return value
 
     async def read_twice():
         async with queues.admit("poll", "partitioned", "other"):

@@ -25,7 +25,7 @@ from forkline.reduce.memory.node_usage import (
     has_decisions,
 )
 from forkline.reduce.partitions.stream_index import StreamIndex
-from forkline.reduce.scheduling import PollMerger, ReduceQueues
+from forkline.reduce.scheduling import ReduceQueues
 from forkline.replication.replica_messages import Locate
 from forkline.storage.batch_sets import add_batch, copy_batches
 from tests.reduce.harness import (
@@ -83,60 +83,6 @@ def test_seal_reuses_the_prepared_result_only_for_the_same_records(
     assert asyncio.run(run()) == expected
     assert expected["record_count"] == 40 + is_new_record
     assert len(log_path.read_text().split()) == expected_reduce_count
-
-
-def test_waiting_polls_share_the_newest_selection_that_includes_their_own(tmp_path, records):
-    cluster = ReduceCluster(tmp_path, records)
-    bounds = [[0, 1], [0, 2], [5, 6], [0, 3], [0, 4], [7, 8]]
-    merger = PollMerger()
-
-    async def poll(own_bounds):
-        async with merger.acquire_slot(
-            "run", cluster.select({ORIGINS[0]: own_bounds})
-        ) as selection:
-            await asyncio.sleep(0)
-            return selection.batches[ORIGINS[0]]
-
-    async def run():
-        return await asyncio.gather(*map(poll, bounds))
-
-    assert asyncio.run(run()) == [[0, 1], [0, 4], [5, 6], [0, 4], [0, 4], [7, 8]]
-
-
-def test_polls_for_different_documents_take_turns_on_one_selection(tmp_path, records):
-    cluster, merger, events = ReduceCluster(tmp_path, records), PollMerger(), []
-
-    async def poll(end):
-        async with merger.acquire_slot(end, cluster.select({ORIGINS[0]: [0, end]})) as selection:
-            events.append(selection.batches[ORIGINS[0]][1])
-            await asyncio.sleep(0)
-            events.append("done")
-
-    async def run():
-        await asyncio.gather(*map(poll, [1, 2, 3, 4]))
-
-    asyncio.run(run())
-    assert events == [1, "done", 4, "done", 4, "done", 4, "done"]
-
-
-def test_poll_that_has_waited_for_its_document_joins_no_further_backlog(
-    tmp_path, records, monkeypatch
-):
-    clock = SimpleNamespace(seconds=1.0)
-    monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
-    cluster, merger = ReduceCluster(tmp_path, records), PollMerger()
-
-    async def poll(document, end):
-        async with merger.acquire_slot(document, cluster.select({ORIGINS[0]: [0, end]})):
-            await asyncio.sleep(0)
-            clock.seconds += 3
-
-    async def run():
-        polls = poll("a", 1), poll("a", 2), poll("b", 3), poll("c", 4), poll("d", 5)
-        return await asyncio.gather(*polls, return_exceptions=True)
-
-    is_refused = [isinstance(outcome, OverloadedError) for outcome in asyncio.run(run())]
-    assert is_refused == [False, True, False, False, False]
 
 
 def test_concurrent_polls_return_the_result_of_a_superset(tmp_path, records):

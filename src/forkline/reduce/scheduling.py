@@ -8,20 +8,16 @@ import os
 import threading
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple, ParamSpec, TypeVar
 
-from msgspec.structs import replace
-
 from forkline.errors import OverloadedError
 from forkline.pooling.pool import QuerySource, run_rounds
 from forkline.pooling.queries import Query, Rounds
-from forkline.replication.reducers import Selection
-from forkline.rpc.waiting_callers import IS_CALLER_WAITING, SharedCallers, require_waiting_caller
-from forkline.storage.batch_sets import subtract_batches
+from forkline.rpc.waiting_callers import IS_CALLER_WAITING, require_waiting_caller
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -132,7 +128,7 @@ class _Operation:
 
 
 _OPERATION: ContextVar[_Operation] = ContextVar("operation")
-_POLL_ARRIVAL_TIME: ContextVar[float] = ContextVar("poll_arrival_time")  # before its first queue
+POLL_ARRIVAL_TIME: ContextVar[float] = ContextVar("poll_arrival_time")  # before its first queue
 # Of the method's job. Any other job of a read may hold the lock of an index.
 _BLOCKS_NOTHING: ContextVar[bool | None] = ContextVar("blocks_nothing", default=None)
 
@@ -143,7 +139,7 @@ class _Waiter(NamedTuple):
     timeout: asyncio.Timeout
 
 
-class _Queue:
+class RefusingQueue:
     """A semaphore that can refuse callers instead of lengthening its backlog."""
 
     def __init__(self, max_concurrency: int) -> None:
@@ -178,7 +174,7 @@ class _Queue:
         now = time.monotonic()
         waiters = [x for x in self._waiters if x.is_caller_waiting() and x.timeout.when() is None]
         # A poll passes several queues, whose waits would otherwise multiply.
-        age_seconds = now - _POLL_ARRIVAL_TIME.get(now)
+        age_seconds = now - POLL_ARRIVAL_TIME.get(now)
         if len(waiters) > 1 and age_seconds > MIN_OVERLOAD_SECONDS:
             raise _build_overload_error(age_seconds)
         if len(waiters) < MIN_OVERLOAD_READ_COUNT:
@@ -204,7 +200,7 @@ class ReduceQueues:
     def __init__(self, set_decision_count: Callable[[int], None] = lambda _: None) -> None:
         self._set_decision_count = set_decision_count
         self._queues = {
-            (purpose, cost_class): _Queue(limit)
+            (purpose, cost_class): RefusingQueue(limit)
             for purpose, limits in MAX_CONCURRENCY.items()
             for cost_class, limit in limits.items()
         }
@@ -471,76 +467,3 @@ def add_pauses(rounds: Rounds[T]) -> Rounds[T]:
             return value
         pause_for_urgent_work(may_hold_lock=False)
         answers = yield queries
-
-
-@dataclass
-class _Polls:
-    """The polls of one run, or those among them that ask for the same document."""
-
-    queue: _Queue = field(default_factory=lambda: _Queue(1))
-    selections: list[Selection] = field(default_factory=list)  # of the polls that hold or await it
-    last_selection: Selection | None = None
-    callers: SharedCallers = field(default_factory=SharedCallers)
-
-
-class PollMerger:
-    """Computes one poll of a run at a time, on as few different record sets as possible.
-
-    A poll may get the records of a concurrent poll, if those include its own. That selection is
-    durable on a majority too, so every later read and the seal contain it. Polls for the same
-    document then share one reduce, and the others share what it has cached in its `IndexedSet`.
-    However often a run is polled, it takes one position in a queue.
-    """
-
-    def __init__(self) -> None:
-        self._polls: defaultdict[Hashable, _Polls] = defaultdict(_Polls)
-
-    def has_polls(self, stream_id: str) -> bool:
-        return stream_id in self._polls
-
-    @contextlib.asynccontextmanager
-    async def acquire_slot(self, key: Hashable, selection: Selection) -> AsyncIterator[Selection]:
-        """Yield a superset of `selection`, for the document that `key` names.
-
-        It is the last one of that document, or else the last one of the run, or else the newest.
-        """
-        stream_id = selection.stream.stream_id
-        with (
-            self._join_polls(stream_id, selection) as run,
-            self._join_polls((stream_id, key), selection) as document,
-            document.callers.add_current_caller(),
-        ):
-            async with contextlib.AsyncExitStack() as stack:
-                stack.callback(_POLL_ARRIVAL_TIME.reset, _POLL_ARRIVAL_TIME.set(time.monotonic()))
-                await stack.enter_async_context(document.queue.acquire_slot(may_refuse=False))
-                require_waiting_caller()
-                stack.enter_context(document.callers.replace_current_caller())
-                superset = document.last_selection
-                if not (superset and _includes_selection(superset, selection)):
-                    await stack.enter_async_context(run.queue.acquire_slot(may_refuse=True))
-                    superset = document.last_selection = run.last_selection = next(
-                        candidate
-                        for candidate in (run.last_selection, *reversed(run.selections))
-                        if candidate and _includes_selection(candidate, selection)
-                    )
-                yield superset
-
-    @contextlib.contextmanager
-    def _join_polls(self, key: Hashable, selection: Selection) -> Iterator[_Polls]:
-        polls = self._polls[key]
-        polls.selections.append(selection)
-        try:
-            yield polls
-        finally:
-            polls.selections.remove(selection)
-            if not polls.selections:
-                del self._polls[key]
-
-
-def _includes_selection(outer: Selection, inner: Selection) -> bool:
-    """Return whether both have the same streams, and `outer` has every batch of `inner`."""
-    return len(outer.parts) == len(inner.parts) and all(
-        replace(a.stream, revision=b.stream.revision) == b.stream
-        and not subtract_batches(b.batches, a.batches)
-        for a, b in zip(outer.parts, inner.parts, strict=True)
-    )

@@ -30,7 +30,8 @@ from forkline.pooling.surveys.roster_status import (
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.coordinator.finite_documents import require_finite
-from forkline.reduce.coordinator.reductions import Reductions, store_temporarily
+from forkline.reduce.coordinator.poll_merger import PollMerger
+from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.run_gates import RunGates, SurveyedDocument, survey_run
 from forkline.reduce.coordinator.run_rosters import RunRosters
 from forkline.reduce.coordinator.stored_id_lister import StoredIdLister
@@ -52,11 +53,7 @@ from forkline.reduce.reducer_messages import (
     PrepareSeal,
     Reduction,
 )
-from forkline.reduce.scheduling import (
-    PollMerger,
-    Purpose,
-    ReduceQueues,
-)
+from forkline.reduce.scheduling import Purpose, ReduceQueues
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.summaries.run_summaries import RunSummaries, is_worth_preparing
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
@@ -70,8 +67,6 @@ from forkline.utils.concurrency import discard_outcome
 C = TypeVar("C", RecordCounts, Result)
 _SurveyedComparison = tuple[Comparison, list[RecordSurvey]]
 
-# A seal follows its `PrepareSeal` within milliseconds, unless it is refused.
-PREPARATION_EXPIRY_SECONDS = 10
 URGENT_TAIL_FRACTION = 0.75  # of a run's expected workers
 
 logger = logging.getLogger(__name__)
@@ -107,7 +102,6 @@ class Root:
         self._polls = PollMerger()
         self._queues = queues
         self._advance_reduces: dict[str, asyncio.Task[None]] = {}  # by stream ID
-        self._prepared_selections: dict[str, Selection] = {}  # by stream ID
 
     async def choose_partition_count(self, request: ChoosePartitionCount) -> int:
         return self._cache.choose_partition_count(
@@ -192,13 +186,11 @@ class Root:
         elif request.min_worker_count and not (is_refused or selection.roster):
             retry_count = await self.count_retry_workers(selection)
             is_refused = counts.worker_count - retry_count < request.min_worker_count
-        if is_refused or stream_id in self._prepared_selections:
+        if is_refused or stream_id in self._polls.prepared_selections:
             return
         # The fence is a small part of a long seal, and a further record would double its work.
         if counts.record_count < MIN_PARTITIONED_RECORD_COUNT:
-            store_temporarily(
-                self._prepared_selections, stream_id, selection, PREPARATION_EXPIRY_SECONDS
-            )
+            self._polls.set_prepared_selection(selection)
             await asyncio.gather(
                 self._stored_ids.get_ids(selection),
                 self._get_result(selection, selection.config.get_pooling_options(), "seal"),
@@ -210,11 +202,11 @@ class Root:
             return await self._encode_document(request, selection), selection
         options = request.options or selection.config.get_pooling_options()
         key = request.document, _compute_key(options)
-        async with self._polls.acquire_slot(key, selection) as superset:
-            return await self._encode_document(request, superset), superset
+        encode = functools.partial(self._encode_document, request)
+        return await self._polls.answer_poll(key, selection, encode)
 
     async def _encode_document(self, request: ComputeDocument, selection: Selection) -> bytes:
-        state = request.state
+        state, stream_id = request.state, selection.stream.stream_id
         run_options = selection.config.get_pooling_options()
         options = request.options or run_options
         explanation = None
@@ -224,12 +216,14 @@ class Root:
             result = explanation.result
         elif state == "sealed" and not request.options:
             result = await self._verify_counts(selection, self._get_sealed_result(selection))
-            self._cache.mark_sealed(selection.stream.stream_id)
+            self._cache.mark_sealed(stream_id)
             if is_worth_preparing(result):
                 part_ids = await asyncio.gather(*map(self._stored_ids.get_ids, selection.parts))
                 self._summaries.prepare_summary(selection, part_ids)
         else:
-            result = await self._get_result(selection, options, "poll")
+            is_prepared = selection is self._polls.prepared_selections.get(stream_id)
+            purpose: Purpose = "seal" if is_prepared and options == run_options else "poll"
+            result = await self._get_result(selection, options, purpose)
         if options != run_options:  # the run's own metric may have yet to be reported
             methods.check_metric(result)
             check_metric_of_means(result, selection.config.metric, options.metric)
@@ -351,7 +345,7 @@ class Root:
 
     async def _get_sealed_result(self, selection: Selection) -> Result:
         """Reduce the prepared selection if it has the same records: retries add only batches."""
-        if prepared := self._prepared_selections.get(selection.stream.stream_id):
+        if prepared := self._polls.prepared_selections.get(selection.stream.stream_id):
             counts = [await self._get_counts(item) for item in (prepared, selection)]
             if counts[0] == counts[1]:
                 selection = prepared
@@ -376,10 +370,10 @@ class Root:
         self, selection: Selection, options: PoolingOptions, purpose: Purpose
     ) -> Result:
         def pool(columns: list[RecordColumns]) -> Rounds[Result]:
-            result = yield from methods.compute_result(
-                _request_layout(columns[0], selection), options
-            )
-            return (yield from _add_worker_counts(result, columns[0], selection))
+            rounds = methods.compute_result(_request_layout(columns[0], selection), options)
+            if purpose in ("poll", "advance"):
+                rounds = self._polls.stop_when_superseded(selection, rounds)
+            return (yield from _add_worker_counts((yield from rounds), columns[0], selection))
 
         key = _compute_key(options, selection)
         # A seal takes a poll's result, but does not wait for it in the queue of the polls.
@@ -403,9 +397,8 @@ class Root:
         self, selection: Selection, options: PoolingOptions
     ) -> Explanation:
         def explain(columns: list[RecordColumns]) -> Rounds[Explanation]:
-            explanation = yield from methods.compute_explanation(
-                _request_layout(columns[0], selection), options
-            )
+            rounds = methods.compute_explanation(_request_layout(columns[0], selection), options)
+            explanation = yield from self._polls.stop_when_superseded(selection, rounds)
             result = yield from _add_worker_counts(explanation.result, columns[0], selection)
             return replace(explanation, result=result)
 
