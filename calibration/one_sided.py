@@ -18,7 +18,7 @@ import numpy as np
 from scipy import special, stats
 
 import forkline
-from calibration.tail_designs import CostDesign, SizedClusterDesign
+from calibration.tail_designs import CostDesign, CostPairDesign, SizedClusterDesign
 from forkline.pooling.queries import Floats, Integers
 
 MAX_MISS_RATE = 0.035
@@ -98,7 +98,7 @@ class ProbitDesign:
         return records
 
 
-Design = ProbitDesign | SizedClusterDesign | CostDesign
+Design = ProbitDesign | SizedClusterDesign | CostDesign | CostPairDesign
 
 
 def draw_design(seed: int, is_paired: bool) -> ProbitDesign:
@@ -181,6 +181,11 @@ def list_suites(seed: int) -> dict[str, Sequence[Design]]:
             CostDesign(count, shape, light_count)
             for count, light_count in ((10, 0), (30, 0), (100, 0), (20, 180))
             for shape in (0.5, 1, 1.5, 2)
+        ],
+        "costs_paired": [
+            CostPairDesign(count, test_shape, noise_shapes)
+            for count, test_shape in itertools.product((20, 80, 300), (0.4, 1.2))
+            for noise_shapes in ((0.6, 0.6), (0.6, 0.2), (0.9, 0.6), (1.2, 0.3))
         ],
         "random": [draw_design(item, is_paired=False) for item in seeds],
         "random_paired": [draw_design(item, is_paired=True) for item in seeds],

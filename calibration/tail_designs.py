@@ -58,12 +58,32 @@ class CostDesign:
         return _pool_tagged_scores(costs, weights, weight_by="tag")
 
 
-def _pool_tagged_scores(scores: Floats, values: Integers, **options: Any) -> tuple[float, float]:
-    record = {
+@dataclass(frozen=True)
+class CostPairDesign:
+    """Two runs have the same mean cost. A cost is that of its test times log-normal noise."""
+
+    test_count: int
+    test_shape: float
+    noise_shapes: tuple[float, float]
+    true_value: float = 0.0
+
+    def measure_trial(self, rng: np.random.Generator) -> tuple[float, float]:
+        """Return the bounds of the difference of two new runs."""
+        costs, tags = rng.lognormal(0, self.test_shape, self.test_count), np.zeros(0, int)
+        a, b = (costs * rng.lognormal(-x * x / 2, x, self.test_count) for x in self.noise_shapes)
+        interval = forkline.compare([_build_record(a, tags)], [_build_record(b, tags)]).interval
+        return interval.lower, interval.upper
+
+
+def _build_record(scores: Floats, values: Integers) -> dict[str, Any]:
+    return {
         "worker_id": "log",
         "scores": {f"t{test}": score for test, score in enumerate(scores.tolist())},
         "tags": {f"t{test}": {"tag": str(value)} for test, value in enumerate(values.tolist())},
     }
-    interval = forkline.pool([record], **options).interval
+
+
+def _pool_tagged_scores(scores: Floats, values: Integers, **options: Any) -> tuple[float, float]:
+    interval = forkline.pool([_build_record(scores, values)], **options).interval
     assert interval
     return interval.lower, interval.upper

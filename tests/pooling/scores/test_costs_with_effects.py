@@ -4,8 +4,11 @@ import math
 
 import numpy as np
 import pytest
+from scipy import stats
 
-from forkline import pool
+from calibration.one_sided import measure_design
+from calibration.tail_designs import CostPairDesign
+from forkline import compare, pool
 from tests.pooling.scores.score_builders import build_record, name_scores
 
 TEST_COUNT = 80
@@ -43,3 +46,32 @@ def test_allowance_for_two_groups_is_not_extended(grouping):
         for item in results
     ]
     assert np.median(ratios) < 2
+
+
+def test_difference_covers_costs_that_are_noisier_in_one_run():
+    miss_count, _ = measure_design(CostPairDesign(50, 1, (1, 0.3)), 300, seed=0)
+
+    assert miss_count <= stats.binom.ppf(0.99, 300, 0.025)
+
+
+def test_difference_covers_forks_that_multiply_the_costs_of_one_run():
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(150):
+        test_costs = rng.lognormal(0, 0.8, 30) * rng.lognormal(0, 0.3, (2, 8, 30))
+        test_costs[0] *= rng.lognormal(-0.32, 0.8, (8, 1))
+        runs = (
+            [build_record(n, name_scores(row), "s", f"f{n}") for n, row in enumerate(rows)]
+            for rows in test_costs.tolist()
+        )
+        miss_count += compare(*runs).interval.upper < 0
+
+    assert miss_count <= stats.binom.ppf(0.99, 150, 0.025)
+
+
+def test_proportional_costs_have_no_excess_tail():
+    costs = np.random.default_rng(0).lognormal(0, 1, 200)
+    a, b = ([build_record(0, name_scores((x * costs).tolist()))] for x in (0.9, 1))
+
+    comparison = compare(a, b)
+
+    assert comparison.interval.upper < 0.7 * comparison.difference

@@ -9,6 +9,8 @@ from forkline.pooling.numerics.arithmetic import compute_critical_value
 # misses in at most 3.5% of runs.
 _COST_TAIL_FACTOR, _COST_ERROR_GROWTH, _MAX_COST_EXTENSION = 0.9, 2.5, 3
 _MIN_TAIL_VARIATION, _MAX_SMALL_COST_COUNT, _SMALL_COST_COUNT_RAMP = 0.2, 50, 20
+# These are fitted likewise for differences of 15 or more pairs of costs.
+_EXCESS_TAIL_FACTOR, _MAX_EXCESS_EXTENSION, _LARGE_LOG_VARIANCE = 28, 11, 1.5
 AMPLE_COST_COUNT = 100  # below it, the limits of the extension grow in inverse proportion
 
 
@@ -37,3 +39,20 @@ def compute_long_tail_extension(
     error = margin / value * (1 + ratio + _COST_ERROR_GROWTH * ratio * ratio)  # at the bound
     shift = (2 * value * value + 1) / 6 * (3 + variation * variation) * error * error / mean
     return min(_MAX_COST_EXTENSION * max(1, AMPLE_COST_COUNT / count) * margin, weight * shift)
+
+
+@compile_helper
+def compute_excess_tail(log_variance: float, other_log_variance: float) -> float:
+    """Return the share of their mean by which the tail of some costs exceeds that of others."""
+    return max(0.0, log_variance - other_log_variance) * min(
+        1.0, log_variance / _LARGE_LOG_VARIANCE
+    )
+
+
+@compile_helper
+def compute_excess_extension(margin: float, excess: float, count: float) -> float:
+    """Return what the `margin` of `count` differences lacks if one run has an `excess` tail."""
+    root = math.sqrt(count)
+    return (
+        min(_EXCESS_TAIL_FACTOR * excess / math.sqrt(root), _MAX_EXCESS_EXTENSION * margin) / root
+    )

@@ -19,6 +19,7 @@ from forkline.pooling.index.table_cache import TableCache, cache_attribute
 from forkline.pooling.index.tag_table import TagColumn
 from forkline.pooling.paired import paired_queries as queries
 from forkline.pooling.paired import score_matrix
+from forkline.pooling.paired.cost_tails import COST_SUM_COUNT, sum_cost_powers
 from forkline.pooling.paired.score_matrix import MatrixBuilder, MatrixRows, RunMatrices, ScoreMatrix
 from forkline.pooling.queries import KeyedSums, Query
 from forkline.pooling.scores.moment_queries import GroupMoments
@@ -116,6 +117,8 @@ class MatrixPair:
                 return _sum_groups(tests, side, query)
             case queries.CellJointWeightsQuery():
                 return _sum_joint_weights(tests, side, query)
+            case queries.CostPowersQuery():
+                return _sum_costs(tests, side, query)
             case queries.BranchPairsQuery():
                 return _count_branch_pairs(tests)
             case queries.SliceAgreementQuery():
@@ -211,6 +214,13 @@ def _sum_joint_weights(
     arrays = cells.starts, cells.groups, cells.shares
     count = _sum_by_label(arrays, columns, len(query.columns.hashes), output)
     return KeyedSums.from_rows(output[0][:count, 0], output[0][:count, 1:]) if count >= 0 else None
+
+
+def _sum_costs(tests: _PairedTests, side: int, query: queries.CostPowersQuery) -> Array:
+    weights = tests.weigh_tests(query.sample, query.centering)[1]
+    scales = tuple(map(float, (query.mean, query.highest, query.centering.scale)))
+    sum_cost_powers(tests.own_means[side], weights, scales, sums := np.zeros(COST_SUM_COUNT, int))
+    return sums
 
 
 def _count_branch_pairs(tests: _PairedTests) -> KeyedSums:

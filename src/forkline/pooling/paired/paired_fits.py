@@ -10,6 +10,7 @@ from msgspec import structs
 
 from forkline.pooling.numerics.arithmetic import sum_ordered
 from forkline.pooling.paired import paired_queries as paired
+from forkline.pooling.paired.cost_tails import estimate_excess_tails
 from forkline.pooling.paired.run_summary import FactorSummary, HypothesisSummary, IndexRequiredError
 from forkline.pooling.paired.sibling_summary import SiblingSummary
 from forkline.pooling.queries import Floats, Query, Rounds, T, map_queries
@@ -33,6 +34,7 @@ from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
 from forkline.pooling.scores.strata import weigh_strata
 
 _NO_CELL_COUNTS = np.zeros(0, np.int64)
+_MIN_COST_SHARE = 2.0**-100  # of the highest cost; a lower mean is a rounding error
 
 
 @dataclass(frozen=True)
@@ -76,6 +78,12 @@ class HypothesisPair:
         requests = RoundRequests(self.build_query)
         tags = add_test_queries(requests, sample, totals[0], centering, strata)
         self._add_factor_queries(requests, sample, centering, answer.test_count)
+        mirrored = structs.replace(centering, own_mean=centering.own_mean - centering.mean)
+        costs = _list_costs(self.scales, [centering, mirrored], totals)
+        for side, cost in enumerate(costs):
+            requests.add_query(
+                "costs", side, paired.CostPowersQuery(sample, centering, *cost), side
+            )
         answers = yield from requests.send_queries()
         for (side, index), moments in answers["groups"].items():
             for tag in tags:
@@ -88,10 +96,14 @@ class HypothesisPair:
             if hypothesis.has_branch_term:
                 counts = answers["groups"][side, 0].sums[paired.CELL_COUNT]
                 totals[side] = structs.replace(totals[side], cell_counts=counts)
-        mirrored = structs.replace(centering, own_mean=centering.own_mean - centering.mean)
         sums_by_kind = answers["tests"][None], answers["tags"], answers["groups"], answers["joint"]
         sums = SampleSums(sample, runs, totals, [centering, mirrored], strata, *sums_by_kind)
-        return build_fit(sums, _PairedTermBuilder(sums, self.sides, answers), confidence, detail)
+        builder, tails = _PairedTermBuilder(sums, self.sides, answers), [0.0, 0.0]
+        if costs:
+            powers = [answers["costs"][side].tolist() for side in range(2)]
+            shares = [mean / highest for mean, highest in costs]
+            tails = estimate_excess_tails(powers, shares, builder.test_term.effective_count)
+        return build_fit(sums, builder, confidence, detail, tails)
 
     def _add_factor_queries(
         self, requests: RoundRequests, sample: Sample, centering: Centering, test_count: int
@@ -127,6 +139,16 @@ def _select_matrix(item: HypothesisSummary, sample: Sample, test_count: int) -> 
         raise IndexRequiredError
     matrix, lineages = siblings.exact
     return structs.replace(item, matrix=matrix, siblings=SiblingSummary(lineages=lineages))
+
+
+def _list_costs(
+    scales: Sequence[ScoreScale], centerings: list[Centering], totals: list[Totals]
+) -> list[tuple[float, float]]:
+    """Return each run's mean and highest score if both are costs, and otherwise nothing."""
+    pairs = zip(centerings, totals, strict=True)
+    costs = [(min(x.own_mean, y.highest_cell), y.highest_cell) for x, y in pairs]
+    is_positive = all(0 < _MIN_COST_SHARE * highest < mean for mean, highest in costs)
+    return costs if is_positive and all(scale.unseen_low == 0 for scale in scales) else []
 
 
 def _split_totals(answer: paired.PairedTotals) -> list[Totals]:

@@ -145,6 +145,14 @@ class CellJointWeightsQuery(JointWeightsQuery, frozen=True):
         return self.group_count
 
 
+class CostPowersQuery(SampleQuery, frozen=True):
+    """The sums of `sum_cost_powers` for one run's scores, which are not negative."""
+
+    centering: Centering
+    mean: float
+    highest: float
+
+
 class BranchPairsQuery(KeyedSumsQuery, SampleQuery, frozen=True):
     """The tests that only the branches g and h of the two runs hold, by g * 2**32 + h."""
 

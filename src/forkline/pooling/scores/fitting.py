@@ -60,9 +60,16 @@ def _fit_sample(
 
 
 def build_fit(
-    sums: SampleSums, builder: TermBuilder, confidence: float, detail: Detail
+    sums: SampleSums,
+    builder: TermBuilder,
+    confidence: float,
+    detail: Detail,
+    excess_tails: Sequence[float] = (0.0, 0.0),
 ) -> ScoreFit:
-    """Return the fit of one run or of a difference, given the terms of its `sums`."""
+    """Return the fit of one run or of a difference, given the terms of its `sums`.
+
+    `excess_tails` has the `Bound.excess_tail` of each run of a difference.
+    """
     scale = sums.runs[0].scale
     if len(sums.runs) > 1:
         scale = scale.subtract(sums.runs[1].scale, *(item.own_mean for item in sums.centerings))
@@ -71,7 +78,7 @@ def build_fit(
     if not scale.bounds and (are_equal(totals.lowest, totals.highest) or not tests.variance):
         tests, min_margin = tests._replace(variance=0.0), _allow_for_unseen_test(sums, confidence)
     estimate = scale.clip(min(max(sums.centerings[0].mean, totals.lowest), totals.highest))
-    rows = (_build_bound(sign, sums, scale, confidence) for sign in (1.0, -1.0))
+    rows = (_build_bound(sign, sums, scale, confidence, excess_tails) for sign in (1.0, -1.0))
     bounds = build_bounds(rows, tests)
     details = FitDetails(sums, builder, scale, estimate, tests, bounds, weightings)
     # A width below the spacing of floating-point numbers is rounded outward.
@@ -91,7 +98,9 @@ def build_fit(
     )
 
 
-def _build_bound(sign: float, sums: SampleSums, scale: ScoreScale, confidence: float) -> Bound:
+def _build_bound(
+    sign: float, sums: SampleSums, scale: ScoreScale, confidence: float, tails: Sequence[float]
+) -> Bound:
     totals, mean, unit = sums.totals[0], sums.centerings[0].mean, sums.centerings[0].unit
     position = scale.locate_mean(sign, mean, (totals.lowest, totals.highest), unit)
     side, cost_mean = int(sign > 0), 0.0  # High scores of run B lower a difference.
@@ -108,7 +117,8 @@ def _build_bound(sign: float, sums: SampleSums, scale: ScoreScale, confidence: f
             )
         )
     runs = (a.rate, b.rate), (a.width, b.width)
-    return Bound(sign, confidence, bool(scale.bounds), is_difference, *position, *runs, cost_mean)
+    costs = cost_mean, tails[side]
+    return Bound(sign, confidence, bool(scale.bounds), is_difference, *position, *runs, *costs)
 
 
 def _allow_for_unseen_test(sums: SampleSums, confidence: float) -> float:

@@ -20,6 +20,8 @@ from forkline.pooling.numerics.arithmetic import (
 )
 from forkline.pooling.numerics.bounded_interval import compute_effect_offset, compute_lower_bound
 from forkline.pooling.numerics.long_tails import (
+    compute_excess_extension,
+    compute_excess_tail,
     compute_long_tail_extension,
     estimate_skewness_deficit,
 )
@@ -44,6 +46,7 @@ _MIN_DEGREES_OF_FREEDOM = 3.9
 _MONOTONE_INFLATION = 3
 # Of the margin for an unseen cluster that fails whole, the share that a monotone bound keeps.
 _UNSEEN_CLUSTER_SHARE = 0.6
+_COST_EFFECT_GROUP_COUNT = 10  # fitted: the variance of the effects of this many groups is doubled
 
 
 class TermKind(IntEnum):
@@ -106,6 +109,7 @@ class Bound(NamedTuple):
     run_widths: tuple[float, float]
     # The mean of the run whose unbounded non-negative scores may have a long tail on this side.
     cost_mean: float
+    excess_tail: float = 0.0  # of that run over the other; see `estimate_excess_tails`
     test_weight_ratio: float = 1.0  # as `FactorTerm.weight_ratio`
 
 
@@ -416,7 +420,34 @@ def _compute_long_tail_margin(bound: Any, terms: Any) -> Any:
     extension = compute_long_tail_extension(
         margin, mean, variation, count, bound.confidence, weight
     )
+    if bound.is_difference:
+        # With effects, fewer independent units than tests may have drawn the tail.
+        count *= squared_margin / (margin * margin)
+        extension = max(extension, _compute_excess_extension(bound, terms, margin, count))
     return math.sqrt(squared_margin + added + extension * (2 * margin + extension))
+
+
+@compile_helper
+def _compute_excess_extension(bound: Any, terms: Any, margin: float, count: float) -> Any:
+    """Return what `margin` lacks if the tests or groups of one run have the longer tail."""
+    mean, side, other = bound.cost_mean, int(bound.sign > 0), 0.0
+    extension = compute_excess_extension(margin, mean * bound.excess_tail, count)
+    for term in terms:
+        other = max(other, _compute_effect_variance(term, 1 - side))
+    for term in terms:
+        # A few groups that lack a high one understate their variance.
+        factor = (1 + _COST_EFFECT_GROUP_COUNT * term.square_sum) / mean / mean
+        tail = compute_excess_tail(factor * _compute_effect_variance(term, side), factor * other)
+        count = 1 / term.square_sum
+        extension = max(extension, compute_excess_extension(margin, mean * tail, count))
+    return extension
+
+
+@compile_helper
+def _compute_effect_variance(term: Any, side: int) -> Any:
+    """Return the variance of one group's effect in the run `side`, or 0 if it has no such group."""
+    variance = min(term.variance, term.run_variances[side]) - term.noise_variance
+    return term.relevance * term.relevance * max(0.0, variance) / term.square_sum
 
 
 @compile_helper
