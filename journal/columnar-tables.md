@@ -81,3 +81,16 @@ Known differences:
 - If a record of an export is past a limit and its tests have different metrics, the halves can hold other tests than before: 9 of 600 exports with a limit of 5 tests.
 - By the code: two rows of one trial whose retries are equal but spelled differently are now both kept, where one replaced the other; and the byte offset
   in the error for invalid UTF-8 in JSON Lines is too low after non-ASCII text.
+
+## Other layouts
+
+These were measured with the method of [the manual](../docs/importers.md#large-tables), which has the layout `workers`.
+
+| `--layout` | `--format` | Forkline | DuckDB | Peak MiB |
+|---|---|--:|--:|--:|
+| `shuffled`: the same rows in random order | `parquet` | 9.4 s | 1.1 s | 990 |
+| `trials`: 80,000 tests with 100 trials, and no worker column | `parquet` | 9.9 s | 0.36 s | 886 |
+| `worker-trials`: 10,000 workers, 200 tests and 4 trials, with integer IDs | `parquet` | 8.0 s | 1.0 s | 872 |
+| `wide`: five score columns | `parquet` | 4.8 s | 0.23 s | 798 |
+| `metric-rows`: five metrics, one in each row | `parquet` | 8.1 s | 0.47 s | 1,023 |
+| `million-tests`: one million scores of distinct tests | `parquet` | 9.6 s | 0.65 s | 940 |

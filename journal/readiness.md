@@ -71,3 +71,25 @@ passed `/readyz` meanwhile, and wiping the remaining holder lost records.
 
 A healthy cluster pays one small request to each peer. The comparison covers only the streams that a peer reports as changed, and waits 0.2 s for one
 silent peer. Under load, a dying ingress leaves its last appends on one survivor, so the probe pulls them at once instead of failing.
+
+## The resulting rule
+
+To learn what it lacks, a node compares its disk with etcd and its peers, and is unready meanwhile. It does so at each
+start, after a pause of 2 s, and after archive files have vanished. It also does so if it has not reached etcd for 13 s
+while its peers have.
+
+Under load, a node always lags a little, and that alone should not make it unready. So its readiness depends on where the
+missing data is, and on how the node found out:
+
+| The data that the node lacks is on | If that comparison found it | If the node has missed it since |
+|---|---|---|
+| Two or more peers that answer | Unready until it is copied, unless the disk is intact but full | Ready |
+| One peer that answers | Unready until it is copied | Unready until it is copied |
+| No peer | Ready. `cluster status` names the run | Ready |
+| No peer that answers, and some are down | Ready on an intact disk. A new or old disk waits until those peers start or are removed | Ready |
+
+While removals may have left an archive on only one node, that node is unready, and so is every node on a new disk.
+
+Each `/readyz` asks the peers. If one of them is silent or catching up, the node first copies whatever only one of the
+others holds, so such a request takes up to 0.8 s. If the node has lost contact with etcd while its peers have not, it can
+overlook a run that was created or sealed in the first 3.5 s of that.

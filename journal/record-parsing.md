@@ -92,3 +92,36 @@ Export takes 8, or 45 if a record has an ID that is no digest.
 | 90% inherited along a tree | 3,597, 13 | 64.6 MB | 19 | 5 | 0.2 | 14 |
 | Zipf over 200,000 IDs | 2,363, 10 | 29.4 MB | 25 | 10 | 0.1 | 17 |
 | All distinct | 6,758, 1 | 260.2 MB | 19 | 4 | 0.7 | 9 |
+
+## The codecs' times in 0.4.0
+
+Measured with the command below, which sets the allocator as a node does, on one core of a 32-core
+AMD EPYC VM whose other cores were busy; runs differ by up to 1.5x. Times are microseconds of CPU
+for one record with 200 IDs, the least of several repeats in one run. Reading a record includes its validation and its ID.
+
+```sh
+MALLOC_MMAP_THRESHOLD_=33554432 MALLOC_TRIM_THRESHOLD_=134217728 python -m benchmarks.record_codecs
+```
+
+| Record | Read one JSON record | In an array | In a `Partial` | A dict in `forkline.pool` | `Record.from_dict`, without kernels | Export |
+|---|--:|--:|--:|--:|--:|--:|
+| A mean, with SHA-256 IDs | 8 | 8 | 10 | 34 | 80 | 3 |
+| The same, with 2 KB of metadata | 10 | 8 | 10 | 28 | 67 | 2 |
+| A mean, with names | 15 | 10 | 21 | 29 | 100 | 6 |
+| Pass/fail scores | 16 | 9 | 19 | 40 | 178 | 6 |
+| The same, with a tag | 22 | 17 | 33 | 109 | 331 | 11 |
+| Graded scores with 17 digits | 20 | 15 | 37 | 57 | 181 | 16 |
+
+In 0.5.0, reading a record of one test, five metrics and three tags takes 2 to 4 microseconds, with or without `trial` and `retry`.
+
+Each thread that parses caches up to 32,768 recurring names in 4 MiB. A record whose names are all new takes up to twice as long.
+
+| 40,000 records in random order | Batch of 1,000: bytes a record, packing time | Archive | Write | Read | Checksums | Full check |
+|---|---|---|---|---|---|---|
+| Means with SHA-256 IDs (270 MB stored), in 80 groups that share 90% | 1,350, 2 | 32.2 MB | 7 | 2 | 0.2 | 5 |
+| The same, 90% inherited along a tree | 3,682, 14 | 64.6 MB | 27 | 7 | 0.3 | 9 |
+| The same, Zipf over 200,000 IDs | 2,419, 6 | 29.8 MB | 12 | 7 | 0.2 | 11 |
+| The same, all distinct | 6,758, 1 | 260.1 MB | 24 | 4 | 0.8 | 7 |
+| Means with names, in 80 groups that share 90% | 1,264, 11 | 12.2 MB | 9 | 11 | 0.1 | 14 |
+| Pass/fail scores, in the same groups | 1,315, 8 | 12.8 MB | 9 | 8 | 0.1 | 14 |
+| Graded scores with 17 digits, in the same groups | 2,890, 9 | 73.4 MB | 15 | 9 | 0.4 | 14 |
