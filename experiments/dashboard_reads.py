@@ -21,12 +21,12 @@ import numpy as np
 
 from benchmarks.generator import DECLARATIONS, Evaluation, RunSpec, generate_run_config
 from benchmarks.verification import generate_stored_records
-from forkline.documents import build_pooling_options
 from forkline.pooling import methods
 from forkline.pooling.pool import LocalReduction, run_rounds
 from forkline.records.placeholders import ValidRoster
 from forkline.reduce.memory.reducer_heap import share_heap_among_threads
 from forkline.reduce.reduce_warmup import load_kernels
+from forkline.request_validation import build_pooling_options
 from forkline.schema import Roster
 
 NEW_RECORD_SHARE = 0.0075
