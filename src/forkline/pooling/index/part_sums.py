@@ -16,13 +16,14 @@ from forkline.compiled.kernel_helpers import compile_helper, compile_inline_help
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index import score_index as log_fields
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros, hash_array
-from forkline.pooling.index.entries import sort_rows
 from forkline.pooling.index.grouped_scores import GroupedScores
 from forkline.pooling.index.sample_cells import SampleCells
 from forkline.pooling.scores.moment_queries import InfluenceQuery, PartSumsQuery
+from forkline.pooling.structure.key_groups import sort_rows
 
 # If fewer than one in this many common keys are selected, a scalar loop over those is faster.
 _MAX_VECTOR_SPARSITY = 4
+_TRANSPOSED_ROW_COUNT = 32  # at a time, so that they stay in the first-level cache
 
 
 def sum_parts(subsets: Sequence[SampleCells], query: PartSumsQuery) -> list[Array]:
@@ -31,20 +32,18 @@ def sum_parts(subsets: Sequence[SampleCells], query: PartSumsQuery) -> list[Arra
     starts, rows = np.cumsum([0, *(item.group_count for item in query.parts)]), table.groups.rows
 
     def arrange_records() -> Array:
-        """Return each record's row, branch and parts, in the order of the branches."""
-        columns = [*sort_rows(rows, table.groups.groups[rows])]
-        for item, start in zip(query.parts, starts, strict=False):
-            groups = np.empty(len(scores.row_positions), np.int64)
-            groups[scores.rows.take(item.positions)] = item.groups + start
-            columns.append(groups.take(columns[0]))
-        return np.array(columns)
+        """Return each record's row, branch and parts, sorted by branch and last part."""
+        columns = np.empty((2 + len(query.parts), len(scores.row_positions)), np.int32)
+        columns[0], columns[1] = np.arange(columns.shape[1]), table.groups.groups
+        for column, item, start in zip(columns[2:], query.parts, starts, strict=False):
+            column[scores.rows.take(item.positions)] = item.groups + start
+        order = sort_rows(rows, columns[-1].take(rows))
+        return columns.take(sort_rows(order, columns[1].take(order)), axis=1)
 
     name = "parts", grouping.digest, *(item.digest for item in query.parts)
     records = scores.cache.get_or_build(name, arrange_records)
-    answer, remaining = (
-        allocate_empty((len(subsets), 3, starts[-1]), np.int64),
-        [*range(len(subsets))],
-    )
+    answer = allocate_empty((len(subsets), 2, starts[-1]), np.int64)
+    remaining = [*range(len(subsets))]
     while remaining:
         labels, indexes = np.zeros(scores.key_count, np.uint32), list[int]()
         weights, offsets = allocate_zeros((2, scores.key_count), float)
@@ -69,7 +68,7 @@ def sum_parts(subsets: Sequence[SampleCells], query: PartSumsQuery) -> list[Arra
         sums = scores.sample_cache.get_or_build(
             key, partial(_sum_entries, table, sole, records, columns)
         )
-        answer[indexes, 0], answer[indexes, 1:] = sums[::2], sums[1::2, None]
+        _transpose_sums(sums, np.array(indexes), answer)
     return np.split(answer, starts[1:-1], 2)
 
 
@@ -87,11 +86,11 @@ def sum_influences(subset: SampleCells, query: InfluenceQuery) -> Array:
     origins = np.where(is_shared, totals / slot_counts, subset.means - values + centering.mean)
     subset.put_rows(offsets, origins)
     rows, answer = table.groups.rows, np.zeros((3, scores.record_count), np.int64)
-    records = np.array([rows, np.full_like(rows, -1), scores.row_positions[rows]])
+    records = np.array([rows, np.full_like(rows, -1), scores.row_positions[rows]], np.int32)
     labels, inverse_units = np.zeros(scores.key_count, np.uint32), np.array([1 / centering.unit])
     for row, factors in enumerate((shares, shifts)):
-        sums = _sum_entries(table, None, records, (factors, offsets, labels, inverse_units))[row]
-        answer[row, : len(sums)] = sums
+        sums = _sum_entries(table, None, records, (factors, offsets, labels, inverse_units))
+        answer[row, : len(sums)] = sums[:, row]
     answer[2] = table.sum_by_record(private_shares)
     return answer
 
@@ -99,18 +98,28 @@ def sum_influences(subset: SampleCells, query: InfluenceQuery) -> Array:
 def _sum_entries(
     table: GroupedScores, subset: SampleCells | None, records: Array, columns: Any
 ) -> Array:
-    """Return the weights and the residual sums of each label, by part. See `_sum_records`.
+    """Return, for each part, the weight and the residual sum of each label. See `_sum_records`.
 
     If only the keys of `subset` have weights, only its cells are read.
     """
     size, width = table.entries.log.max_key_count, 2 * len(columns[3])
     output = np.zeros(width, np.int64), allocate_zeros((records[2:].max() + 1, width), np.int64)
-    scratch = np.zeros_like(columns[0]), np.empty((3, size)), np.empty((4, size), np.int64)
+    scratch = np.zeros_like(columns[0]), np.empty((3, size)), np.zeros((4, size), np.int64)
     keys = subset.key_slice.keys if subset and subset.key_slice else ()
     with subset.open_cells(table) if subset else table.open_cells() as cells:
         source = table.entries.get_reader(), cells, np.array(keys, np.int64), table.groups.sole_rows
         _sum_records(source, records, columns, scratch, output)
-    return output[1].T
+    return output[1]
+
+
+@compile_kernel
+def _transpose_sums(sums: Any, indexes: Any, answer: Any) -> None:
+    """Copy the `sums` of `_sum_entries` to the samples at `indexes` in `answer`."""
+    for start in range(0, len(sums), _TRANSPOSED_ROW_COUNT):
+        for column in range(sums.shape[1]):
+            target = answer[indexes[column // 2], column % 2]
+            for part in range(start, min(start + _TRANSPOSED_ROW_COUNT, len(sums))):
+                target[np.uint64(part)] = sums[np.uint64(part), column]
 
 
 @compile_inline_helper
@@ -137,7 +146,8 @@ def _add_record(
     """Add a record with one attempt for each key.
 
     `source` has its array in the log, its start and the other arguments of `read_score`. `common`
-    has the value of `_gather_common_keys`, and its arrays.
+    has the value of `_gather_common_keys`, and its arrays. If those list all common keys and there
+    are several labels, it adds to their last two rows, which `_flush_common_keys` moves to `totals`.
     """
     (factors, offsets, labels, inverse_units), (count, (floats, integers)) = columns, common
     common_count, weight_sum, residual_sum = segment[log_fields.COMMON_COUNT], 0, 0
@@ -153,15 +163,13 @@ def _add_record(
             score, weight = _read_score(source, common_count + i, factors[key])
             terms = _compute_terms(weight, (score - offsets[key]) * inverse_unit)
             weight_sum, residual_sum = weight_sum + terms[0], residual_sum + terms[1]
-        totals[0], totals[1] = weight_sum, residual_sum
+        _add_terms(totals, 0, (weight_sum, residual_sum))
         return
     for i in range(common_count * (count < 0)):
         score, weight = _read_score(source, i, floats[0, i])
-        integers[2, i], integers[3, i] = _compute_terms(
-            weight, (score - floats[1, i]) * floats[2, i]
-        )
-    for i in range(common_count * (count < 0)):
-        _add_terms(totals, integers[1, i], (integers[2, i], integers[3, i]))
+        terms = _compute_terms(weight, (score - floats[1, i]) * floats[2, i])
+        integers[2, i] += terms[0]
+        integers[3, i] += terms[1]
     for i in range(count):
         score, weight = _read_score(source, integers[0, i], floats[0, i])
         _add_terms(
@@ -173,6 +181,22 @@ def _add_record(
             score, weight = _read_score(source, common_count + i, factors[key])
             residual = (score - offsets[key]) * inverse_units[labels[key]]
             _add_terms(totals, labels[key], _compute_terms(weight, residual))
+
+
+@compile_inline_helper
+def _flush_common_keys(integers: Any, count: Any, totals: Any) -> None:
+    for i in range(count):
+        _add_terms(totals, integers[1, i], (integers[2, i], integers[3, i]))
+        integers[2, i] = integers[3, i] = 0
+
+
+@compile_inline_helper
+def _has_next_in_parts(records: Any, index: Any) -> bool:
+    """Return whether the record after that at `index` is in the same parts."""
+    is_same = index + 1 < records.shape[1]
+    for row in range(2, len(records) * is_same):
+        is_same &= records[row, index] == records[row, index + 1]
+    return is_same
 
 
 @compile_helper
@@ -205,7 +229,8 @@ def _add_any_record(reader: Any, row: Any, columns: Any, is_dense: bool, totals:
             residual = (loaded[access.VALUE, i] - offsets[key]) * inverse_units[0]
             terms = _compute_terms(factors[key] * loaded[access.WEIGHT, i], residual)
             weight_sum, residual_sum = weight_sum + terms[0], residual_sum + terms[1]
-        totals[0], totals[1], count = weight_sum, residual_sum, 0
+        _add_terms(totals, 0, (weight_sum, residual_sum))
+        return
     for i in range(count):
         key = reader.keys[i]
         if factors[key]:
@@ -226,7 +251,7 @@ def _sum_records(source: Any, records: Any, columns: Any, scratch: Any, output: 
     (reader, cells, slice_keys, sole_rows), (totals, sums) = source, output
     log, rows, weights, null = reader.log, records[0], columns[0], access.get_null_entry(reader)
     factors, common, loaded = scratch[0], scratch[1:], cells.entries
-    loaded_branch, common_start, count = -1, -2, 0
+    loaded_branch, common_start, count, pending_count = -1, -2, 0, 0
     for index, row in enumerate(rows):
         is_sparse = count >= 0 and _MAX_VECTOR_SPARSITY * count < common[0].shape[1]
         access.prefetch_records(reader, rows, index, not is_sparse)
@@ -240,8 +265,6 @@ def _sum_records(source: Any, records: Any, columns: Any, scratch: Any, output: 
         segment, code = log.segments[reader.segments[row]], reader.codes[row]
         branch = records[1, index]
         tie_count, is_simple = code >> access.TIES_SHIFT, access.is_simple(reader, code)
-        if not tie_count and not code & access.HAS_TIE_LIST:
-            continue
         if is_simple and branch >= 0 and sole_rows[branch] >= 0:  # Its entries are the cells.
             branch, tie_count = -1, 1
         if branch != loaded_branch:
@@ -251,13 +274,13 @@ def _sum_records(source: Any, records: Any, columns: Any, scratch: Any, output: 
                 slot_count = loaded.columns[access.WEIGHT, i]
                 factors[key] = weights[key] / slot_count if slot_count > 0 else 0.0
         slots = weights if branch < 0 else factors, columns[1], columns[2], columns[3]
-        if not is_simple:
-            _add_any_record(reader, row, slots, not is_sparse, totals)
-        else:
+        if is_simple:
             if segment[log_fields.COMMON_START] != common_start:
+                _flush_common_keys(common[1], pending_count, totals)
                 common_start = segment[log_fields.COMMON_START]
                 count = _gather_common_keys(log.keys, segment, slots, common)
             share, gathered = 1 / tie_count, (count, common)
+            pending_count = segment[log_fields.COMMON_COUNT] * (count < 0 and len(totals) > 2)
             if segment[log_fields.VALUES_START] >= 0:
                 values = log.values, segment[log_fields.VALUES_START], np.nan, null, share
                 _add_record(values, log.keys, segment, slots, gathered, totals)
@@ -265,6 +288,12 @@ def _sum_records(source: Any, records: Any, columns: Any, scratch: Any, output: 
                 start, null_code = segment[log_fields.PASSES_START], float(log_fields.NULL_PASS)
                 outcomes = log.passes, start, null_code, null, share
                 _add_record(outcomes, log.keys, segment, slots, gathered, totals)
+        elif tie_count or code & access.HAS_TIE_LIST:
+            _add_any_record(reader, row, slots, not is_sparse, totals)
+        if _has_next_in_parts(records, index):
+            continue
+        _flush_common_keys(common[1], pending_count, totals)
+        pending_count = 0
         for part in records[2:, index]:
             for i in range(len(totals)):
                 sums[np.uint32(part), i] += totals[i]

@@ -19,9 +19,6 @@ from forkline.pooling.index.record_table import RecordTable
 from forkline.pooling.index.score_index import ScoreIndex
 from forkline.pooling.index.score_snapshot import ScoreSnapshot
 from forkline.pooling.index.selected_scores import SelectedScores, choose_kept_tables
-from forkline.pooling.paired.matrix_pair import MatrixPair
-from forkline.pooling.paired.paired_queries import MatricesQuery, PairedQuery
-from forkline.pooling.paired.score_matrix import MatrixBuilder
 from forkline.pooling.queries import MergedQuery, PlannedEvidenceQuery, Query, RecordColumns
 from forkline.pooling.scores.metric_columns import build_metric_columns
 from forkline.pooling.structure.holder_queries import (
@@ -73,10 +70,6 @@ class RunSnapshot:
             return self.evidence.list_set_members(query)
         if isinstance(query, NewTestsQuery):
             return self.evidence.find_new_tests(query)
-        if isinstance(query, PairedQuery):
-            return MatrixPair([MatrixBuilder(self.scores.selection)]).answer_query(query)
-        if isinstance(query, MatricesQuery):
-            return MatrixBuilder(self.scores.selection).collect_matrices(query)
         if isinstance(query, MergedQuery):
             return self.scores.answer_query(query)
         return self.evidence.answer_query(query)

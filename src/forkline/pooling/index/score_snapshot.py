@@ -1,5 +1,6 @@
 """Selects the tests of a `Sample` in one partition, and routes each query to its answer."""
 
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,9 @@ from forkline.pooling.index.sample_cells import KeySlice, SampleCells
 from forkline.pooling.index.score_graph import hash_neighbors, list_edges
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.index.table_cache import TableCache
+from forkline.pooling.paired.matrix_pair import MatrixPair
+from forkline.pooling.paired.paired_queries import MatricesQuery, PairedQuery
+from forkline.pooling.paired.score_matrix import MatrixBuilder
 from forkline.pooling.queries import KeyedSums, MergedQuery
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.moment_queries import PartSumsQuery, SampleQuery
@@ -36,6 +40,8 @@ class ScoreSnapshot:
     def __init__(self, selection: SelectedScores) -> None:
         self.selection = selection
         self._samples = TableCache(selection.sample_cache.max_bytes)
+        # The queries about one matrix are consecutive, and share its selection of tests.
+        self._get_matrices = lru_cache(1)(lambda _: MatrixPair([MatrixBuilder(selection)]))
 
     def answer_query(self, query: MergedQuery) -> Any:
         """Return this partition's answer to `query`."""
@@ -45,6 +51,10 @@ class ScoreSnapshot:
                 return answer_sample_query(self.get_cells(query.sample), query)
             case PartSumsQuery():
                 return sum_parts(list(map(self.get_cells, query.samples)), query)
+            case PairedQuery([name]):
+                return self._get_matrices(name.token).answer_query(query)
+            case MatricesQuery():
+                return MatrixBuilder(scores).collect_matrices(query)
             case queries.SlotCountsQuery():
                 return scores.get_slots(query.metric, query.selection).counts
             case queries.RecordSumsQuery():

@@ -6,10 +6,11 @@ import numpy as np
 from msgspec import Struct
 
 from forkline.compiled.intrinsics import compile_kernel, prefetch
+from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros, hash_array
 from forkline.pooling.index.grouped_scores import GroupedScores, get_table
-from forkline.pooling.index.score_index import KEY_COUNT
+from forkline.pooling.index.score_index import COMMON_COUNT, COMMON_START, KEY_COUNT
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.index.tag_table import TagColumn, mark_keys, pack_values
@@ -26,7 +27,9 @@ from forkline.records.kernels.message_pack import read_string
 
 # Rows of `ScoreMatrix.extents`: of the branches' distances, and of the magnitudes of all distances.
 LOWEST_DISTANCE, HIGHEST_DISTANCE, MAX_DISTANCE = range(3)
-_COLUMN, _SHARE, _DISTANCE_SUM, _SIBLING_SHARE = range(4)  # of a cell while it is summed
+# Of a cell while it is summed. It has a sibling share for each of `MatrixSource.multipliers`.
+_COLUMN, _SHARE, _DISTANCE_SUM, _SIBLING_SHARES = range(4)
+_PREFETCH_DISTANCE = 32
 _MIN_RECORD_WEIGHT = 1e-12  # A cell's sum of weights is positive once a record lists its key.
 
 
@@ -168,9 +171,7 @@ class MatrixBuilder:
         scores, keys, metric = self._scores, self._keys, source.sample.metric
         table = get_table(scores, metric, source.sample.grouping)
         extents = np.zeros((3, len(keys)), np.float32)
-        branches = [self._build_cells(source, 0, extents, x) for x in source.multipliers]
-        indexes = range(bool(branches), len(source.factors))
-        factors = branches[:1] + [self._build_cells(source, n, extents) for n in indexes]
+        factors = [self._build_cells(source, n, extents) for n in range(len(source.factors))]
         is_unscored = (table.key_sums[access.SCORE_WEIGHT] == 0) & table.is_imputed
         return ScoreMatrix(
             source.unit,
@@ -179,7 +180,7 @@ class MatrixBuilder:
             is_unscored.take(keys),
             extents,
             [cells for cells, _ in factors],
-            [shares for _, shares in branches],
+            [*factors[0][1]] if factors else [],
             table.key_sums.take(keys if source.has_retry_bounds else keys[:0], axis=1),
             get_carried_totals(scores, metric, source.carried).take(
                 keys if source.carried else keys[:0], axis=0
@@ -187,7 +188,7 @@ class MatrixBuilder:
         )
 
     def _build_cells(
-        self, source: MatrixSource, index: int, extents: Array, values: Multipliers | None = None
+        self, source: MatrixSource, index: int, extents: Array
     ) -> tuple[FactorCells, Array]:
         """Return the cells of the factor at `index` and their sibling shares. Widen `extents`."""
         scores, sample, factor = self._scores, source.sample, source.factors[index]
@@ -200,12 +201,18 @@ class MatrixBuilder:
         order = sort_rows(np.arange(grouping.group_count), factor.columns)
         slot_weights = np.array(() if factor.slot_weights is None else factor.slot_weights, float)
         groups = order, np.array(factor.columns), slot_weights, max_copy_counts
-        has_siblings = is_branches and bool(source.multipliers)
-        multipliers = self._get_multipliers(table, sample, values)
+        multipliers = source.multipliers if is_branches else []
         limits = table.max_cell_counts.clip(max=factor.columns.max() + 1)
         starts = limits.cumsum(dtype=np.int64) - limits
-        summed = starts, starts.copy(), allocate_empty((int(limits.sum()), 4), float)
-        siblings = *multipliers, np.empty(scores.key_count * len(multipliers.starts[:1]))
+        summed = (
+            starts,
+            starts.copy(),
+            allocate_empty((int(limits.sum()), _SIBLING_SHARES + len(multipliers)), float),
+        )
+        siblings = (
+            *self._stack_multipliers(table, sample, multipliers),
+            np.ones((scores.key_count, len(multipliers))),
+        )
         tests = branches.averages.means, branches.averages.group_counts
         with table.open_cells() as cells:
             _transpose_cells(cells, groups, siblings, tests, summed)
@@ -216,7 +223,7 @@ class MatrixBuilder:
             np.empty(size, np.float32),
             np.empty(size, np.float32),
         )
-        sibling_shares = np.empty(size * has_siblings, np.float32)
+        sibling_shares = np.empty((len(multipliers), size), np.float32)
         output = result.starts, result.groups, result.shares, result.distances, sibling_shares
         column_branches = np.array(() if factor.branches is None else factor.branches, np.int64)
         _pack_cells(
@@ -224,13 +231,23 @@ class MatrixBuilder:
         )
         return result, sibling_shares
 
+    def _stack_multipliers(
+        self, table: GroupedScores, sample: Sample, all_values: list[Multipliers | None]
+    ) -> _CellMultipliers:
+        """Return the cells with a row of `means` for each of `all_values`."""
+        items = [values and self._get_multipliers(table, sample, values) for values in all_values]
+        no_cells = np.zeros(sample.grouping.group_count + 1, np.int64), np.empty(0, np.uint32)
+        starts, keys, *_ = next(filter(None, items), no_cells)  # All items have the same.
+        means = np.empty((len(items), starts[-1]))
+        for row, item in zip(means, items, strict=True):
+            row[:] = item.means[: len(row)] if item else 1
+        return _CellMultipliers(starts, keys, means)
+
     def _get_multipliers(
-        self, table: GroupedScores, sample: Sample, values: Multipliers | None
+        self, table: GroupedScores, sample: Sample, values: Multipliers
     ) -> _CellMultipliers:
         """Average the records' `values` by cell. Metrics with equal nulls share the result."""
         grouping = sample.grouping
-        if values is None:
-            return _CellMultipliers(np.empty(0, np.int64), np.empty(0, np.uint32), np.empty(0))
 
         def average_values() -> _CellMultipliers:
             scores, order = (
@@ -248,7 +265,12 @@ class MatrixBuilder:
                 allocate_empty((size + 1,), np.uint32),
                 allocate_empty((size,), float),
             )
-            scratch = allocate_zeros((scores.key_count, 2), float)
+            common_count = table.entries.log.max_key_count
+            scratch = (
+                allocate_zeros((scores.key_count, 2), float),
+                np.empty((2, common_count)),
+                np.empty((2, common_count), np.uint32),
+            )
             labels = np.empty(0, np.uint16)
             if values.values:
                 tag = scores.tags.get_column(values.tag)
@@ -281,36 +303,61 @@ def _locate_names(names: Any, starts: Any, spans: Any) -> None:
             spans[row, 0], spans[row, 1] = read_string(names, int(starts[row]), len(names))
 
 
+@compile_inline_helper
+def _store_common_sums(scratch: Any, count: Any) -> None:
+    sums, common_sums, common_keys = scratch
+    for i in range(count):
+        sums[common_keys[0, i], 0], sums[common_keys[0, i], 1] = (
+            common_sums[0, i],
+            common_sums[1, i],
+        )
+
+
 @compile_kernel
-def _average_records(reader: Any, records: Any, multipliers: Any, sums: Any, cells: Any) -> None:
-    """Fill `cells`. Consecutive records with the same common keys add to those once.
+def _average_records(reader: Any, records: Any, multipliers: Any, scratch: Any, cells: Any) -> None:
+    """Fill `cells`. While records have the same common keys, the sums of those are contiguous.
 
     The multipliers of a slice can differ a thousandfold. So with `labels`, each record counts by
     its weight in the cell, which is 0 for a null or a later retry.
     """
     (bounds, rows, table_rows), (table, labels) = records, multipliers
-    common_sum, common_count, weights = 0.0, 0.0, reader.columns[access.WEIGHT]
+    (sums, common_sums, common_keys), weights = scratch, reader.columns[access.WEIGHT]
     cells.starts[0] = count = 0
     for group in range(len(bounds) - 1):
+        common_start, common_count = -1, 0
         for index in range(bounds[group], bounds[group + 1]):
             access.prefetch_records(reader, rows, index, len(labels) > 0)
-            values = table[table_rows[index]]
-            if len(labels):
-                for i in range(access.load_scores(reader, rows[index], 0)):
-                    key, weight = np.uint64(reader.keys[i]), max(weights[i], _MIN_RECORD_WEIGHT)
+            later_row = table_rows[min(index + 4, len(rows) - 1)]
+            for column in range(0, table.shape[1] + 7, 8):
+                prefetch(table, later_row * table.shape[1] + column)
+            row, values = rows[index], table[table_rows[index]]
+            size = (
+                access.load_scores(reader, row, 0)
+                if len(labels)
+                else access.load_keys(reader, row, 0)
+            )
+            segment = reader.log.segments[reader.segments[row]]
+            if size and segment[COMMON_START] != common_start:
+                _store_common_sums(scratch, common_count)
+                common_start, common_count = segment[COMMON_START], segment[COMMON_COUNT]
+                for i, key in enumerate(reader.keys[:common_count]):
                     cells.keys[np.uint64(count)], count = key, count + (sums[key, 1] == 0)
-                    sums[key, 0] += weight * values[labels[key]]
-                    sums[key, 1] += weight
-                continue
-            size, is_repeated = access.find_common_keys(reader, rows, index, bounds[group + 1])
-            common_sum, common_count = common_sum + values[0], common_count + 1
-            for i in range(access.load_keys(reader, rows[index], size * is_repeated)):
-                key, is_common = reader.keys[i], i < size and not is_repeated
-                cells.keys[count], count = key, count + (sums[key, 1] == 0)
-                sums[key, 0] += common_sum if is_common else values[0]
-                sums[key, 1] += common_count if is_common else 1
-            if not is_repeated:
-                common_sum = common_count = 0.0
+                    common_sums[0, i], common_sums[1, i] = sums[key, 0], sums[key, 1]
+                    common_keys[0, i], common_keys[1, i] = key, labels[key] if len(labels) else 0
+            value, products = values[0], reader.columns[access.VALUE]
+            for i in range(min(size, common_count) * (len(labels) > 0)):
+                products[i] = values[common_keys[1, i]]
+            for i in range(min(size, common_count)):
+                weight = max(weights[i], _MIN_RECORD_WEIGHT) if len(labels) else 1.0
+                common_sums[0, i] += weight * (products[i] if len(labels) else value)
+                common_sums[1, i] += weight
+            for entry in range(np.uint64(common_count), np.uint64(size)):
+                key = reader.keys[entry]
+                weight = max(weights[entry], _MIN_RECORD_WEIGHT) if len(labels) else 1.0
+                cells.keys[np.uint64(count)], count = key, count + (sums[key, 1] == 0)
+                sums[key, 0] += weight * (values[labels[key]] if len(labels) else value)
+                sums[key, 1] += weight
+        _store_common_sums(scratch, common_count)
         for cell in range(cells.starts[group], count):
             key = cells.keys[cell]
             cells.means[cell], sums[key, 0], sums[key, 1] = sums[key, 0] / sums[key, 1], 0, 0
@@ -325,27 +372,30 @@ def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed:
     (means, branch_counts), (starts, ends, sums) = tests, summed
     keys, loaded, last_column = cells.entries.keys, cells.entries.columns, -1
     for group in order:
-        if len(multipliers):
-            for cell in range(multiplier_starts[group], multiplier_starts[group + 1]):
-                multipliers[multiplier_keys[cell]] = mean_multipliers[cell]
+        for index in range(len(mean_multipliers)):
+            for cell in range(
+                np.uint64(multiplier_starts[group]), np.uint64(multiplier_starts[group + 1])
+            ):
+                multipliers[multiplier_keys[cell], index] = mean_multipliers[index, cell]
         count, column = access.load_group(cells, group), columns[group]
         for i in range(count):
-            prefetch(sums, 4 * ends[keys[min(i + 12, count - 1)]])
+            later = sums.shape[1] * ends[keys[np.uint64(min(i + _PREFETCH_DISTANCE, count - 1))]]
+            prefetch(sums, later)
+            prefetch(sums, later + sums.shape[1] - 1)
             key, value, weight = keys[i], loaded[access.VALUE, i], loaded[access.WEIGHT, i]
             if not (weight > 0 and branch_counts[key]):
                 continue
             share = weight * slot_weights[group] if len(slot_weights) else 1 / branch_counts[key]
-            sibling_share = share * multipliers[key] if len(multipliers) else share
             distance = 0.0 if access.is_at_mean(value, means[key]) else value - means[key]
-            if not distance and branch_counts[key] <= max_copy_counts[group] > 1:
-                share = 1.0
-            end, terms = ends[key], (share, share * distance, sibling_share)
-            if column == last_column and end > starts[key] and sums[end - 1, _COLUMN] == column:
-                for index, term in enumerate(terms):
-                    sums[end - 1, _SHARE + index] += term
-            else:
-                sums[end, _COLUMN], ends[key] = column, ends[key] + 1
-                sums[end, _SHARE], sums[end, _DISTANCE_SUM], sums[end, _SIBLING_SHARE] = terms
+            is_copy = not distance and branch_counts[key] <= max_copy_counts[group] > 1
+            own_share, end = 1.0 if is_copy else share, ends[key]
+            is_new = column != last_column or end == starts[key] or sums[end - 1, _COLUMN] != column
+            row, ends[key] = sums[np.uint64(end + is_new - 1)], end + is_new
+            row[_COLUMN], row[_SHARE] = column, own_share + (0.0 if is_new else row[_SHARE])
+            row[_DISTANCE_SUM] = own_share * distance + (0.0 if is_new else row[_DISTANCE_SUM])
+            for index in range(len(mean_multipliers)):
+                total = 0.0 if is_new else row[_SIBLING_SHARES + index]
+                row[_SIBLING_SHARES + index] = total + share * multipliers[key, index]
         last_column = column
 
 
@@ -364,7 +414,7 @@ def _pack_cells(
     With the `branches` of the columns, each branch of a test gets the same total share.
     """
     (starts, ends, sums), (row_starts, groups, shares, distances, sibling_shares) = summed, output
-    row_starts[0] = count = 0
+    row_starts[0] = count = np.uint64(0)
     for row, key in enumerate(keys):
         first, branch_share = starts[key], 0.0
         for cell in range(starts[key], ends[key] if len(branches) else starts[key]):
@@ -380,14 +430,18 @@ def _pack_cells(
         total, offset, lowest, highest = 1.0 if is_branches else 0.0, 0.0, 0.0, 0.0
         for cell in range(starts[key], starts[key] if is_branches else ends[key]):
             total, offset = total + sums[cell, _SHARE], offset + sums[cell, _DISTANCE_SUM]
-        for cell in range(starts[key], ends[key]):
+        for cell in range(np.uint64(starts[key]), np.uint64(ends[key])):
             share = sums[cell, _SHARE]
             distance = (sums[cell, _DISTANCE_SUM] / share - offset / total) * inverse_unit
             groups[count], shares[count] = sums[cell, _COLUMN], share / total
             distances[count] = distance
-            if len(sibling_shares):
-                sibling_shares[count] = sums[cell, _SIBLING_SHARE]
-            lowest, highest, count = min(lowest, distance), max(highest, distance), count + 1
+            for index in range(len(sibling_shares)):
+                sibling_shares[index, count] = sums[cell, _SIBLING_SHARES + index]
+            lowest, highest, count = (
+                min(lowest, distance),
+                max(highest, distance),
+                count + np.uint64(1),
+            )
         if is_branches:
             extents[LOWEST_DISTANCE, row], extents[HIGHEST_DISTANCE, row] = lowest, highest
         extents[MAX_DISTANCE, row] = max(extents[MAX_DISTANCE, row], highest, -lowest)

@@ -154,7 +154,7 @@ def _correct_branches(
                 if keeps_branch_weights:
                     weights = sum_by_group(parts.branches, rows[WEIGHT])
                     table[column] *= _divide(weights, equal.branch_sums[WEIGHT])[parts.branches]
-            weights, totals = lineages.sum_by_branch(rows[:2] * table[column])
+            weights, totals = lineages.sum_by_branch(rows * table[column])
             exact_sums.append((weights, totals, test_count, bool(equal)))
             queries.append(CellSumsQuery(sample, centering, 0, len(weights), index))
         tags = [item for sample, _ in row for item in sample.slice_tags.items()]

@@ -25,6 +25,8 @@ from forkline.pooling.scores.sample_sums import FactorKey, SampleSums, has_branc
 # If the strata's means absorb more of a factor's degrees of freedom, the rest cannot measure its
 # effects, and the differences between the strata count as such.
 _MAX_ABSORBED_SHARE, _MIN_STRATIFIED_DEGREES_OF_FREEDOM = 0.6, 3.9
+# The first three rows of `GroupMoments.sums`, among those of `PartSumsQuery`.
+_OWN_ROWS = [queries.WEIGHT, queries.RESIDUAL_SUM, queries.RESIDUAL_SUM]
 
 
 class Weighting(NamedTuple):
@@ -308,7 +310,9 @@ class RunTermBuilder(TermBuilder):
         for index, sums in self._sums.parts.items():
             tree, branches = (parts := self._get_parts(index)).siblings, parts.branches
             if equal := tree and tree.equalize_siblings(self.convert_sums(sums), branches):
-                weightings.append(self._reweigh_branches(0, *equal[:3]))
+                weightings.append(
+                    self._reweigh_branches(0, equal.branch_sums[_OWN_ROWS], *equal[1:3])
+                )
         return weightings
 
     def get_factor(self, key: tuple[int, int]) -> Factor:
@@ -334,7 +338,7 @@ class RunTermBuilder(TermBuilder):
             return super()._get_group_sums(key)
         groups, moments = self._get_parts(key[1]).groups, self._sums.groups[key]
         sums = self.convert_sums(self._sums.parts[key[1]])
-        sums = np.array([sum_by_group(groups, row) for row in sums])
+        sums = np.array([sum_by_group(groups, row) for row in sums])[_OWN_ROWS]
         # The noise was measured with the weights of `FactorNoiseQuery`.
         measured, actual = (
             sum_ordered(np.square(row)) for row in (self.convert_sums(moments.sums), sums[0])

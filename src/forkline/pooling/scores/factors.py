@@ -211,7 +211,7 @@ def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fa
     nodes = np.flatnonzero(sizes > 0)
     siblings, sums = (
         SiblingTree.from_nodes(columns, branches.labels, nodes),
-        np.array([sizes[nodes]] * 3),
+        np.array([sizes[nodes]] * 2),
     )
     if not siblings.equalize_siblings(sums, np.zeros(len(nodes), np.int32)):
         return []

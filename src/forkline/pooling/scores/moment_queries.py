@@ -253,7 +253,7 @@ class FactorNoiseQuery(FieldsQuery, frozen=True):
 class PartSumsQuery(MergedQuery, frozen=True):
     """For each grouping in `parts`: an array by sample, row of `GroupMoments.sums` and part.
 
-    It has the first three rows, with the weights of the estimate. All `samples` have the same
+    It has the first two rows, with the weights of the estimate. All `samples` have the same
     metric and branches. Disjoint ones, such as the slices of a tag, take one pass together.
     """
 
@@ -265,7 +265,7 @@ class PartSumsQuery(MergedQuery, frozen=True):
         return _merge_field("sums", answers)
 
     def bound_answer_bytes(self) -> int:
-        return 8 * TAG_SUM_COUNT * len(self.samples) * sum(x.group_count for x in self.parts)
+        return 16 * len(self.samples) * sum(x.group_count for x in self.parts)
 
 
 class InfluenceQuery(SampleQuery, frozen=True):

@@ -58,13 +58,16 @@ class SiblingTree(NamedTuple):
     def equalize_siblings(self, sums: Floats, branches: Array) -> EqualSiblings | None:
         """Weight `sums` so that siblings are equal, or return None if they are.
 
-        `sums` has the weight and two residual sums of each node, which is in one of the sorted
+        `sums` has the weight and the residual sums of each node, which is in one of the sorted
         `branches`. The forks of a parent keep their total weight, and so do its workers.
         """
         weights, full_weight = sums[0], 1.0
         if self.is_worker.any():
             full_weight = _MIN_FULL_WORKER_SHARE * compute_median(weights[weights > 0])
-        table, branch_sums = np.zeros((len(self.parents), 6)), np.zeros((3, branches[-1] + 1))
+        table, branch_sums = (
+            np.zeros((len(self.parents), 6)),
+            np.zeros((len(sums), branches[-1] + 1)),
+        )
         _compute_multipliers(self.parents, self.is_worker, self.nodes, weights, full_weight, table)
         deviation, shift, ratio = _apply_multipliers(table, self.nodes, branches, sums, branch_sums)
         if deviation <= _MAX_EVEN_DEVIATION:
@@ -108,7 +111,7 @@ def _apply_multipliers(table: Any, nodes: Any, branches: Any, sums: Any, branch_
             moved_weight += weight * abs(multiplier - 1)
             max_deviation = max(max_deviation, abs(multiplier - 1))
             min_multiplier = min(min_multiplier, multiplier)
-            for row in range(3):
+            for row in range(len(sums)):
                 branch_sums[row, branches[index]] += multiplier * sums[row, index]
     # The bias is at most a few effects times the weight that moves, and the standard error is at
     # least one effect over the square root of the number of weights.
