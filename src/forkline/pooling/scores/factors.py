@@ -104,7 +104,7 @@ class RecordSet:
         return planned, planned.select(~self.columns.is_placeholder[positions])
 
     def find_lineage_factors(self, includes_workers: bool) -> list["Factor"]:
-        """Return the factor of the lineages if sibling forks are uneven, and else none.
+        """Return the factor of the lineages, unless sibling forks are even on every slice.
 
         With `includes_workers`, each worker is a group if the workers of a lineage are uneven.
         """
@@ -193,8 +193,9 @@ def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fa
     if records.branch_depth == 0 or len(positions) < 2:
         return []
     parents, workers = columns.node_parents, columns.node_indexes[positions]
-    # A worker's records on the same tests count once.
-    rows = list_distinct_rows(workers, columns.test_set_indexes[positions])
+    # A worker's records of one trial on the same tests count once.
+    trials = records.executions.trials[positions]
+    rows = list_distinct_rows(trials + columns.test_set_indexes[positions], trials, workers)
     sizes = sum_by_group(workers[rows], records.test_counts[rows].astype(np.float64))
     if not len(nodes := np.flatnonzero(sizes > 0)):
         return []
@@ -207,6 +208,12 @@ def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fa
     branches = records.branches
     # A worker that is a branch is a group of its own. Its node has a larger index than its parent.
     labels = np.maximum(parents[workers], branches.labels[branches.record_groups])
+    factor = records.build_factor("lineages", labels)
+    # Forks with different tests may be uneven on a slice, or on the tests of another run.
+    hashes = np.zeros(len(factor.labels), np.int64)
+    np.add.at(hashes, factor.record_groups[rows], columns.test_set_hashes[positions[rows]])
+    if np.ptp(hashes) and not branches.is_flat:
+        return [factor]
     sizes = sum_by_group(labels[rows], records.test_counts[rows].astype(np.float64))
     nodes = np.flatnonzero(sizes > 0)
     siblings, sums = (
@@ -215,7 +222,7 @@ def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fa
     )
     if not siblings.equalize_siblings(sums, np.zeros(len(nodes), np.int32)):
         return []
-    return [records.build_factor("lineages", labels)]
+    return [factor]
 
 
 def _find_tree_factors(records: RecordSet) -> list[Factor]:
