@@ -54,6 +54,20 @@ The gate now passes 0 of 46 such runs, and none of 42 slices has a false verdict
 **Building one rose from 0.14 to 0.52 s**, and its file from 12 to 14 MB, because the slices of the reported scores and of both imputed variants each take a pass over the scores.
 The table below predates that. The imputed variants matter only for slices that decide, so computing them on demand would save over half of the increase, but a stored baseline has no index for it.
 
+### Siblings that only look even
+
+A fit had the factor of the lineages only if the forks were uneven on the whole run, by a count in which a worker's records on the same tests counted once. Two designs escaped that.
+The shares are of 200 to 300 gates at the true score, which should pass at most 2.5%.
+
+| Design | False passes before | After |
+|---|--:|--:|
+| Good second-level forks get three workers and others one, all with a declared `trial`. Those of a lineage had become one worker | 59% | 0%: all are refused |
+| Second-level forks have equal budgets, and spend more on the domain where they do well. The gate is on one domain | 11% | 0% |
+| The same with 20 top-level forks and `allow_informative_branch_size` | 12% | 1.3% |
+
+Each trial now counts, and forks whose sets of tests differ always have the factor. A fit ignores it if its own sample is even, so whole runs keep their intervals.
+Random slices of even forks are uneven by chance: those of 800, 200 and 53 tests in 16 forks became 2%, 5% and 11% wider. Workers without a lineage are still judged on the whole run.
+
 ## Speed
 
 CPU time on a shared 32-core Xeon VM at a load of 30 to 60, where repeats differed by up to a quarter. Both runs are realistic, with 40,000 workers.

@@ -1,11 +1,13 @@
 """Forks whose sizes follow their effects are covered, and other uneven forks get no warning."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
 from forkline import compare, pool
 from tests.known_issues.interval_coverage import assert_coverage
-from tests.pooling.scores.score_builders import build_record, name_scores
+from tests.pooling.scores.score_builders import build_record, declare_trials, name_scores
 
 
 def draw_workers(rng, workers, test_count=20):
@@ -41,6 +43,33 @@ def test_selected_subforks_do_not_win_a_comparison():
         baseline = draw_workers(rng, [(0, [f"b{n % 8}"]) for n in range(216)])
         verdicts.append(compare(draw_selected_subforks(rng), baseline).verdict)
     assert verdicts.count("a_higher") <= 4
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+@pytest.mark.parametrize("has_trials", [False, True])
+def test_forks_that_are_uneven_only_on_a_slice_count_equally(depth, has_trials):
+    """Each fork has four workers, of which three run the domain on which it scores 0.7."""
+    records = []
+    for fork, worker in product(range(200), range(4)):
+        domain, score = "xy"[(fork + (worker == 0)) % 2], 0.3 if worker == 0 else 0.7
+        scores = name_scores([score, score + 0.01], 2 * len(records))
+        lineage = [f"b{fork // 10}", f"c{fork}"][-depth:]
+        tags = {test: {"domain": domain} for test in scores}
+        records.append(build_record(len(records), scores, "s", *lineage, tags=tags))
+    result = pool(declare_trials(records) if has_trials else records, where={"domain": "x"})
+    assert result.estimate == pytest.approx(0.605)
+    assert result.interval.lower < 0.505
+
+
+def test_declared_trials_count_toward_the_size_of_a_fork():
+    records = [
+        build_record(f"{fork}.{trial}", scores, "s", f"b{fork // 4}", f"c{fork}")
+        for fork in range(80)
+        for scores in [name_scores([0.7 if fork % 2 else 0.3] * 20)]
+        for trial in range(3 if fork % 2 else 1)
+    ]
+    result = pool(declare_trials(records), score_range=(0, 1))
+    assert result.estimate - result.interval.lower > result.interval.upper - result.estimate + 0.05
 
 
 @pytest.mark.parametrize("sizes", [range(1, 13), [1, 1] + [10] * 8])

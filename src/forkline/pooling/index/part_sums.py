@@ -147,7 +147,7 @@ def _add_record(
 
     `source` has its array in the log, its start and the other arguments of `read_score`. `common`
     has the value of `_gather_common_keys`, and its arrays. If those list all common keys and there
-    are several labels, it adds to their last two rows, which `_flush_common_keys` moves to `totals`.
+    are several labels, it adds to their last two rows, for `_flush_common_keys`.
     """
     (factors, offsets, labels, inverse_units), (count, (floats, integers)) = columns, common
     common_count, weight_sum, residual_sum = segment[log_fields.COMMON_COUNT], 0, 0
@@ -191,7 +191,7 @@ def _flush_common_keys(integers: Any, count: Any, totals: Any) -> None:
 
 
 @compile_inline_helper
-def _has_next_in_parts(records: Any, index: Any) -> bool:
+def _has_next_in_parts(records: Any, index: Any) -> Any:
     """Return whether the record after that at `index` is in the same parts."""
     is_same = index + 1 < records.shape[1]
     for row in range(2, len(records) * is_same):

@@ -235,7 +235,7 @@ class MatrixBuilder:
         self, table: GroupedScores, sample: Sample, all_values: list[Multipliers | None]
     ) -> _CellMultipliers:
         """Return the cells with a row of `means` for each of `all_values`."""
-        items = [values and self._get_multipliers(table, sample, values) for values in all_values]
+        items = [self._get_multipliers(table, sample, x) if x else None for x in all_values]
         no_cells = np.zeros(sample.grouping.group_count + 1, np.int64), np.empty(0, np.uint32)
         starts, keys, *_ = next(filter(None, items), no_cells)  # All items have the same.
         means = np.empty((len(items), starts[-1]))
