@@ -212,7 +212,12 @@ def test_read_of_the_same_run_gets_no_turn_during_a_decision(monkeypatch, purpos
 
 @pytest.mark.parametrize(
     ("operation", "is_reported"),
-    [(("comparison", "unindexed"), True), (("seal", "small"), False), (("poll", "indexed"), False)],
+    [
+        (("comparison", "unindexed"), True),
+        (("seal", "small"), False),
+        (("check", "indexed"), False),
+        (("poll", "indexed"), False),
+    ],
 )
 def test_only_a_large_decision_is_reported_to_the_supervisor(operation, is_reported):
     memory = create_usage_memory(2)

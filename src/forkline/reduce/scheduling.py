@@ -22,7 +22,16 @@ from forkline.rpc.waiting_callers import IS_CALLER_WAITING, require_waiting_call
 P = ParamSpec("P")
 T = TypeVar("T")
 Purpose = Literal[
-    "poll", "seal", "comparison", "survey", "progress", "lookup", "tail", "advance", "standby"
+    "poll",
+    "seal",
+    "check",
+    "comparison",
+    "survey",
+    "progress",
+    "lookup",
+    "tail",
+    "advance",
+    "standby",
 ]
 # The cost of a reduce: milliseconds, tenths of a second, seconds to rebuild an index, or more.
 CostClass = Literal["small", "indexed", "unindexed", "partitioned"]
@@ -33,6 +42,7 @@ Lane = tuple[Purpose | None, CostClass]
 MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
     "poll": {"small": 8, "indexed": 2, "unindexed": 2, "partitioned": 1},
     "seal": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 2},
+    "check": {"small": 8, "indexed": 4},  # a seal's listing of the stored record IDs
     "comparison": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
     "survey": {"small": 4, "indexed": 2, "unindexed": 1, "partitioned": 1},
     "progress": {"small": 16, "indexed": 4, "unindexed": 1, "partitioned": 1},
@@ -46,6 +56,8 @@ MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
 SLACK_SECONDS: dict[Lane, float] = {
     ("seal", "small"): -0.15,  # so that a seal ends before a waiting read gets a quantum
     ("seal", "indexed"): -0.15,
+    ("check", "small"): -0.15,
+    ("check", "indexed"): -0.15,
     ("comparison", "small"): -0.15,
     ("comparison", "indexed"): -0.15,
     ("survey", "small"): -0.15,
@@ -99,9 +111,11 @@ class _Operation:
     def __post_init__(self) -> None:
         self.queued_at = self.admitted_at  # its position in its lane
         self.lane = self.purpose, self.cost_class
-        self.is_decision = self.purpose in ("seal", "comparison", "survey")
-        # A partitioned one takes too long for other work to wait.
-        self.is_large_decision = self.is_decision and self.cost_class in ("indexed", "unindexed")
+        self.is_decision = self.purpose in ("seal", "check", "comparison", "survey")
+        # Other work waits for these. A partitioned reduce takes too long for that, and a check
+        # rarely holds the interpreter lock.
+        is_large = self.cost_class in ("indexed", "unindexed") and self.purpose != "check"
+        self.is_large_decision = self.is_decision and is_large
 
     def choose_niceness(self, *, blocks_nothing: bool | None) -> int:
         if self.is_decision or SLACK_SECONDS.get(self.lane, 0) < 0:

@@ -55,7 +55,7 @@ class StoredIdLister:
     async def list_stored_ids(self, request: ListStoredIds) -> bytes:
         part = request.selection
         async with self._queues.admit(
-            "seal", await self._classify_cost(part), part.stream.stream_id
+            "check", await self._classify_cost(part), part.stream.stream_id
         ):
             return await self._reader.list_stored_ids(request)
 
