@@ -32,7 +32,7 @@ so an export to a disk takes longer: 400,000 records are 5.4 GB.
 | `pool` of that table | | | 4.4 | |
 
 The seal of 15,000 workers with private lineages of depth 256 took 1.0 and 1.1 s, against 5 s in 0.1.0. No operation grows much faster than
-its input. Compressed bodies and their limits are covered by `tests/server/test_compressed_bodies.py`, and timed in
+its input. Compressed bodies and their limits are covered by `tests/server/http/test_decompression.py`, and timed in
 [ingress-fast-path.md](ingress-fast-path.md).
 
 ## The worst gap: tables

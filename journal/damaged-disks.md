@@ -79,7 +79,7 @@ On a 32-core VM under other load, with real nodes and etcd:
 | Time to ready with 1,000 open runs: after a clean stop, a crash, on an empty disk | 2.9, 2.8 and 5.7 s |
 | `accept-loss --all` for 1,000 runs | 21 s |
 
-Each mechanism has a planted bug, and a script in `tests/simulator/test_damage.py` or `test_races.py` that
+Each mechanism has a planted bug, and a script in `tests/replication/recovery/test_damage.py` or `test_races.py` that
 fails with it. Random seeds find fewer of them, since repair closes most windows within milliseconds:
 
 | Planted bug | Failing seeds of 200 |

@@ -23,7 +23,7 @@ A peer that is down cannot say whether it holds an archive. Waiting for it deadl
 restarted node unready. Not waiting lets a new disk pass while the last copy is on that peer. The disk's history decides: a flag in the header of its metadata is set with
 the first write to a partial table, and cleared after the catch-up, so it survives a restart in mid-copy.
 
-**Wrong guesses.** Each has a test in `tests/simulator/test_catch_up.py`.
+**Wrong guesses.** Each has a test in `tests/reconciliation/test_catch_up.py`.
 
 - Each node's own share seemed enough. Replacing nodes under new names lost the run, because a new node has no share yet. Asking peers whether they were unready left a
   window of 0.5 s, which the test hit. The holder now reports an archive whose other replicas are removed.

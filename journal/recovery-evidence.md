@@ -11,7 +11,7 @@ proved a damaged etcd. Scripts that combined the two lost records silently.
 | Sealed, etcd emptied, `--allow-missing-nodes`, then both disks return | Both deleted their archive; sealed again with 1 record |
 | etcd emptied under running nodes | The list was empty, and so was a backup that `restore` then chose |
 
-The scripts are `tests/simulator/test_recovery_faults.py`. Each fails without the changes below.
+The scripts are `tests/replication/witness/test_metadata_recovery.py`. Each fails without the changes below.
 
 ## Checkpoints after a recovery
 

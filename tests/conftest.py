@@ -9,12 +9,16 @@ from typing import Any
 import pytest
 import trustme
 
+from forkline import Client
 from forkline.node import local_process
 from forkline.node.linux_host import remove_memory_files_on_exit
 from forkline.node.local_cluster import LocalCluster
 from forkline.settings import TlsSettings
 from forkline.storage.disk import LocalDisk
+from tests.cli.command_fixtures import open_client, run_command, run_on_cluster, write_records
 from tests.node_fork_server import fork_or_spawn_process
+
+__all__ = ["open_client", "run_command", "run_on_cluster", "write_records"]
 
 # These test a node's start, depend on its duration, or need a different hash seed in each node.
 NEW_INTERPRETER_PATHS = ("tests/node/", "tests/faults/", "tests/cluster/test_reproducibility.py")
@@ -34,6 +38,12 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     """Three nodes on SQLite that a module's tests share, so none may inject a fault into them."""
     with LocalCluster(tmp_path_factory.mktemp("cluster"), processes=2) as shared_cluster:
         yield shared_cluster
+
+
+@pytest.fixture
+def client(cluster: LocalCluster) -> Iterator[Client]:
+    with Client(cluster.urls) as cluster_client:
+        yield cluster_client
 
 
 @pytest.fixture

@@ -13,4 +13,4 @@ stored run would outlast the request, so the commit that archives such a run wri
 
 **Cost.** One list of the active runs, and one of those keys.
 
-**Test.** The two `test_repeated_acceptance_*` tests in `tests/simulator/test_lost_streams.py`.
+**Test.** The two `test_repeated_acceptance_*` tests in `tests/archives/test_lost_streams.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One request to etcd for every 250 open runs.
 
-**Test.** `test_active_runs_are_listed_in_pages` in `tests/simulator/test_quotas.py`.
+**Test.** `test_active_runs_are_listed_in_pages` in `tests/service/test_quotas.py`.

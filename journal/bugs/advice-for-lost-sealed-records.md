@@ -11,4 +11,4 @@ Without a roster, the status named neither the run nor a command.
 
 **Cost.** A node that has neither the archive nor the batches asks the replicas once more after each failed copy.
 
-**Test.** `test_status_names_the_remedies_for_lost_sealed_records` in `tests/simulator/test_lost_streams.py`.
+**Test.** `test_status_names_the_remedies_for_lost_sealed_records` in `tests/archives/test_lost_streams.py`.

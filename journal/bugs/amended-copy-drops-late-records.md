@@ -12,4 +12,4 @@ has none.
 
 **Cost.** Late records of missing workers mark the copy too, although it counts those workers. `--add-late` avoids that.
 
-**Test.** `test_amended_copy_is_partial_without_the_late_records_of_its_workers` in `tests/cli/test_gate_downloads_and_late_records.py`.
+**Test.** `test_amended_copy_is_partial_without_the_late_records_of_its_workers` in `tests/cli/sources/test_source_reader.py`.

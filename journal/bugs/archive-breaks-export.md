@@ -15,4 +15,4 @@ without the IDs that it has sent. The export can thus gain records that were ack
 
 **Limit.** Over HTTP/1.0 the size is declared first, so an export that gains records still ends in an error.
 
-**Test.** `tests/simulator/test_export_resumption.py`.
+**Test.** `tests/service/test_run_service.py`.

@@ -13,4 +13,4 @@ Another writer had released its space between the failure and the measurement.
 
 **Cost.** Two attempts in ten minutes instead of one under a quota, for a salvage, or if a build's temporary table or rejected write exceeds 16 MiB.
 
-**Test.** `test_archive_is_retried_once_if_its_size_does_not_explain_the_failure` in `tests/simulator/test_failed_archive_jobs.py`.
+**Test.** `test_archive_is_retried_once_if_its_size_does_not_explain_the_failure` in `tests/archives/test_archive_backoff.py`.

@@ -16,4 +16,4 @@ each test's first k attempts over all files and marks the input as partial. Equa
 
 **Cost.** Such tables have other record IDs than before. Retries in separate submissions are left to the method's rules for separate records.
 
-**Tests.** `tests/importers/test_sample_counts.py`.
+**Tests.** `tests/importers/checks/test_sample_counts.py`.

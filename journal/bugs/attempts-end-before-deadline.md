@@ -14,4 +14,4 @@ Merely removing the 15 s would have left a dropped upload of 10 MiB unrepeated f
 
 **Cost.** A reply that takes minutes is requested up to five more times, not once.
 
-**Tests.** `tests/client/test_client_hangs.py`.
+**Tests.** `tests/client/test_deadlines.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One request for each run with late records.
 
-**Test.** `test_backup_refuses_an_export_that_lacks_its_last_record` in `tests/cli/test_incomplete_backup.py`.
+**Test.** `test_backup_refuses_an_export_that_lacks_its_last_record` in `tests/backup/test_unreadable_runs.py`.

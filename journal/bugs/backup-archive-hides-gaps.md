@@ -18,4 +18,4 @@ answered 503 for `--timeout`.
 **Cost.** One more export of a run that gains its first late record. Its archive needs `--allow-incomplete`. An outage of a run that
 outlasts `--timeout` fails that run's backup.
 
-**Tests.** `tests/cli/test_backup_gaps.py` and `tests/client/test_unavailable_timeout.py`.
+**Tests.** `tests/backup/test_unreadable_runs.py` and `tests/client/test_deadlines.py`.

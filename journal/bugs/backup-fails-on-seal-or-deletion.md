@@ -15,4 +15,4 @@ record IDs.
 
 **Cost.** Each unreadable run takes the client's timeout for a reduce, four runs at a time; `--timeout` shortens it.
 
-**Test.** `test_backup_outlasts_exports_that_a_seal_or_a_deletion_breaks` in `tests/cli/test_interrupted_restore.py`.
+**Test.** `test_backup_outlasts_exports_that_a_seal_or_a_deletion_breaks` in `tests/backup/test_backup_restorer.py`.

@@ -13,4 +13,4 @@ ignored the flag that is set instead.
 **Cost.** None.
 
 **Test.** `test_backups_that_were_restored_in_place_on_full_disks_clear_no_mark` in
-`tests/simulator/test_recovery_from_backups.py`.
+`tests/replication/witness/test_recovery_from_backups.py`.

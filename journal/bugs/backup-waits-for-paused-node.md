@@ -12,4 +12,4 @@ A paused node never refuses.
 
 **Cost.** None.
 
-**Test.** `test_request_does_not_wait_for_a_paused_node` in `tests/client/test_unavailable_timeout.py`.
+**Test.** `test_request_does_not_wait_for_a_paused_node` in `tests/client/test_deadlines.py`.

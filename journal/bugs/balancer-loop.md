@@ -7,4 +7,4 @@ a tiny negative cost in both directions. The plan runs on the replica's event lo
 
 **Fix.** A change must lower the cost of the nodes that it touches by a billionth.
 
-**Test.** `test_plan_ends_although_rounding_favors_each_of_several_equal_routes` in `tests/service/test_balancing_plan.py`.
+**Test.** `test_plan_ends_although_rounding_favors_each_of_several_equal_routes` in `tests/service/scaling/test_balancing_plan.py`.

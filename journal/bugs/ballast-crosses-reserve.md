@@ -10,4 +10,4 @@
 
 **Cost.** A node within the missing ballast's size of its reserve lacks that ballast if another program fills the disk at once.
 
-**Test.** `tests/replication/test_ballast_growth.py`.
+**Test.** `tests/storage/test_ballast.py`.

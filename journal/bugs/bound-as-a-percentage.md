@@ -10,4 +10,4 @@
 
 **Cost.** A latency of 0.8 with `--at-most 2` needs `--score-range`.
 
-**Test.** `test_bound_that_fits_only_as_a_percentage_needs_a_range` in `tests/cli/test_gate_rule.py`.
+**Test.** `test_bound_that_fits_only_as_a_percentage_needs_a_range` in `tests/cli/commands/test_gate_bounds.py`.

@@ -13,4 +13,4 @@ anyway, so nothing relied on the cached one.
 
 **Cost.** None.
 
-**Test.** `tests/metadata/test_node_directory.py`.
+**Test.** `tests/metadata/test_directory.py`.

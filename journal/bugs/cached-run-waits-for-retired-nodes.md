@@ -18,4 +18,4 @@ at the first fenced reply, which needs one old node to remain.
 takes up to 0.5 s longer.
 
 **Test.** `test_idle_run_accepts_records_after_two_of_its_nodes_were_retired` in
-`tests/simulator/test_stale_addresses.py`.
+`tests/rpc/test_stale_addresses.py`.

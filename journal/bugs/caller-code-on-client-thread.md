@@ -13,4 +13,4 @@ the interrupted thread may hold a lock that the loop needs.
 
 **Cost.** A finalizer that calls a client can get `InvalidRequestError`.
 
-**Tests.** `tests/client/test_client_hangs.py`.
+**Tests.** `tests/client/test_deadlines.py`.

@@ -15,7 +15,7 @@ They have verified the archive against the stream's digest, and then copy it to 
 
 **Cost.** In this state, the only remaining node frees its log while it has the only archive.
 
-**Test.** `test_closed_stream_is_archived_without_its_removed_majority` in `tests/simulator/test_recovery_faults.py`.
+**Test.** `test_closed_stream_is_archived_without_its_removed_majority` in `tests/replication/witness/test_metadata_recovery.py`.
 
 **Checked** by an independent tester (a model) on six real nodes under load. The removed nodes returned on current or old disks, or were only cut off; etcd was emptied or restored; the third node's archives were damaged, or it lacked records.
 Every result stayed the same, no export was short, and all runs were whole once the nodes were back.

@@ -11,4 +11,4 @@
 
 **Rejected.** Polling in another thread: the executor's own locks can leak in the same way.
 
-**Test.** `tests/node/test_interrupted_poll.py` raises the exception at that point.
+**Test.** `tests/node/test_local_cluster.py` raises the exception at that point.

@@ -10,4 +10,4 @@ the present scores, so records with gaps at different tests could look like clon
 
 **Fix.** Each metric of a record has its own weight, and a test keeps its weight whichever other tests lack a score. Fingerprints are not stored.
 
-**Test.** `tests/pooling/scores/test_fingerprints.py`.
+**Test.** `tests/pooling/undeclared/test_copy_hypotheses.py`.

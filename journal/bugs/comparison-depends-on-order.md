@@ -10,4 +10,4 @@ The division came from the overflow in [score-interval-overflow.md](score-interv
 
 **Fix.** The step is the larger of the two runs'. It costs the width of the narrower order.
 
-**Test.** `tests/pooling/scores/test_comparison_symmetry.py`.
+**Test.** `tests/pooling/paired/test_score_comparison.py`.

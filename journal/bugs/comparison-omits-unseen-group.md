@@ -10,4 +10,4 @@
 
 **Cost.** A nearly perfect run in few forks or workers needs a larger lead, until `branch_depth=0` declares shards.
 
-**Test.** `tests/pooling/scores/test_unseen_scores.py`.
+**Test.** `tests/pooling/scores/test_long_tails.py`.

@@ -12,4 +12,4 @@ reads of one run and query at once, so that a read does not also wait for earlie
 
 **Cost.** An explanation or a list of IDs can include records that were acknowledged while the read waited, as a plain result already could.
 
-**Test.** `test_reads_during_a_reduce_share_the_next_reduce` in `tests/reduce/test_concurrent_reads.py`.
+**Test.** `test_reads_during_a_reduce_share_the_next_reduce` in `tests/reduce/coordinator/test_concurrent_reads.py`.

@@ -36,5 +36,5 @@ With a paused reducer the first row took 26 s before, and 18 and 41 s in two tri
 **Cost.** A run that exceeds the memory of all its reducers still loads indexes in every round. Enough concurrent reads of such runs saturate
 the reducers, and get 503 at their deadline.
 
-**Tests.** `tests/reduce/test_memory_admission.py` and `test_tree_rounds.py`. The expected failure awaited the alternating rounds in one task, which
+**Tests.** `tests/reduce/memory/test_memory_admission.py` and `test_tree_rounds.py`. The expected failure awaited the alternating rounds in one task, which
 no order of admission can satisfy. Its successor alternates them too, skips a reduce whose round is waiting, and has the same bound.

@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Test.** `test_node_that_has_copied_an_archive_does_not_report_it_as_missing` in `tests/simulator/test_bounded_disks.py`.
+**Test.** `test_node_that_has_copied_an_archive_does_not_report_it_as_missing` in `tests/replication/test_full_disks.py`.
 
 ## The warning also preceded the first copy
 
@@ -19,4 +19,4 @@ copy it. In a run of several streams, the job for one stream's move fails while 
 
 **Fix.** Only a failure of the stream that the node lacks logs the warning, with that stream's error.
 
-**Test.** `test_archive_is_logged_as_missing_only_after_its_copy_has_failed` in `tests/simulator/test_failed_archive_jobs.py`.
+**Test.** `test_archive_is_logged_as_missing_only_after_its_copy_has_failed` in `tests/archives/test_archive_backoff.py`.

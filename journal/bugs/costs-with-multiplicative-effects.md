@@ -71,5 +71,5 @@ Four designs of counts with ties by chance kept their mean width to three decima
 **Open.** A difference does not join its readings' intervals, because each lacks the other run's terms; that was not tried. The lowest ratios of comparisons in those four rows
 are 0.98, 0.92 (0.72 before), 0.94 and 0.97.
 
-**Test.** `tests/pooling/scores/test_costs_with_effects.py` and `test_copied_costs.py`. For what is open, `tests/known_issues/test_skewed_fork_effects.py` and
+**Test.** `tests/pooling/scores/test_long_tails.py` and `test_copied_costs.py`. For what is open, `tests/known_issues/test_skewed_fork_effects.py` and
 `test_score_model_limits.py`.

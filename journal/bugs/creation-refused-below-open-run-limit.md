@@ -14,4 +14,4 @@ listing could show a run and its successor. A refusal now counts only runs that 
 
 **Cost.** At the limit, a creation waits up to 2 s for its answer.
 
-**Test.** `tests/simulator/test_quotas.py`.
+**Test.** `tests/service/test_quotas.py`.

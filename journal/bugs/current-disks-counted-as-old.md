@@ -16,7 +16,7 @@ first start after 0.3.0: that release left nothing to tell a copy from before a 
 **Cost.** One `stat` of each segment every 0.1 s. A change of attributes in that last interval before a power loss, or after it,
 counted as a restore until [markers](file-times-misjudge-restores.md) told them apart. A rolled-back node on a restored store waits up to 30 s for the others.
 
-**Tests.** `tests/cluster/test_changed_attributes.py` and `tests/simulator/test_cluster_restore.py`.
+**Tests.** `tests/cluster/test_restored_files.py` and `tests/replication/recovery/test_cluster_restore.py`.
 
 ## What stays
 

@@ -13,4 +13,4 @@ whole workers.
 **Cost.** All parts of a split export must go to one command.
 
 **Test.** `test_split_export_is_submitted_only_with_its_last_part` in
-`tests/cli/test_gate_downloads_and_late_records.py`.
+`tests/cli/sources/test_source_reader.py`.

@@ -14,4 +14,4 @@ an active run that the list omits, and for all active runs with `--recover-metad
 
 **Cost.** That start makes four more reads for each active run. An ordinary start does not notice the missing key of a run without records.
 
-**Test.** `test_keys_of_an_active_run_that_disagree_are_recovered` in `tests/simulator/test_metadata_damage.py`.
+**Test.** `test_keys_of_an_active_run_that_disagree_are_recovered` in `tests/replication/witness/test_metadata_damage.py`.

@@ -58,7 +58,7 @@ The nodes do not make this check: it keeps a formula of the retired method, and 
 The changelog gives an operator the complete check: `forkline pool` of 0.1.0 on the run's export. One digit was changed in etcd in 20 of those 40 results, and the upgraded nodes served all 20.
 The step named the damaged figure in each of them, and none in the other 20.
 
-**Tests.** `tests/simulator/test_metadata_damage.py`, `tests/cluster/test_damaged_metadata_files.py`, and
+**Tests.** `tests/replication/witness/test_metadata_damage.py`, `tests/cluster/test_damaged_disks.py`, and
 `test_every_flipped_bit_and_every_truncation_is_detected` in `tests/metadata/test_model.py`.
 
 **Review.** An independent reviewer (a model) confirmed that two checks for 0.1.0 were tried and failed. A fix is possible, by pooling with that release's code, and was not tried.

@@ -34,7 +34,7 @@ while C was down, and were killed. With one bit flipped in A's last transaction,
 
 **Cost.** After a kill of the earlier release, an upgraded group of three serves only once all its nodes have started, a lost one on an empty directory.
 
-**Test.** `tests/simulator/test_upgrade_admission.py`.
+**Test.** `tests/migrations/test_upgraded_nodes.py`.
 
 **Still open.** The rollback itself is undetected, so it counts if every other disk with that change is lost too.
 
@@ -65,6 +65,6 @@ Taking any invalid commit frame for damage after a clean stop. With 0.3.0's tabl
 | All disks are full, and one node lacks 200 records | Lists and sealed results are served, and open runs get 507 | The same, and not all nodes pass `/readyz` |
 | Space is then freed | The same sealed bytes on all nodes within 0.3 s; all records and no `lost_disks` | The same, within 0.5 s |
 
-**Test.** `tests/simulator/test_upgrade_admission.py`. Its first test had required two cleanly stopped nodes to serve without the third, which is this bug, and now requires the refusal.
+**Test.** `tests/migrations/test_upgraded_nodes.py`. Its first test had required two cleanly stopped nodes to serve without the third, which is this bug, and now requires the refusal.
 
 **In 0.5.0,** the upgrade [refuses such a directory](../upgrade-preconditions.md). `tests/migrations/` has the tests.

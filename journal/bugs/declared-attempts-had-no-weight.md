@@ -18,4 +18,4 @@ bound of means short by 0.0014. It remains the only cover where the sides have o
 fill with new tests lowered a bound by a median of 0.54 for about 4 omitted attempts of 1,200, before this change as after it.
 That has [its own fix](private-failures-beside-replicas.md).
 
-**Test.** `tests/cli/test_expected_worker_tests.py`.
+**Test.** `tests/cli/commands/test_gate_missing_records.py`.

@@ -14,4 +14,4 @@ one set of IDs, the largest counts. A late record's IDs beyond its `sample_count
 
 **Cost.** None measured.
 
-**Test.** The last two tests of `tests/cli/test_expected_worker_tests.py`, and `test_observation_of_a_late_execution_is_no_missing_test`.
+**Test.** The last two tests of `tests/cli/commands/test_gate_missing_records.py`, and `test_observation_of_a_late_execution_is_no_missing_test`.

@@ -11,4 +11,4 @@ For a scorer with object values, 0.3.0 did not record the selected key, which th
 
 **Cost.** The table export of an imported run always has the column `forkline_details`.
 
-**Tests.** `tests/cli/test_separate_submissions.py`.
+**Tests.** `tests/cli/commands/test_submit_command.py`.

@@ -22,5 +22,5 @@ that for the nodes of the layout too.
 
 **Cost.** R more comparisons in a creation's transaction, and no further request unless a node has changed.
 
-**Test.** `tests/simulator/test_delayed_openings.py`. The simulated operator accepts a loss only after damage to a majority or a forced recovery,
+**Test.** `tests/service/test_delayed_commits.py`. The simulated operator accepts a loss only after damage to a majority or a forced recovery,
 removes no late node, and revives one only where a removal was refused, or was unchecked as in 0.2.0.

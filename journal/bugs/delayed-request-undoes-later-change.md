@@ -30,5 +30,5 @@ an incomplete run, is a commit, and is a 503 if the store takes none. A seal con
 retry with backoff. A run's value grows by 10 bytes for each logged request, up to 64 of each kind. A client that closes its
 sending side before the reply cannot be told from one that has left, so its change is dropped.
 
-**Tests.** `tests/simulator/test_delayed_requests.py`, `tests/server/test_change_requests.py`, `tests/client/test_request_ids.py`.
+**Tests.** `tests/service/test_request_ids.py`, `tests/server/test_change_requests.py`, `tests/client/test_request_ids.py`.
 The simulator sends competing and delayed label edits in every seed, and finds the planted bug `repeat_changes`.

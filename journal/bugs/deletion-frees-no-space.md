@@ -18,7 +18,7 @@ the start: every local cluster would take 128 MiB for each node.
 **Cost.** 2 MiB for each node, and about 128 MiB once runs share a full segment. The file follows the log twice a second. A program that keeps writing
 can take the released space, as it would take what the deletion frees. On btrfs the first copy did not fit in the reported space, and the replica restarted once.
 
-**Test.** `tests/simulator/test_ballast.py`. The deletion's earlier test used a disk to which no removal returned space. It now uses one that counts its files.
+**Test.** `tests/storage/test_ballast.py`. The deletion's earlier test used a disk to which no removal returned space. It now uses one that counts its files.
 
 ## Why a read can still get 507
 

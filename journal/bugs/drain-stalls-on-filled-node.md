@@ -14,4 +14,4 @@ once.
 **Cost.** None. From the code, one archive that exceeds the free space of a node above its reserve still waits; that was
 not reproduced.
 
-**Test.** `test_drain_replaces_a_node_that_fills_after_it_was_chosen` in `tests/simulator/test_bounded_disks.py`.
+**Test.** `test_drain_replaces_a_node_that_fills_after_it_was_chosen` in `tests/replication/test_full_disks.py`.

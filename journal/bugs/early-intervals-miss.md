@@ -30,7 +30,7 @@ end of the range. These are 100 trials of a look after 50 of 200 workers with a 
 Every sound run with one prompt or model would be two to four times as wide at that look. Withholding the interval until a second
 prompt appears would deny it to all of them.
 
-**Test.** `tests/pooling/test_early_and_errored_attempts.py`, and `test_assumed_random_order_is_checked`.
+**Test.** `tests/pooling/test_incomplete_attempts.py`, and `test_assumed_random_order_is_checked`.
 
 **Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
 rejected rules.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_empty_archive_of_a_moved_run_is_no_gap` in `tests/cli/test_export_decisions.py`.
+**Test.** `test_empty_archive_of_a_moved_run_is_no_gap` in `tests/cli/commands/test_gate_exports.py`.

@@ -20,4 +20,4 @@ founder would then begin a recovery of its own cluster.
 **Cost.** The nodes of a new cluster cannot be started one at a time with a wait for `/readyz` in between. As many empty disks as the replication factor
 still form a new cluster on an emptied store: they see exactly what they would at a first start.
 
-**Test.** `tests/cluster/test_empty_disk_on_emptied_store.py`.
+**Test.** `tests/cluster/test_metadata_loss.py`.

@@ -24,7 +24,7 @@ may exist, so the second serves too, and it has no bit that names the other node
 | The machine's memory of an earlier directory at that path | A reboot or a new machine clears it, and it is equally there when a user deletes a cluster to begin again |
 | A list of all nodes in each command | Released commands have none |
 
-**Tests.** `test_empty_disks_found_no_cluster_beside_running_nodes_with_runs` in `tests/simulator/test_rolled_back_disks.py`, and
-`tests/cluster/test_empty_disk_on_emptied_store.py`. `tests/known_issues/test_unwitnessed_metadata.py` shows what is open.
+**Tests.** `test_empty_disks_found_no_cluster_beside_running_nodes_with_runs` in `tests/replication/recovery/test_rolled_back_disks.py`, and
+`tests/cluster/test_metadata_loss.py`. `tests/known_issues/test_unwitnessed_metadata.py` shows what is open.
 
 **Review.** An independent reviewer (a model) found the argument sound for the released commands. A required step that creates a cluster would fix the bug, and break every existing first start; it was not tried.

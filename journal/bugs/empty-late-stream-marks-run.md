@@ -11,4 +11,4 @@ If that read fails or takes over 0.5 s, or the stream has lost disks, the answer
 
 **Cost.** One quorum read for each description of a run whose only late records, if any, are in an open stream. The first stream is open for 30 s.
 
-**Test.** `test_run_has_late_records_only_if_it_exports_some` in `tests/simulator/test_transactions.py`.
+**Test.** `test_run_has_late_records_only_if_it_exports_some` in `tests/service/test_large_submissions.py`.

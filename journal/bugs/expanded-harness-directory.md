@@ -8,4 +8,4 @@ Found by an independent tester (a model).
 
 **Fix.** A run is also read as a whole if its results file is an argument. To gate the one task, pass only its file.
 
-**Test.** `tests/cli/test_separate_submissions.py`.
+**Test.** `tests/cli/commands/test_submit_command.py`.

@@ -15,4 +15,4 @@ shuts down its sending side looks the same.
 **Not a bug: clients that retry at once.** 12,000 connections retried for 20 s against one ingress process on one core. All 848,991
 requests got 200 or 429, the slowest in 0.9 s. The next submission took 8 ms, and a read of a flooded run 0.56 s. TLS was not tried.
 
-**Tests.** `test_backlog_of_expired_reads_ends_with_its_cause` in `tests/reduce/test_reducer_budgets.py`, and `test_memory_admission.py`.
+**Tests.** `test_backlog_of_expired_reads_ends_with_its_cause` in `tests/reduce/memory/test_reducer_budgets.py`, and `test_memory_admission.py`.

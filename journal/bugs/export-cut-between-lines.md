@@ -13,7 +13,7 @@ and a count in the metadata would change every record.
 **Cost.** `head` of an export, or a filter that removes only its last line, is refused too. Raw exports have no delimiters. A program that
 parses a cut file and sends its records, or posts it to the API, loses the sign.
 
-**Test.** `tests/cli/test_cut_exports.py`.
+**Test.** `tests/cli/commands/test_gate_exports.py`.
 
 **Open: posted to the API.** A node ignores the delimiters, so a run with 19 of 20 lines wins a comparison. Refusing a body with a start and no end
 would break programs that post an export in parts, as one of over 64 MiB requires. In an attempt, a node stored a digest of each delimiter's line in etcd,
@@ -50,7 +50,7 @@ readers. Strict parsers may refuse mixed line ends.
 **Cost.** `awk` and `cut` show the quotes. A cut table that was then rewritten, as by a spreadsheet with a row limit, has no sign, and neither has an export of
 one row or of an earlier release. A file with only an end cancels another file's start.
 
-**Test.** `tests/cli/test_cut_table_exports.py`.
+**Test.** `tests/cli/commands/test_gate_exports.py`.
 
 **Check of the quotes.** An independent tester (a model) got unchanged results from exports that pandas, Polars, DuckDB and PyArrow had saved again, in three styles of quoting, and from sorted and concatenated ones.
 It found two costs: a whole export without its last line break is refused, and DuckDB failed to read `repeat` in 30,000 rows whose first a filter of lines had dropped.

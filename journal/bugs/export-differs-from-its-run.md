@@ -10,4 +10,4 @@
 
 **Cost.** The node rewrites each exported line of a run with options, unless `raw=true`. A program that compares such lines with those it sent needs that parameter. `Record` equality ignores the marks.
 
-**Test.** `test_gate_on_an_export_has_the_interval_of_its_run` in `tests/cli/test_export_decisions.py`.
+**Test.** `test_gate_on_an_export_has_the_interval_of_its_run` in `tests/cli/commands/test_gate_exports.py`.

@@ -11,4 +11,4 @@ now gives up after one `--timeout`.
 
 **Cost.** Such an export stays incomplete for a gate, even beside the export of the late records.
 
-**Test.** `tests/cluster/test_export_in_outage.py`.
+**Test.** `tests/cluster/test_metadata_loss.py`.

@@ -8,4 +8,4 @@ a page had over 100 MB. The ingress kept several copies of it. Long marks multip
 **Fix.** The archiver renders 1 MiB and one record at a time, and sends at most 2 MiB. The ingress marks a page in parts, keeps one
 copy, and writes 1 MiB at a time. With records that render to 13 MB, the ingress grows by 364 MiB and the archiver by 425 MiB.
 
-**Tests.** `tests/reduce/test_archiver.py` and `tests/server/test_export_stream.py`.
+**Tests.** `tests/reduce/test_archive_builder.py` and `tests/server/test_export_stream.py`.

@@ -12,4 +12,4 @@ what a later gate will notice: that mark, which is stored, and a part with fewer
 
 **Cost.** The export of a run with late records first counts them.
 
-**Test.** `tests/cli/test_gate_downloads_and_late_records.py`.
+**Test.** `tests/cli/sources/test_source_reader.py`.

@@ -23,7 +23,7 @@ simulator's `remove_majority` showed in about a fifth of its seeds.
 
 **Cost.** Retention keeps all such runs until an operator unpins them. Each returning disk rewrites them. Until a removed majority's slots have moved, each request for them asks all nodes.
 
-**Test.** `test_sealed_run_reports_*`, `test_retention_keeps_*` and `test_store_from_before_*` in `tests/simulator/test_forced_recoveries.py`. The
+**Test.** `test_sealed_run_reports_*`, `test_retention_keeps_*` and `test_store_from_before_*` in `tests/replication/witness/test_forced_recovery.py`. The
 simulator excuses a lost fact only if no remaining disk had it, and then requires the mark.
 
 ## Why the facts themselves cannot be kept

@@ -11,4 +11,4 @@ got no answer.
 failed round abandons its other calls. A tree has at most one partition for each reducer. The last of six partitions is now tried at
 most 9 times, and was tried 729 times.
 
-**Test.** `test_failed_partition_is_not_retried_by_every_level` in `tests/reduce/test_tree_rounds.py`.
+**Test.** `test_failed_partition_is_not_retried_by_every_level` in `tests/reduce/partitions/test_tree.py`.

@@ -11,4 +11,4 @@ So that comparison only selects streams, and the node asks its peers about those
 settled state, in 0.4.0 too: an old copy stays until every new replica has verified its own. The check had passed while the copies were still being made,
 and a new node is now ready only later.
 
-**Test.** `test_holders_stay_ready_if_removals_leave_three_of_five_copies` in `tests/simulator/test_catch_up.py`.
+**Test.** `test_holders_stay_ready_if_removals_leave_three_of_five_copies` in `tests/reconciliation/test_catch_up.py`.

@@ -35,4 +35,4 @@ copy of the run, the stream now names the missing home group.
 
 **Cost.** One commit for each marked run and joining disk, at that disk's first start.
 
-**Test.** `tests/simulator/test_forced_recoveries.py`. It also has the true losses that must stay marked.
+**Test.** `tests/replication/witness/test_forced_recovery.py`. It also has the true losses that must stay marked.

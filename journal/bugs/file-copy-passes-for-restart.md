@@ -25,7 +25,7 @@ files whose owner or mode was changed [after the crash](current-disks-counted-as
 0.3.0 or earlier left no memory, so the first start after it follows the old rule; otherwise the copy of a killed cluster could not be upgraded.
 [A block device across a reboot](../indistinguishable-disks.md) stays open.
 
-**Tests.** `tests/simulator/test_rolled_back_disks.py` and `tests/cluster/test_restored_files.py`. Random seeds now apply such rollbacks to a majority.
+**Tests.** `tests/replication/recovery/test_rolled_back_disks.py` and `tests/cluster/test_restored_files.py`. Random seeds now apply such rollbacks to a majority.
 
 ## A copy of a running 0.3.0 node, at its upgrade
 

@@ -30,7 +30,7 @@ A tool that walks the directory of a busy node can report a vanished marker. The
 | 100,000 | The same | 3 | 62-2,038 | 128-415 |
 | 9,300 | ext4 with a journal, on a loop device | 3 | 30-33 | 36-42 |
 
-**Tests.** `tests/replication/test_restore_markers.py`, `tests/cluster/test_restored_files.py` and `tests/cluster/test_changed_attributes.py`.
+**Tests.** `tests/replication/disks/test_restore_markers.py`, `tests/cluster/test_restored_files.py` and `tests/cluster/test_restored_files.py`.
 
 **Open: no inode generations.** There, `chmod` after a power loss still counts as a restore (`tests/known_issues/test_attributes_without_inode_generations.py`), which is a false refusal and loses no record.
 An independent reviewer (a model) suggested a marker's birth time or file handle in place of the generation. A prototype took the birth time from `statx`, on overlayfs over ext4,

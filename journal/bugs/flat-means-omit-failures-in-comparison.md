@@ -15,4 +15,4 @@ samples were not consulted.
 
 **Limit.** `check`, and sides of unequal design, still need `--expected-worker-tests` to see these omissions.
 
-**Test.** `tests/cli/test_flat_means_without_failures.py`.
+**Test.** `tests/cli/commands/test_gate_bounds.py`.

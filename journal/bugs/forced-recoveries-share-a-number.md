@@ -13,4 +13,4 @@ history the one whose edits count.
 
 **Cost.** Stream IDs are nine characters longer after a forced recovery.
 
-**Test.** `test_recoveries_from_disjoint_disks_*` and `test_pin_outranks_*` in `tests/simulator/test_forced_recoveries.py`.
+**Test.** `test_recoveries_from_disjoint_disks_*` and `test_pin_outranks_*` in `tests/replication/witness/test_forced_recovery.py`.

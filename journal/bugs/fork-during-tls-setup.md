@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** A fork can wait for the load of the authorities, which the tester measured at 37 ms.
 
-**Test.** `tests/client/test_client_hangs.py`.
+**Test.** `tests/client/test_deadlines.py`.

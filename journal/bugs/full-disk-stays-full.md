@@ -23,5 +23,5 @@ once for each attempt. An archive waits for its missing copy while all other nod
 - A read, export or seal of an open run gets 507 if it must copy records to such a disk to have them on a majority. The guarantees say so.
   Without the copy, a later read could lack a record that this one returned, which would break one of them.
 
-**Tests.** `tests/simulator/test_bounded_disks.py`, `tests/reduce/test_archive_space.py`, `tests/storage/test_batch_store.py` and
+**Tests.** `tests/replication/test_full_disks.py`, `tests/reduce/test_archive_builder.py`, `tests/storage/test_batch_store.py` and
 `tests/node/test_system_errors.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A late re-execution blocks such a gate too, until `runs amend --add-late`. Telling it from a new worker would take a read of both streams.
 
-**Test.** `test_late_records_show_that_a_run_lacks_workers` in `tests/cli/test_gate_readings.py`.
+**Test.** `test_late_records_show_that_a_run_lacks_workers` in `tests/cli/commands/test_gate_bounds.py`.

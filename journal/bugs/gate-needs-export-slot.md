@@ -11,4 +11,4 @@ scores, and such downloads have four further slots. `compare` without a bound ta
 
 **Cost.** A process can hold the pages of 20 exports. The commands need a cluster of this release to gate a run.
 
-**Tests.** `tests/cli/test_gate_downloads_and_late_records.py` and `tests/server/test_limits.py`.
+**Tests.** `tests/cli/sources/test_source_reader.py` and `tests/server/http/test_limits.py`.

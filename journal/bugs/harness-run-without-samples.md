@@ -12,4 +12,4 @@ has are a gap.
 
 **Cost.** A directory is listed twice. A results file that is not valid JSON still counts as another program's.
 
-**Test.** `test_harness_run_without_any_samples_file_is_partial_unless_it_was_repeated` in `tests/importers/test_sample_counts.py`.
+**Test.** `test_harness_run_without_any_samples_file_is_partial_unless_it_was_repeated` in `tests/importers/checks/test_sample_counts.py`.

@@ -15,4 +15,4 @@ counts workers with one hash once. A worker's large records share a request of u
 **Cost.** In a run with expected workers, replicates that differ in no seed or trial need `--worker-id`. A request can pass 1 MB.
 
 **Tests.** `test_rerun_does_not_stand_for_a_missing_worker` and
-`test_gate_refuses_a_part_of_one_table` in `tests/cli/test_score_definitions.py`; `tests/client/test_worker_requests.py`.
+`test_gate_refuses_a_part_of_one_table` in `tests/cli/sources/test_score_definitions.py`; `tests/client/test_worker_requests.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That check skips a value without a length, which the validation then refuses by name.
 
-**Test.** `test_series_does_not_lose_its_tests` in `tests/importers/test_sample_counts.py`.
+**Test.** `test_series_does_not_lose_its_tests` in `tests/importers/checks/test_sample_counts.py`.

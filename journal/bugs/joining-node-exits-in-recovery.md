@@ -11,4 +11,4 @@ and advised that option.
 
 **Cost.** If only a node with a later name has the option, a recovery that cannot finish waits, and the first node's log says why.
 
-**Test.** `test_node_that_joins_a_forced_recovery_does_not_exit` in `tests/simulator/test_joined_recovery.py`.
+**Test.** `test_node_that_joins_a_forced_recovery_does_not_exit` in `tests/replication/witness/test_metadata_recovery.py`.

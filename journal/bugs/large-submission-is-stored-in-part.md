@@ -25,7 +25,7 @@ follows unless the protocol marks a worker's last one. The submitter gets `run_s
 **Cost.** An unfinished transaction keeps its log space and quota until the stream is archived. In one measurement, the spool of
 `runs submit` took 0.26 s of CPU time for 100,000 small records instead of 0.12 s, and 0.50 s if it grouped them by worker. A call with a worker of over 1 MB sends one more request.
 
-**Tests.** `tests/simulator/test_transactions.py` and `tests/client/test_worker_requests.py`.
+**Tests.** `tests/service/test_large_submissions.py` and `tests/client/test_worker_requests.py`.
 
 ## An attempt that was built and undone: submission marks
 

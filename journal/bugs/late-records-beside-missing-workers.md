@@ -15,4 +15,4 @@ tests, because the baseline's workers had reported those late. It now ends if a 
 
 **Cost.** A run with late records and missing workers is filled twice.
 
-**Test.** `tests/cli/test_gate_downloads_and_late_records.py`.
+**Test.** `tests/cli/sources/test_source_reader.py`.

@@ -8,4 +8,4 @@ an open stream of late records, which lasts 30 s to a day. The simulator shorten
 
 **Fix.** The report omits the uploaded streams of sealed runs, as the controller's own last check already did.
 
-**Test.** `test_open_late_stream_does_not_delay_the_removal_of_a_node_of_an_uploaded_stream` in `tests/simulator/test_archive_tier.py`.
+**Test.** `test_open_late_stream_does_not_delay_the_removal_of_a_node_of_an_uploaded_stream` in `tests/archives/tier/test_archive_tier.py`.

@@ -12,4 +12,4 @@
 **Cost.** One read of the roster.
 
 **Test.** `test_late_workers_replace_missing_ones_only_if_they_are_on_the_roster` in
-`tests/cli/test_gate_downloads_and_late_records.py`.
+`tests/cli/sources/test_source_reader.py`.

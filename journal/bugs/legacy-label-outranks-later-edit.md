@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/simulator/test_returning_disks.py`.
+**Test.** `tests/replication/recovery/test_returning_disks.py`.

@@ -12,4 +12,4 @@ itself.
 
 **Cost.** None.
 
-**Test.** `test_library_verdict_reads_the_marks_of_every_format` in `tests/cli/test_export_decisions.py`.
+**Test.** `test_library_verdict_reads_the_marks_of_every_format` in `tests/cli/commands/test_gate_exports.py`.

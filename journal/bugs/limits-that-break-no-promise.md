@@ -12,7 +12,7 @@ Reviews of the journal (by models) listed both as open. Neither breaks a promise
 
 Finishing a recovery without a group, and merging its slots later, is now what `--allow-missing-nodes` does. The other groups serve, the absent
 group's IDs get 503, and its runs come back [without marks](false-lost-disks.md) when its disks do.
-`test_recovery_serves_a_complete_group_without_another_and_merges_that_later` in `tests/simulator/test_forced_recoveries.py` shows that.
+`test_recovery_serves_a_complete_group_without_another_and_merges_that_later` in `tests/replication/witness/test_forced_recovery.py` shows that.
 
 ## Tracebacks
 

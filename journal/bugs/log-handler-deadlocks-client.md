@@ -10,4 +10,4 @@
 - **No bug of the client.** An independent tester (a model) found that a handler which never returns blocks the exit of the process. A program that imports only
   `logging` and `threading` hangs in the same way, because `logging.shutdown` waits for the handler's lock. Only logging nothing would avoid that, so
   the expected failure for it was removed.
-- **Tests.** The two `log_handler` tests in `tests/client/test_client_hangs.py`.
+- **Tests.** The two `log_handler` tests in `tests/client/test_deadlines.py`.

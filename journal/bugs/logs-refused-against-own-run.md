@@ -8,4 +8,4 @@
 
 **Fix.** A name in the files is a candidate only if all logs have it.
 
-**Test.** `test_tasks_with_different_metric_names_are_compared_with_their_run` in `tests/cli/test_separate_submissions.py`.
+**Test.** `test_tasks_with_different_metric_names_are_compared_with_their_run` in `tests/cli/commands/test_submit_command.py`.

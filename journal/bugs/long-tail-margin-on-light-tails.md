@@ -27,7 +27,7 @@ and 400 N(0.2, 1) at 0.24, now 0.34. But 100 log-normal scores with σ = 2 then 
 that mean, there are as many non-negative scores with the same record. Narrowing the one undercovers the other. Per-test scores
 have Student's width, and the range −4 to 5 gives 1.16 for the 30 scores and 0.51 for the 100.
 
-**Tests.** `tests/pooling/test_light_tail_width.py`, `tests/pooling/means/test_unseen_outcomes.py`, and
+**Tests.** `tests/pooling/scores/test_long_tails.py`, `tests/pooling/means/test_coverage.py`, and
 `tests/known_issues/test_mean_model_limits.py` for what is open.
 
 **Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the

@@ -48,7 +48,7 @@ its reads while etcd is down too; 0.3.0 served them. Afterwards retention keeps 
 A process that changes runs reads the nodes' entries up to four times a second.
 Replacing a minority costs one more commit and fsync.
 
-**Test.** `tests/simulator/test_lost_homes.py`, and `test_lost_home_majority_serves_gates_and_backups_but_no_deletion` in `tests/cluster/test_damaged_disks.py`.
+**Test.** `tests/replication/witness/test_lost_homes.py`, and `test_lost_home_majority_serves_gates_and_backups_but_no_deletion` in `tests/cluster/test_damaged_disks.py`.
 `tests/known_issues/test_undetected_store_restores.py` shows what is open. The simulator now excuses
 an old process's reply only beside a clone, and fails if a disk that it never damaged counts as lost.
 

@@ -12,4 +12,4 @@
 
 **Open.** A node does not label a run for marked records that come by HTTP or the Python client. That needs a metadata commit in the submission path, and was not tried.
 
-**Test.** `test_partial_table_that_arrives_late_marks_the_amended_run` and `test_library_and_sandbox_command_see_the_mark` in `tests/cli/test_export_decisions.py`.
+**Test.** `test_partial_table_that_arrives_late_marks_the_amended_run` and `test_library_and_sandbox_command_see_the_mark` in `tests/cli/commands/test_gate_exports.py`.

@@ -32,4 +32,4 @@ that a lagging replica still has leave the run, and are [saved under `salvaged/`
 **Backups.** A backup used to stop at an unreadable roster. It now writes the run's records to archives, and names them in the run's failure.
 The manifest has no entry for the run, since a restore without the roster could hide a missing worker.
 
-**Tests.** `tests/simulator/test_lost_streams.py` and `tests/cli/test_backup_without_roster.py`.
+**Tests.** `tests/archives/test_lost_streams.py` and `tests/backup/test_unreadable_runs.py`.

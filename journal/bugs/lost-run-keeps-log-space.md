@@ -14,5 +14,5 @@ return with the run, and the status fails for its node.
 **Cost.** A volume that brings the run back after its node was replaced finds those batches in `salvaged/` only. The run has `lost_disks` unless
 the returning disks show that it is complete.
 
-**Test.** `test_batches_of_a_lost_run_leave_the_log_once_no_node_can_return` in `tests/simulator/test_forced_recoveries.py`. The simulated
+**Test.** `test_batches_of_a_lost_run_leave_the_log_once_no_node_can_return` in `tests/replication/witness/test_forced_recovery.py`. The simulated
 operator no longer deletes such runs.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_marks_do_not_count_toward_the_limit_of_metadata` in `tests/cli/test_export_decisions.py`.
+**Test.** `test_marks_do_not_count_toward_the_limit_of_metadata` in `tests/cli/commands/test_gate_exports.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** After a majority was given up, every gate on a baseline of that group needs `--allow-incomplete`, until the disks return.
 
-**Test.** `tests/cli/test_runs_of_given_up_disks.py`.
+**Test.** `tests/cli/commands/test_lost_disk_marks.py`.

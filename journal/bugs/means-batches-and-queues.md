@@ -26,4 +26,4 @@ the oracle's, in 200 trials, and in 60 with the option:
 | `shards_by_repository` | 3.44 | 4.95 | 1.02, `branch_depth=0` |
 | `shards_by_length` | 2.53 | 5.25 | 1.04, `branch_depth=0` |
 
-**Test.** `tests/pooling/means/test_worker_batches.py`.
+**Test.** `tests/pooling/means/test_coverage.py`.

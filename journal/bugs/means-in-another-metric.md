@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_means_are_pooled_only_in_the_metric_of_their_run` in `tests/cli/test_gate_readings.py`.
+**Test.** `test_means_are_pooled_only_in_the_metric_of_their_run` in `tests/cli/commands/test_gate_bounds.py`.

@@ -22,4 +22,4 @@ uneven without selection go from 0.092 to 0.134.
 **Wrong guess.** Applying the rule to branches whose weights are already leveled made `uneven_no_effect` 1.6 times as wide. Without
 it, twelve designs in which the best branches get the most workers cover 92.5% to 100% of 200 trials.
 
-**Test.** `tests/pooling/means/test_uneven_means.py`.
+**Test.** `tests/pooling/means/test_coverage.py`.

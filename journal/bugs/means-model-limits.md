@@ -78,7 +78,7 @@ makes the second 4.6 times as wide. Trusting every precision does not help: the 
 and a hundredth of shared variance, which already gives 1.7 times the standard error, moves it by a tenth of its own.
 `sensitivity.interval` is the wide reading. This design and the test above are expected failures of the calibration.
 
-**Tests.** `tests/pooling/means/test_unseen_outcomes.py`, `test_nearly_perfect_scores_allow_for_an_unseen_zero`, and
+**Tests.** `tests/pooling/means/test_coverage.py`, `test_nearly_perfect_scores_allow_for_an_unseen_zero`, and
 `tests/known_issues/test_mean_model_limits.py` for what is open.
 
 ## Review

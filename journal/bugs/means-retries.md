@@ -23,4 +23,4 @@ is, so that no significance level leaves a gap. After a clear one, the interval 
 **Wrong guesses.** The pooled variance of the shift alone doubled the width of `few_tests_missing`, where one group has nearly all
 weight. The extremes of all of a worker's records would span the range for a worker that sends a record for each test.
 
-**Test.** `tests/pooling/means/test_retries_of_means.py`.
+**Test.** `tests/pooling/means/test_retries.py`.

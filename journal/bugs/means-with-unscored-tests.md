@@ -10,4 +10,4 @@
 
 **Cost.** Such a run needs `--allow-incomplete`.
 
-**Test.** `test_mean_that_names_more_tests_than_samples_lacks_scores` in `tests/cli/test_gate_readings.py`.
+**Test.** `test_mean_that_names_more_tests_than_samples_lacks_scores` in `tests/cli/commands/test_gate_bounds.py`.

@@ -13,4 +13,4 @@ accepts an empty file, which otherwise may be a crashed sandbox's. A score of 0.
 **Cost.** A gate on a run needs that limit too. A summary row of 0.5 with an unknown label is found only if its ID stands out.
 
 **Tests.** `test_gate_refuses_a_memory_limit_that_could_end_it_as_failed` and `test_empty_export_can_be_submitted` in
-`tests/cli/test_score_definitions.py`, and `test_half_credit_is_no_summary` in `tests/importers/test_sample_counts.py`.
+`tests/cli/sources/test_score_definitions.py`, and `test_half_credit_is_no_summary` in `tests/importers/checks/test_sample_counts.py`.

@@ -12,4 +12,4 @@ metrics, which can name any measurement.
 
 **Cost.** Two benchmarks in that format need the option too. `--metric resolved` still refuses a file without that metric.
 
-**Test.** `test_tables_with_different_metric_columns_need_a_declaration` in `tests/importers/test_sample_counts.py`.
+**Test.** `test_tables_with_different_metric_columns_need_a_declaration` in `tests/importers/checks/test_sample_counts.py`.

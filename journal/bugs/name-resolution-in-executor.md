@@ -12,4 +12,4 @@ Python shuts it down before it joins other threads.
 
 **Cost.** A thread's start for each lookup.
 
-**Tests.** `tests/client/test_client_hangs.py`.
+**Tests.** `tests/client/test_deadlines.py`.

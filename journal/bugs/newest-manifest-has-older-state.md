@@ -12,5 +12,5 @@ entry: a lost record, late record, seal or deletion is a failure of that run. `r
 earlier releases wrote. With the lock, a backup also removes the temporary files of killed ones. It now syncs the parents of the directories
 that it creates.
 
-**Tests.** In `tests/cli/test_interrupted_restore.py`: `test_backup_that_overlaps_another_is_refused` and
+**Tests.** In `tests/backup/test_backup_restorer.py`: `test_backup_that_overlaps_another_is_refused` and
 `test_newest_manifest_is_never_an_earlier_state`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_node_with_recover_metadata_does_not_exit_in_a_forced_recovery` in `tests/simulator/test_forced_recoveries.py`.
+**Test.** `test_node_with_recover_metadata_does_not_exit_in_a_forced_recovery` in `tests/replication/witness/test_forced_recovery.py`.

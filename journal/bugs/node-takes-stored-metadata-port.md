@@ -8,4 +8,4 @@ A reservation does not keep a socket that names the port from listening on it, s
 **Fix.** Free ports are reserved after the store has its own. The fixtures' stored ports are cleared too, since they could equal a port
 that a concurrent test has reserved.
 
-**Test.** `tests/cluster/test_stored_metadata_port.py`.
+**Test.** `tests/node/test_local_cluster.py`.

@@ -37,6 +37,6 @@ bytes before the last start in these cases:
 Equal inputs give equal replies, so no rule separates the first two rows. One could exempt the third, but restoring all three disks and etcd has that row's bytes and
 loses the same records. The attempt was dropped: a plain move would need `accept-loss`, and leave a false `lost_disks` on its runs for good.
 
-**Test.** `tests/simulator/test_recovery_from_backups.py`.
+**Test.** `tests/replication/witness/test_recovery_from_backups.py`.
 
 **Review.** An independent reviewer (a model) found both arguments sound: in each pair of histories, all remaining disks, the store and the machines' memory are equal. The attempt shows that the loss can be traded for a false `lost_disks` after every move, but not removed.

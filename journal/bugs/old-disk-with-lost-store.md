@@ -24,5 +24,5 @@ remain possible, the recovery needs `--allow-missing-nodes`.
 **Cost.** With R = 3, one node down and another just rebooted, nothing is served. A recovery with a node down needs that node on an empty
 directory, or marks its open runs with `lost_disks`.
 
-**Tests.** `tests/simulator/test_rolled_back_disks.py`, `test_old_disk_does_not_vote_without_its_peers` in `tests/simulator/test_old_disks.py`, and
+**Tests.** `tests/replication/recovery/test_rolled_back_disks.py`, `test_old_disk_does_not_vote_without_its_peers` in `tests/replication/witness/test_old_disks.py`, and
 `tests/cluster/test_metadata_loss.py`.

@@ -17,5 +17,5 @@ run that 0.1.0 had created.
 **Cost.** One commit for each stored run after the upgrade, of which a node begins at most 512 a second. Until its turn, a run can still
 be rewritten, which the nodes refuse as before.
 
-**Test.** `test_start_rewrites_all_intact_values_in_a_format_that_0_1_0_refuses` in `tests/simulator/test_metadata_damage.py`.
-`tests/simulator/test_old_release_node.py` imitates that node's reads and writes, and fails on 0.3.0.
+**Test.** `test_start_rewrites_all_intact_values_in_a_format_that_0_1_0_refuses` in `tests/replication/witness/test_metadata_damage.py`.
+`tests/migrations/test_upgraded_nodes.py` imitates that node's reads and writes, and fails on 0.3.0.

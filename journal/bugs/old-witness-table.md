@@ -14,4 +14,4 @@ longer overlooks.
 **Cost.** One more fdatasync of a 4 KiB block for each write of the table. Appends are not affected.
 
 **Tests.** `test_recovery_counts_an_old_witness_table_as_missing` and `test_disk_that_was_full_at_its_start_does_not_count_as_old` in
-`tests/simulator/test_rolled_back_disks.py`, and the simulator's fault `roll_back_metadata_copy`.
+`tests/replication/recovery/test_rolled_back_disks.py`, and the simulator's fault `roll_back_metadata_copy`.

@@ -10,4 +10,4 @@
 
 **Cost.** Gates on forked runs with omitted tests are much wider: in the example, the check's lower bound is 0.20, where the filled run has 0.78. A result gains up to 39 numbers.
 
-**Test.** `tests/cli/test_gates_on_uneven_forks.py`. [Pooling the filled runs](fitted-gate-margins.md) closed the remaining cases.
+**Test.** `tests/cli/commands/test_gate_bounds.py`. [Pooling the filled runs](fitted-gate-margins.md) closed the remaining cases.

@@ -9,4 +9,4 @@ a restart of the old machine. The replacement went on running, its peers dialed 
 
 **Fix.** It also compares the directory ID and the addresses, and restarts into a new epoch if they differ. That costs nothing.
 
-**Test.** `test_node_takes_another_epoch_if_the_store_has_given_its_own_to_another_machine` in `tests/simulator/test_store_loss.py`.
+**Test.** `test_node_takes_another_epoch_if_the_store_has_given_its_own_to_another_machine` in `tests/replication/witness/test_store_loss.py`.

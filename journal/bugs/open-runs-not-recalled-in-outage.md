@@ -18,4 +18,4 @@ that a restored store then takes back. `Submissions.find_run` is the one lookup 
 
 **Cost.** None.
 
-**Test.** `tests/simulator/test_etcd_outages.py`.
+**Test.** `tests/service/test_etcd_outages.py`.

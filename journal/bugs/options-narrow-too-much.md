@@ -14,4 +14,4 @@
 **Rejected.** Deleting the cap altogether: smoothing overstates the variance of a rate near 1, which would look like
 undeclared sharing. Normalizing stored configurations: a run of 0.3.0 could then hold scores outside its range, and never seal.
 
-**Test.** `tests/pooling/test_declared_options.py` and `tests/cli/test_side_options.py`.
+**Test.** `tests/pooling/test_declared_options.py` and `tests/cli/commands/test_gate_options.py`.

@@ -7,4 +7,4 @@ the node checked its slots only once for each layout. This was inferred from the
 
 **Fix.** The node checks again whenever the layout or the record changes.
 
-**Test.** `test_joining_node_becomes_ready_if_its_first_sweep_ends_after_the_handoff` in `tests/simulator/test_node_replacement.py`.
+**Test.** `test_joining_node_becomes_ready_if_its_first_sweep_ends_after_the_handoff` in `tests/service/background/test_node_replacer.py`.

@@ -7,4 +7,4 @@ that index, and failed.
 
 **Fix.** An index that has overflowed refuses every chunk.
 
-**Test.** `test_index_that_has_overflowed_stays_empty` in `tests/reduce/test_runs_over_budget.py`.
+**Test.** `test_index_that_has_overflowed_stays_empty` in `tests/reduce/memory/test_runs_over_budget.py`.

@@ -14,4 +14,4 @@ Every move that waits for a copy replaces a full node.
 
 **Cost.** Such a joined node tries again every ten minutes. A move to a joined node asks its replicas once more for their archives.
 
-**Test.** `test_archive_avoids_a_node_on_which_it_has_not_fitted` in `tests/simulator/test_bounded_disks.py`.
+**Test.** `test_archive_avoids_a_node_on_which_it_has_not_fitted` in `tests/replication/test_full_disks.py`.

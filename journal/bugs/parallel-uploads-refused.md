@@ -14,4 +14,4 @@ rejected, because a slow one would block all runs again.
 **Cost.** Parsed records can exceed their budget by one body's 64 MiB. A body that needs a subprocess past that budget still gets
 429. One run's backlog leaves the large bodies of other runs 1/8 of the buffer budget, which is at least 16 MiB.
 
-**Test.** `tests/server/test_body_parser_budget.py`.
+**Test.** `tests/server/test_body_parser.py`.

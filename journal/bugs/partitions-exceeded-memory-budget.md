@@ -32,4 +32,4 @@ At 0.125 GiB, after reducer faults, such reads [missed their deadline](concurren
 
 **Limit.** An index that exceeds the budget in 64 partitions [is still refused](quota-does-not-bound-the-index.md).
 
-**Tests.** `tests/reduce/test_reducer_budgets.py`, `test_memory_admission.py` and `test_tree_rounds.py`.
+**Tests.** `tests/reduce/memory/test_reducer_budgets.py`, `test_memory_admission.py` and `test_tree_rounds.py`.

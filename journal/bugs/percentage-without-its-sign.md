@@ -12,4 +12,4 @@
 The definition in a record's metadata now has the scale of its table's selected metric, so the checks across files, sides and submissions refuse the pair.
 Tables of plain `0.48` and `52` declare no scale that conflicts, and are still accepted.
 
-**Tests.** `test_percentage_without_its_sign_is_refused` in `tests/importers/test_score_table.py`, and `tests/importers/test_percent_signs_across_files.py`.
+**Tests.** `test_percentage_without_its_sign_is_refused` in `tests/importers/tables/test_score_table.py`, and `tests/importers/tables/test_score_table.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Without `noise_share=0`, the plan of a deterministic evaluation has about twice the tests at the default correlation.
 
-**Test.** `tests/cli/test_declared_independence.py`.
+**Test.** `tests/cli/commands/test_gate_options.py`.

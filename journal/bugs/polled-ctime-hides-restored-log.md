@@ -12,4 +12,4 @@ a commit to etcd.
 
 **Cost.** None.
 
-**Test.** `test_attribute_change_is_stored_with_the_current_positions` in `tests/cluster/test_changed_attributes.py`.
+**Test.** `test_attribute_change_is_stored_with_the_current_positions` in `tests/cluster/test_restored_files.py`.

@@ -11,4 +11,4 @@ catch up, so an emptied node could also complete a majority.
 
 **Cost.** Counts are null for longer during an outage or a recovery.
 
-**Test.** `tests/simulator/test_progress_counts.py`.
+**Test.** `tests/service/test_progress.py`.

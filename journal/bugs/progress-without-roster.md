@@ -13,4 +13,4 @@ records.
 
 **Cost.** None.
 
-**Test.** `tests/reduce/test_progress_counter.py`.
+**Test.** `tests/reduce/coordinator/test_progress_counter.py`.

@@ -35,4 +35,4 @@ retry from a new record. A restore, a lowered budget and a run on several groups
 
 **Fix.** Such an index [moves to mapped files](../runs-above-the-budget.md), which needs no limit.
 
-**Tests.** `tests/reduce/test_runs_over_budget.py` and `tests/cluster/test_memory_budget.py`.
+**Tests.** `tests/reduce/memory/test_runs_over_budget.py` and `tests/cluster/test_memory_budget.py`.

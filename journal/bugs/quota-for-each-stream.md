@@ -14,4 +14,4 @@ deleted.
 **Cost.** A new stream accepts a request before it reports the excess. A run that moves to nodes which hold none of it
 can fill their quota too.
 
-**Test.** `tests/simulator/test_quotas.py`.
+**Test.** `tests/service/test_quotas.py`.

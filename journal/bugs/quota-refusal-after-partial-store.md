@@ -18,4 +18,4 @@ stored, and `forkline-submit` would not store all records or none.
 
 **A regression of the first fix.** An independent tester (a model) sent late records behind 2 MiB of sealed ones. That first part
 stored nothing and met no quota, yet exempted the rest: 8,000 late records were stored, 9.6 times the quota. A part is now exempt only
-if an earlier one was sent to a replica. The test is `tests/cluster/test_late_record_quota.py`.
+if an earlier one was sent to a replica. The test is `tests/cluster/test_api_contract.py`.

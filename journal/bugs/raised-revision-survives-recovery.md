@@ -12,4 +12,4 @@ recovery's own commits can take the store past the damaged revision.
 
 **Cost.** Nodes that begin a recovery together can each write an active run once.
 
-**Test.** `test_keys_of_an_active_run_that_disagree_are_recovered` in `tests/simulator/test_metadata_damage.py`.
+**Test.** `test_keys_of_an_active_run_that_disagree_are_recovered` in `tests/replication/witness/test_metadata_damage.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Without `--score-range`, the gate waits until all workers have reported. A sealed run still infers the range of pass/fail scores.
 
-**Test.** `test_early_gate_does_not_take_the_range_from_early_scores` in `tests/cli/test_gate_readings.py`.
+**Test.** `test_early_gate_does_not_take_the_range_from_early_scores` in `tests/cli/commands/test_gate_bounds.py`.

@@ -13,4 +13,4 @@ baseline of 0.64 and four workers by 0.082 to 0.231, and nothing was missing. Wi
 
 **Cost.** Such a run is read if some of its workers were re-executed. Above a node's limit for filling, its `verdict` is then inconclusive, and names `forkline compare`.
 
-**Tests.** `test_re_executions_hide_no_omitted_attempt` and `test_re_executed_tests_do_not_cancel_as_many_omitted_ones` in `tests/cli/test_suite_omissions.py`.
+**Tests.** `test_re_executions_hide_no_omitted_attempt` and `test_re_executed_tests_do_not_cancel_as_many_omitted_ones` in `tests/cli/commands/test_gate_missing_records.py`.

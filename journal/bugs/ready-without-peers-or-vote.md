@@ -17,4 +17,4 @@ Only undrained nodes count now.
 **Cost.** A request fails after 2 s, and not 10 s, while a majority is down. A node that starts alone is ready only
 until its peers have refused for 2 s.
 
-**Test.** `tests/simulator/test_readiness.py`.
+**Test.** `tests/reconciliation/test_readiness.py`.

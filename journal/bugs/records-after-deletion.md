@@ -27,5 +27,5 @@ what two nodes see while etcd and the third are down, when they must serve. Clon
 can, and [wait for `accept-loss`](lost-home-majority.md). The simulator excuses only a request to a replaced
 machine, while partitioned replaced processes are a quorum by themselves and one of them has been cloned.
 
-**Test.** `tests/simulator/test_deletions.py`, and the checkers of the simulator and the fault test. On six real nodes, with a group paused and cut off from etcd, 0.3.0
+**Test.** `tests/service/test_deletions.py`, and the checkers of the simulator and the fault test. On six real nodes, with a group paused and cut off from etcd, 0.3.0
 acknowledged a record for each of the 9 runs whose deletion had got 204. Now all those deletions get 503, and 204 after the fault.

@@ -11,4 +11,4 @@
 
 **Cost.** A replaced node is ready up to one poll later.
 
-**Tests.** `test_refilled_disk_counts_in_a_recovery_once_the_status_passes` in `tests/simulator/test_rolled_back_disks.py`.
+**Tests.** `test_refilled_disk_counts_in_a_recovery_once_the_status_passes` in `tests/replication/recovery/test_rolled_back_disks.py`.

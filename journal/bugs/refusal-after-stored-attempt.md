@@ -15,4 +15,4 @@ the request's content or from stored state. Any other becomes `UnavailableError`
 
 **Cost.** With a silent node, a call with a wrong token or run ID can raise `UnavailableError`. Its message names the refusal.
 
-**Test.** `tests/client/test_stored_outcomes.py`.
+**Test.** `tests/client/test_retries.py`.

@@ -16,4 +16,4 @@ The log has the last 64 requests, and at first more refused edits than that hid 
 **Cost.** If the deciding disk is lost, such a fork needs `--allow-missing-nodes`. A change that follows every 32nd label request
 takes one more round trip to the home group.
 
-**Test.** `test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one` in `tests/simulator/test_restored_sealed_runs.py`.
+**Test.** `test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one` in `tests/replication/witness/test_confirmation.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None for members.
 
-**Test.** `test_removed_node_is_not_ready_until_it_restarts` in `tests/simulator/test_readiness.py`.
+**Test.** `test_removed_node_is_not_ready_until_it_restarts` in `tests/reconciliation/test_readiness.py`.

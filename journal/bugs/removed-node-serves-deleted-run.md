@@ -11,4 +11,4 @@
 **Cost.** With one of three nodes removed and another down, deleting their open run gets 503 until that one starts or is removed too. Removed nodes that are a majority by
 themselves are given up, like the old processes after `accept-loss`.
 
-**Test.** `test_deletion_waits_for_a_member_that_reaches_only_a_removed_node` in `tests/simulator/test_deletions.py`.
+**Test.** `test_deletion_waits_for_a_member_that_reaches_only_a_removed_node` in `tests/service/test_deletions.py`.

@@ -54,4 +54,4 @@ The rate is now the expectation over all choices among the records with the most
 and the expectation of that polynomial is a product over workers. It costs O(k) for each score on which re-executions differ. The digest changed again:
 19 of its 30 runs have other pass rates.
 
-**Tests.** `tests/pooling/test_renamed_evidence.py`, `test_renamed_tests.py` and `test_canonical_order.py`.
+**Tests.** `tests/pooling/test_name_independence.py`, `test_renamed_tests.py` and `test_canonical_order.py`.

@@ -11,4 +11,4 @@ The README and the quick start used renamed files.
 
 **Cost.** A renamed file still needs `--ignore-reported-score`.
 
-**Test.** `tests/cli/test_separate_submissions.py`.
+**Test.** `tests/cli/commands/test_submit_command.py`.

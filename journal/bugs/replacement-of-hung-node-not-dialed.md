@@ -15,4 +15,4 @@ connection closes after its last call instead.
 
 **Cost.** A paused peer receives a new connection attempt every 3 s.
 
-**Test.** `tests/rpc/test_outdated_connections.py`.
+**Test.** `tests/rpc/test_peers.py`.

@@ -12,4 +12,4 @@ group, so it still takes the healthiest. An archive with two copies in one zone 
 
 **Cost.** While that node is down, such runs have two live copies where they had three.
 
-**Tests.** `tests/service/test_placement.py` and `test_archive_placement.py`.
+**Tests.** `tests/service/scaling/test_placement.py` and `test_archive_placement.py`.

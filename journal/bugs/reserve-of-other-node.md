@@ -11,4 +11,4 @@ it.
 
 **Cost.** None.
 
-**Test.** `test_status_judges_each_node_by_its_own_reserve` in `tests/simulator/test_readiness.py`.
+**Test.** `test_status_judges_each_node_by_its_own_reserve` in `tests/reconciliation/test_readiness.py`.

@@ -13,4 +13,4 @@ as if it had not died. The file is emptied when all children restart. The replic
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_restart_in_outage.py`.
+**Test.** `tests/cluster/test_metadata_loss.py`.

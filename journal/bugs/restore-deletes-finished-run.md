@@ -11,4 +11,4 @@ acknowledged 20 records. The deletion then arrived, and both restores exited wit
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_restored_deletions.py`.
+**Test.** `tests/backup/test_backup_restorer.py`.

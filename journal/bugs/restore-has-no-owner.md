@@ -22,4 +22,4 @@ the digest, and that creation stores the roster again.
 
 **Cost.** One more metadata commit for each restored sealed run.
 
-**Tests.** `tests/cli/test_restore_owner.py` and `tests/cli/test_backup_without_roster.py`.
+**Tests.** `tests/backup/test_backup_restorer.py` and `tests/backup/test_unreadable_runs.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Repeating such a restore after an unpin, or after the disks' return, exits with 4.
 
-**Test.** `tests/cli/test_restore_of_loss_marks.py`.
+**Test.** `tests/backup/test_backup_restorer.py`.

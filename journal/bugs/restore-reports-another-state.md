@@ -17,5 +17,5 @@ run again on the target produces the same state, and the restore would unpin it 
 
 **Cost.** A standby that is fed by repeated restores gets exit code 4 until its operator repeats the source's deletions, pins and label edits.
 
-**Tests.** In `tests/cli/test_interrupted_restore.py`: `test_restore_adds_records_and_seals_and_refuses_every_other_difference`,
+**Tests.** In `tests/backup/test_backup_restorer.py`: `test_restore_adds_records_and_seals_and_refuses_every_other_difference`,
 `test_run_whose_archive_is_lost_does_not_count_as_restored` and `test_creation_can_be_repeated_after_a_label_edit_and_a_restore`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_restored_deleted_runs_keep_their_times` in `tests/cli/test_restored_deletions.py`.
+**Test.** `test_restored_deleted_runs_keep_their_times` in `tests/backup/test_backup_restorer.py`.

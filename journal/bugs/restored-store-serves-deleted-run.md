@@ -14,4 +14,4 @@ the majority. The simulator no longer excuses the case.
 
 **Cost.** A sealed run answers 503 while a majority of its home group is down or cannot vote.
 
-**Test.** `tests/simulator/test_restored_sealed_runs.py`.
+**Test.** `tests/replication/witness/test_confirmation.py`.

@@ -15,4 +15,4 @@ has the result of the current method alone. The client raises `ConflictError` fo
 
 **Rejected.** An empty key for every active run: each start would need a read for each of 10,000 open runs.
 
-**Tests.** `tests/metadata/test_large_runs_fit.py`, `tests/reduce/test_finite_results.py` and `tests/service/test_null_bounds.py`.
+**Tests.** `tests/metadata/test_size_limits.py`, `tests/reduce/test_reducers.py` and `tests/service/test_run_service.py`.

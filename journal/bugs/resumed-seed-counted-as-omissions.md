@@ -17,4 +17,4 @@ rest, one for each worker that it completes.
 **Cost.** A worker that retries just the omissions of one seed has the records of a resumption, and hides them. `--expected-worker-tests` counts them.
 
 **Tests.** `test_shards_omit_no_attempt_of_a_baseline_of_other_workers` and `test_sharded_seed_hides_no_omitted_attempt_of_the_others` in
-`tests/cli/test_filled_runs.py`, and `test_one_retry_worker_does_not_complete_eight_seeds` in `tests/cli/test_suite_omissions.py`.
+`tests/cli/test_filled_runs.py`, and `test_one_retry_worker_does_not_complete_eight_seeds` in `tests/cli/commands/test_gate_missing_records.py`.

@@ -13,4 +13,4 @@ may have acknowledged, but not for votes from before the recovery.
 **Cost.** None.
 
 **Test.** `test_retention_resumes_once_a_current_disk_returns_after_its_replacement` in
-`tests/simulator/test_forced_recoveries.py`.
+`tests/replication/witness/test_forced_recovery.py`.

@@ -13,4 +13,4 @@ For a conflict, the node exits and names the run.
 
 **Cost.** An open run that a returning disk puts back has `lost_disks` even if the other disks return too.
 
-**Tests.** The last three in `tests/simulator/test_returning_disks.py`.
+**Tests.** The last three in `tests/replication/recovery/test_returning_disks.py`.

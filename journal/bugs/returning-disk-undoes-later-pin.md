@@ -15,7 +15,7 @@ that 0.3.0 stored.
 
 **Cost.** An unpin that only given-up disks knew must be repeated.
 
-**Test.** `test_edits_after_a_forced_recovery_outrank_those_of_a_returning_disk` in `tests/simulator/test_returning_disks.py`.
+**Test.** `test_edits_after_a_forced_recovery_outrank_those_of_a_returning_disk` in `tests/replication/recovery/test_returning_disks.py`.
 
 ## Label edits that 0.3.0 has stored
 

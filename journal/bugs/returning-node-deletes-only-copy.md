@@ -28,4 +28,4 @@ that one lost request then stalls the move for that long. The request now times 
 replicas is down. After an accepted loss, each affected node writes the stream's archive twice. A file under `salvaged/` can
 hold only records that the run has too, and stays until an operator deletes it.
 
-**Tests.** `tests/simulator/test_returning_disks.py`.
+**Tests.** `tests/replication/recovery/test_returning_disks.py`.

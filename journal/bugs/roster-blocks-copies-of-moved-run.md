@@ -12,4 +12,4 @@ move failed because the primary stream had not moved, and the reconciler stopped
 
 **Cost.** None.
 
-**Test.** `test_sealed_run_whose_roster_precedes_its_primary_stream_gains_replicas` in `tests/simulator/test_replica_counts.py`.
+**Test.** `test_sealed_run_whose_roster_precedes_its_primary_stream_gains_replicas` in `tests/reconciliation/test_redundancy_check.py`.

@@ -11,4 +11,4 @@ seal got 503.
 
 **Cost.** After an upgrade, each roster that had moved is copied once.
 
-**Test.** `test_roster_stays_on_the_nodes_of_its_open_run` in `tests/simulator/test_replica_counts.py`.
+**Test.** `test_roster_stays_on_the_nodes_of_its_open_run` in `tests/reconciliation/test_redundancy_check.py`.

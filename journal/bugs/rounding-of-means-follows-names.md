@@ -18,7 +18,7 @@ where it moved a bound by 0.00004. The tester's own input was not kept, so that 
 
 **Cost.** Ten more additions for each score when a record is indexed, which was not timed. The digest of `forkline/4`, which is unreleased, changed: two figures of one run, in their last bit.
 
-**Test.** The last five tests of `tests/pooling/test_renamed_tests.py`.
+**Test.** The last five tests of `tests/pooling/test_name_independence.py`.
 
 **Review.** An independent reviewer (a model) renamed the tests of 1,000 random runs with retries, graded scores and clones, and of as many
 comparisons. None changed, where 4 and 1 did before. A cluster gave the bits of `forkline.pool` for all 200 that it sealed.

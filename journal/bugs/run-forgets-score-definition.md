@@ -21,4 +21,4 @@ and the record has no other field for it.
 **Cost.** A gate on a run with scores reads its first 1,000 records, and all of them if it has imports, so it needs the records to be
 available. A record grows by up to a few kilobytes. The server's own result and comparison do not check definitions.
 
-**Tests.** `tests/cli/test_score_definitions.py`.
+**Tests.** `tests/cli/sources/test_score_definitions.py`.

@@ -16,7 +16,7 @@ So the first replacement counted as damage for as long as nobody asked for the r
 
 **Cost.** Such a replica repeats the confirmation at each poll until it succeeds.
 
-**Test.** `test_replaced_replica_completes_a_deletion_before_the_next_disk_is_lost` in `tests/simulator/test_deletions.py`.
+**Test.** `test_replaced_replica_completes_a_deletion_before_the_next_disk_is_lost` in `tests/service/test_deletions.py`.
 
 **Checked** by an independent tester (a model) on real processes under load, with 120 interrupted deletions, a replaced minority or majority, old processes and a restored etcd. All ended in 410, and none while an old process acknowledged records.
 The status does not wait for these confirmations, so it can pass shortly before they end.

@@ -23,4 +23,4 @@ store, that commit succeeds only if it is true there too.
 After an upgrade or a recovery, a node reads all its runs from etcd once, in the background. After a lost token it is not ready, and votes
 in no list, until it has done so.
 
-**Test.** `tests/simulator/test_token_chain.py`. On real processes, with a proxy that repeats the commits, three nodes of 0.3.0 stayed ready; now none does.
+**Test.** `tests/replication/witness/test_token_chain.py`. On real processes, with a proxy that repeats the commits, three nodes of 0.3.0 stayed ready; now none does.

@@ -24,4 +24,4 @@ tables of 20 small counts.
 **Cost.** A samples file without its results file needs `--ignore-reported-score`. Tables of two models with no column that tells them
 apart stay replicates: they have the bytes of one table for each sandbox.
 
-**Tests.** `tests/importers/test_sample_counts.py`.
+**Tests.** `tests/importers/checks/test_sample_counts.py`.

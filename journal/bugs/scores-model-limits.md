@@ -75,7 +75,7 @@ independent. `hidden_forks.py` now groups them by their means, in as many ranges
 **Cost.** Deterministic shards that two, three and six forks repeat are 21, 6 and 4 times as wide, and one-test workers get the whole range.
 `branch_depth=1` gives them the floor.
 
-**Tests.** `tests/pooling/scores/test_unseen_scores.py` and `test_undeclared_groups.py`, and `tests/known_issues/test_score_model_limits.py`
+**Tests.** `tests/pooling/scores/test_long_tails.py` and `test_undeclared_groups.py`, and `tests/known_issues/test_score_model_limits.py`
 for what is open.
 
 ## Review

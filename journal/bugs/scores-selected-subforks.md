@@ -31,4 +31,4 @@ appears (0.3%, from 37%); the interval covers 94% there.
 **Rejected.** Equal weights above the branches without a test: one stray fork would get half of the weight at one degree of freedom,
 and `branch_depth` could not undo that.
 
-**Test.** `tests/pooling/scores/test_selected_score_forks.py`.
+**Test.** `tests/pooling/scores/test_branch_effects.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A run with shared IDs or possible copies hashes its tree.
 
-**Test.** `tests/pooling/scores/test_renamed_scored_workers.py`.
+**Test.** `tests/pooling/test_name_independence.py`.

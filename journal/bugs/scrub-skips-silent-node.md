@@ -10,4 +10,4 @@
 
 **Cost.** The command fails while a node is down, and its repetitions make the other nodes scrub more than once.
 
-**Test.** `test_scrub_fails_while_a_node_does_not_answer` in `tests/simulator/test_replica_counts.py`.
+**Test.** `test_scrub_fails_while_a_node_does_not_answer` in `tests/reconciliation/test_redundancy_check.py`.

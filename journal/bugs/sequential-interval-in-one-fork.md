@@ -10,4 +10,4 @@
 
 **Cost.** A run whose workers all have one lineage needs `branch_depth` for it.
 
-**Test.** `test_workers_of_one_fork_have_no_sequential_interval` in `tests/cli/test_gate_readings.py`.
+**Test.** `test_workers_of_one_fork_have_no_sequential_interval` in `tests/cli/commands/test_gate_bounds.py`.

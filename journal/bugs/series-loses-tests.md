@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** Such a caller must convert the index to text, or pass `series.tolist()`.
 
-**Test.** `test_series_does_not_lose_its_tests` in `tests/importers/test_sample_counts.py`.
+**Test.** `test_series_does_not_lose_its_tests` in `tests/importers/checks/test_sample_counts.py`.

@@ -12,4 +12,4 @@ with those headers, not with a browser. Refusing the names for all clients would
 
 **Cost.** A browser, or Node's `fetch`, needs an IP address, `localhost`, the `--advertised-host` or a secret.
 
-**Test.** `tests/server/test_rebound_host_names.py`.
+**Test.** `tests/server/test_access.py`.

@@ -11,4 +11,4 @@ Doing so for every 401 would make a wrong token wait out its deadline whenever o
 
 **Cost.** That wait does occur for an expired token on a client whose own clock is behind.
 
-**Test.** `tests/client/test_client_hangs.py`.
+**Test.** `tests/client/test_deadlines.py`.

@@ -18,7 +18,7 @@ all of its tests omit go uncounted, as do those that all tests of a record omit.
 - Making the table as strict as the run for every slice: it would refuse the one-trial benchmark of a sound table with two benchmarks.
 - Always taking the slice's largest number: if failures are omitted, no test of a slice need have all attempts.
 
-**Test.** `tests/pooling/scores/test_slice_repeats.py`.
+**Test.** `tests/pooling/scores/test_slices.py`.
 
 ## Small and uneven slices
 

@@ -18,4 +18,4 @@ uncounted. The manual now says which to pass. Counting a table's other rows woul
 Workers that omit over half of a table's slice count as its shards, so 0.3 passes over 0.5, where two runs are inconclusive. The table's other rows show that they are replicates.
 Keeping those rows, as for an export, would refuse tables whose other rows are invalid or number their tests alike. That was not tried.
 
-**Test.** `test_slice_of_a_table_and_a_run_omits_as_much_as_that_of_two_tables` in `tests/cli/test_suite_omissions.py`. `test_false_gaps.py` and `test_table_slices.py` in `tests/known_issues` show the open parts.
+**Test.** `test_slice_of_a_table_and_a_run_omits_as_much_as_that_of_two_tables` in `tests/cli/commands/test_gate_missing_records.py`. `test_false_gaps.py` and `test_table_slices.py` in `tests/known_issues` show the open parts.

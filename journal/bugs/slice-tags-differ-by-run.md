@@ -32,8 +32,8 @@ The slice keeps its difference and interval, and `compare` shows every slice who
 **Cost.** A true drop of 0.3 on 150 tests, against an untagged baseline, had a verdict in 100 of 100 trials, and now has none. Its interval still excludes 0
 in all of them. Tags in both runs, or `--allow-different-tests`, restore the verdict.
 
-**Test.** `test_outcome_tag_of_one_run_gives_equal_models_no_winning_slice`; `tests/cli/test_one_sided_tags.py`.
+**Test.** `test_outcome_tag_of_one_run_gives_equal_models_no_winning_slice`; `tests/cli/commands/test_gate_options.py`.
 `test_slices_use_either_runs_tags_and_hold_simultaneously` required the old verdict, and now requires it of two tagged runs.
 
 **A regression.** An independent tester (a model) found that the command then called a slice of -1.00 to -0.94 "no significant difference". It now prints "inconclusive" if the interval
-excludes zero (`tests/cli/test_one_sided_tags.py`).
+excludes zero (`tests/cli/commands/test_gate_options.py`).

@@ -17,4 +17,4 @@ the root still grew by 2,533 MiB; with batches and pages half as large, by 1,171
 
 **Cost.** Explanations of 15,000 and 40,000 workers with five slices take 19% and 15% more CPU time.
 
-**Tests.** `tests/reduce/test_reducer_budgets.py`, `tests/reduce/test_tree_rounds.py` and `tests/pooling/scores/test_slice_memory.py`.
+**Tests.** `tests/reduce/memory/test_reducer_budgets.py`, `tests/reduce/partitions/test_tree.py` and `tests/pooling/scores/test_slices.py`.

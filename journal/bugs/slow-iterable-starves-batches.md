@@ -12,4 +12,4 @@ iterable would break sources that belong to one thread, such as an SQLite cursor
 
 **Cost.** A source that takes over 1 s for a batch has one batch in flight.
 
-**Test.** `tests/client/test_client_hangs.py`.
+**Test.** `tests/client/test_deadlines.py`.

@@ -13,4 +13,4 @@ stalled after a gigabyte would keep its export for 18 hours. The idle and closin
 
 **Cost.** A stalled reader can hold one of the 16 exports of an ingress for 512 s longer.
 
-**Test.** `tests/server/test_slow_readers.py`.
+**Test.** `tests/server/http/test_limits.py`.

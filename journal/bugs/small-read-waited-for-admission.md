@@ -10,4 +10,4 @@
 
 **Cost.** The indexes in use can exceed their share by that quarter.
 
-**Test.** `test_small_run_does_not_wait_for_the_admission_of_a_large_one` in `tests/reduce/test_memory_admission.py`.
+**Test.** `test_small_run_does_not_wait_for_the_admission_of_a_large_one` in `tests/reduce/memory/test_memory_admission.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One `stat` for each start.
 
-**Test.** `tests/replication/test_ballast_growth.py`.
+**Test.** `tests/storage/test_ballast.py`.

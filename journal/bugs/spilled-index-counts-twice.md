@@ -26,5 +26,5 @@ every spill, so the search has no bound.
 
 **Cost.** Each seal reads its stream's batches once more, beside the reduce.
 
-**Tests.** `tests/reduce/test_cached_state.py`: 19 of its 24 seeds and the three checks of a damaged index failed before the fix.
-`tests/cluster/test_miscounted_runs.py` opens two runs that 0.3.0 sealed wrongly.
+**Tests.** `tests/reduce/memory/test_index_cache.py`: 19 of its 24 seeds and the three checks of a damaged index failed before the fix.
+`tests/cluster/test_upgrade.py` opens two runs that 0.3.0 sealed wrongly.

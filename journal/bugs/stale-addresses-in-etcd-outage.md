@@ -13,4 +13,4 @@ placement.
 
 **Cost.** One local call every 2 s for each process.
 
-**Test.** `tests/simulator/test_stale_addresses.py`.
+**Test.** `tests/rpc/test_stale_addresses.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** An export searches each page for the mark's name. The library cannot tell an explicit default from an omitted option, so it is inconclusive for both.
 
-**Test.** `tests/cluster/test_copied_run_exports.py`.
+**Test.** `tests/cluster/test_export_marks.py`.

@@ -17,4 +17,4 @@ etcd 3.4.16 refuses every txn past its quota, which already kept nodes from star
 **Cost.** Every read waits for an fsync of etcd, and an unbounded range takes two requests. On one member of etcd 3.4.23, on a busy
 machine, 500 sequential reads added 500 Raft entries and no revision. Their median rose from 1.0 ms to 4.1 to 4.3 ms (three alternating trials).
 
-**Test.** `tests/metadata/test_logged_reads.py`.
+**Test.** `tests/metadata/test_etcd_members.py`.

@@ -12,5 +12,5 @@ empty node with the option rightly waits for one with data, but did not say so.
 
 **Cost.** None.
 
-**Tests.** `test_node_with_a_damaged_cluster_id_exits_and_names_the_file` in `tests/cluster/test_damaged_metadata_files.py`, and the case
-`recovering` in `tests/cluster/test_empty_disk_on_emptied_store.py`.
+**Tests.** `test_node_with_a_damaged_cluster_id_exits_and_names_the_file` in `tests/cluster/test_damaged_disks.py`, and the case
+`recovering` in `tests/cluster/test_metadata_loss.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It gives that advice only if the store has no layout. The fault test is unchanged.
 
-**Test.** `tests/service/test_readiness_advice.py`.
+**Test.** `tests/reconciliation/test_readiness.py`.

@@ -14,4 +14,4 @@ That alone passed in one of two trials, because a defragmentation cleared the al
 first to fail.
 
 **Test.** `tests/metadata/test_etcd_space.py`, and `test_status_fails_while_etcd_refuses_writes_for_its_quota` in
-`tests/simulator/test_readiness.py`.
+`tests/reconciliation/test_readiness.py`.

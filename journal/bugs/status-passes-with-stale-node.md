@@ -16,4 +16,4 @@ after two comparisons with its peers.
 **Cost.** After a pause, a partition or an outage of etcd, the status passes about 2 s later. Writes of the last 10 s can still
 be on only a majority when it passes.
 
-**Test.** `test_status_fails_until_a_reconnected_node_has_what_it_missed` in `tests/simulator/test_readiness.py`.
+**Test.** `test_status_fails_until_a_reconnected_node_has_what_it_missed` in `tests/reconciliation/test_readiness.py`.

@@ -11,4 +11,4 @@ divided among its reducers and its archiver. Past that, the read is refused with
 
 **Not built.** Indexing a copy in parts, which would need neither: every reader of an archive needs the whole file.
 
-**Test.** `test_copy_leaves_the_disk_before_it_reaches_the_reserve` in `tests/reduce/test_runs_over_budget.py`.
+**Test.** `test_copy_leaves_the_disk_before_it_reaches_the_reserve` in `tests/reduce/memory/test_runs_over_budget.py`.

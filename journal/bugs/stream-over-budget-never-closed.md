@@ -8,4 +8,4 @@
 
 **Fix.** If no index fits, counts, record IDs and worker IDs come from the stored records.
 
-**Test.** `test_stream_that_fits_no_index_can_be_closed` in `tests/reduce/test_runs_over_budget.py`.
+**Test.** `test_stream_that_fits_no_index_can_be_closed` in `tests/reduce/memory/test_runs_over_budget.py`.

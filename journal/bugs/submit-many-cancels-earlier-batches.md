@@ -13,4 +13,4 @@ failure. A cancellation or an interrupt still abandons them.
 
 **Cost.** The exception can be delayed by one request deadline.
 
-**Test.** `test_earlier_batches_are_stored_when_the_input_raises` in `tests/client/test_stored_outcomes.py`.
+**Test.** `test_earlier_batches_are_stored_when_the_input_raises` in `tests/client/test_retries.py`.

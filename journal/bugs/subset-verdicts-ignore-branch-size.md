@@ -10,4 +10,4 @@
 
 **Cost.** One more fit of each run for each such metric, and one for the slices.
 
-**Test.** The last test in `tests/cli/test_gates_on_uneven_forks.py`.
+**Test.** The last test in `tests/cli/commands/test_gate_bounds.py`.

@@ -19,4 +19,4 @@
 serve meanwhile. A hard descriptor limit below `--max-connections` is not refused, because nodes with few clients work under it;
 a failed `accept` is logged and retried.
 
-**Tests.** `tests/node/test_system_errors.py` and `tests/reduce/test_tailer.py`. The use of `iif` has none, because it needs an old SQLite.
+**Tests.** `tests/node/test_system_errors.py` and `tests/reduce/partitions/test_tailer.py`. The use of `iif` has none, because it needs an old SQLite.

@@ -12,4 +12,4 @@ another if there is one, and then cannot be cancelled.
 
 **Cost.** One more column in a `--late` table. A table and a JSON Lines export still do not cancel each other's gap, because one record in both forms could count twice.
 
-**Test.** `tests/cli/test_late_table_exports.py`.
+**Test.** `tests/cli/commands/test_late_record_exports.py`.

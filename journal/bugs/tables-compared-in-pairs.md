@@ -8,4 +8,4 @@ Found by an independent tester (a model).
 
 **Fix.** Agreement is transitive, so each table is compared with the first holder of each row, and only if its IDs are counters. It costs nothing.
 
-**Test.** `test_tables_are_not_compared_in_all_pairs` in `tests/importers/test_sample_counts.py`.
+**Test.** `test_tables_are_not_compared_in_all_pairs` in `tests/importers/checks/test_sample_counts.py`.

@@ -13,4 +13,4 @@ the coverage needs. `cluster_by="none"` skips both.
 
 **Cost.** `where` and slices now identify a value by 63 bits of a hash, as clusters already did.
 
-**Test.** `tests/pooling/scores/test_tag_with_many_values.py`.
+**Test.** `tests/pooling/scores/test_slices.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A hash of the test IDs breaks them, at the cost of one more column for each record.
 
-**Test.** `tests/pooling/scores/test_tied_branch_order.py`.
+**Test.** `tests/pooling/test_name_independence.py`.

@@ -33,4 +33,4 @@ stream's creation or the lower factor, and only after the remaining replicas hav
 
 **Rejected.** Refusing a drain from five nodes to four. A cluster with default settings could then never shrink.
 
-**Tests.** `tests/simulator/test_replica_counts.py`.
+**Tests.** `tests/reconciliation/test_redundancy_check.py`.

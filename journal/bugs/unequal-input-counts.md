@@ -15,9 +15,9 @@ Otherwise the sets are ambiguous, and count if they divide the records and their
 
 **Rejected.** Dropping all ambiguous sets, which would also hide a strong effect of each shard's system prompt.
 
-**Test.** `tests/pooling/test_varying_input_counts.py`.
+**Test.** `tests/pooling/structure/test_input_sets.py`.
 
 **A regression of this fix.** An independent tester (a model) ran four five-shot shards beside two zero-shot ones. The shards' prompts
 were ambiguous and held less than 90% of the records, so even strong effects were dropped: coverage fell to 23-62%. That condition is
 gone, except for the observations of means, and the test of heterogeneity stays.
-The test is `tests/pooling/test_partial_shard_settings.py`.
+The test is `tests/pooling/scores/test_context_factors.py`.

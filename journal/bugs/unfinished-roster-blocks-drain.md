@@ -10,4 +10,4 @@ run after 60 s. Nothing said which.
 **Fix.** The status fails, names the run, and says to create it again or delete it. Either ends the drain. Closing the roster short would not spare
 the operator that step, and would disturb a creation that is merely slow.
 
-**Test.** `test_status_names_an_unfinished_roster_that_delays_a_drain` in `tests/simulator/test_lost_streams.py`.
+**Test.** `test_status_names_an_unfinished_roster_that_delays_a_drain` in `tests/archives/test_lost_streams.py`.

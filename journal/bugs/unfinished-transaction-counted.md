@@ -13,4 +13,4 @@ request.
 
 **Cost.** None.
 
-**Test.** Two tests in `tests/simulator/test_transactions.py`.
+**Test.** Two tests in `tests/service/test_large_submissions.py`.

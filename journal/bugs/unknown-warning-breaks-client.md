@@ -11,4 +11,4 @@ Clients that are already released cannot be changed.
 
 **Cost.** The OpenAPI document lists the warnings as examples, not as an enumeration.
 
-**Tests.** `tests/client/test_client_hangs.py`.
+**Tests.** `tests/client/test_deadlines.py`.

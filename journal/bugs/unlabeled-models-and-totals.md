@@ -25,7 +25,7 @@ sandbox, which 0.3.0 documents as replicates, and the repeats of a deterministic
 **Open.** Tables of two models need a model column. A rounded mean with an unknown label gives the same file
 as a test with that score; reading it as one moves the estimate by its rounding error over n. `tests/known_issues/test_undetected_imports.py` shows both.
 
-**Test.** `tests/importers/test_unlabeled_rows_and_tables.py`.
+**Test.** `tests/importers/tables/test_score_table.py`.
 
 **Review.** An independent reviewer (a model) ran the expected failures with their controls and checked the reasoning, but did not rebuild the
 rejected rules. Both tests show an accepted input, and both arguments from equal files hold. The second attempt would fix the first case by refusing a

@@ -14,4 +14,4 @@ A file with a subset of another's tests counts as a possible rerun.
 
 **Cost.** Separately submitted tables of the same tests and trials need `--worker-id`. The submission prints a note, and the gate refuses.
 
-**Tests.** `tests/cli/test_separate_submissions.py`.
+**Tests.** `tests/cli/commands/test_submit_command.py`.

@@ -13,4 +13,4 @@ pooled to 0.80.
 
 **Limit.** If every row with an empty last column is shifted equally, the table cannot be told from a padded one.
 
-**Test.** `tests/importers/test_shifted_rows.py`.
+**Test.** `tests/importers/tables/test_score_table.py`.

@@ -14,4 +14,4 @@ The nulls were named after the scorer, and the other logs' scores after its key.
 
 **Cost.** An unscored log that declares no metric name needs `--score-key` or `--scorer`, unless its run has a metric.
 
-**Tests.** `tests/cli/test_separate_submissions.py`.
+**Tests.** `tests/cli/commands/test_submit_command.py`.

@@ -17,7 +17,7 @@ and would never seal. The key stays without effect, as it was.
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_unnormalized_options.py`.
+**Test.** `tests/cli/commands/test_gate_options.py`.
 
 **Names that a creation now refuses,** such as one key of `score_range` in two forms, also made the repeated creation of such a run fail: it was
 validated before it was compared. The node now validates them only if the run does not exist. The same test covers that.

@@ -13,4 +13,4 @@ disk thread may have reused it. `constraints.txt` pins a later release, but `pyp
 
 **Cost.** An installation with an older uvloop upgrades it.
 
-**Test.** `tests/node/test_cancelled_connections.py`.
+**Test.** `tests/metadata/test_member_connections.py`.

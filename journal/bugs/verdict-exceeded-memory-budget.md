@@ -9,4 +9,4 @@
 **Fix.** The estimate is twice the stored bytes plus 200 bytes for each distinct ID. It may reach three quarters of a reducer's
 budget, and cached indexes make room. Above that the verdict is `inconclusive`, and its reason names `forkline compare`.
 
-**Test.** `test_verdict_fills_in_runs_only_within_the_memory_budget` in `tests/reduce/test_reducer_budgets.py`.
+**Test.** `test_verdict_fills_in_runs_only_within_the_memory_budget` in `tests/reduce/memory/test_reducer_budgets.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A comparison reads each open run from etcd. In an outage it takes 2 s longer, and names no winner.
 
-**Test.** `tests/cluster/test_edited_gap_label.py`, and `test_archive_has_the_edited_gap_label` in `tests/cli/test_export_decisions.py`.
+**Test.** `tests/cluster/test_run_labels.py`, and `test_archive_has_the_edited_gap_label` in `tests/cli/commands/test_gate_exports.py`.

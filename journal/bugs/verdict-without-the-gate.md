@@ -10,4 +10,4 @@
 
 **Cost.** A slice or another metric is inconclusive whenever something is missing, although a gate on it might decide.
 
-**Test.** `test_verdict_is_the_decision_of_a_gate` in `tests/cli/test_gate_readings.py`.
+**Test.** `test_verdict_is_the_decision_of_a_gate` in `tests/cli/commands/test_gate_bounds.py`.

@@ -16,4 +16,4 @@ is at least none of the others.
 
 **Rejected.** A label that the node sets on submission needs a metadata write on the path of records, which must work without etcd.
 
-**Test.** `tests/cli/test_record_metadata_in_gates.py`.
+**Test.** `tests/cli/sources/test_source_reader.py`.

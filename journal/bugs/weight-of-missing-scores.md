@@ -23,4 +23,4 @@ methods, 3 of 1,200 new designs with missing workers or one-sided tests were sho
 
 **Later.** [Gates now pool the filled runs](fitted-gate-margins.md), and the fitted factors are gone.
 
-**Test.** `tests/cli/test_gate_fill_property.py`, and the first four tests in `tests/cli/test_gate_readings.py`.
+**Test.** `tests/cli/test_gate_fill_property.py`, and the first four tests in `tests/cli/commands/test_gate_bounds.py`.

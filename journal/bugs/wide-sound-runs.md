@@ -34,7 +34,7 @@ Counting the factor only if the lone worker deviates by 0.67, 1 or 1.96 standard
 
 **Fixed: the advice.** Only the explanation named the remedy. The result now has it in `width_advice` if flat lists add a quarter to the width, and the command
 line and the page show that. A new warning was rejected: the client of 0.3.0 decodes `warnings` as a closed set, so it would fail on the result.
-The test is `tests/pooling/means/test_width_advice.py`.
+The test is `tests/pooling/means/test_explanation.py`.
 
 ## One of a tag's eleven values has 80% of the tests: four attempts failed
 

@@ -27,4 +27,4 @@ SQLite's `integrity_check` at the start: it passes old pages that are well forme
 **Cost.** In one measurement on a loaded machine, with 100,000 rows of 20,000 runs: the pass took 0.5 s of CPU time, a write 0.71 ms
 instead of 0.63, and a search for an absent key 25 µs instead of 9. An overwritten file is renamed as damaged, so the node votes as an empty disk does.
 
-**Test.** `tests/storage/test_sorted_table.py`, and `tests/cluster/test_damaged_witness.py`.
+**Test.** `tests/storage/test_sorted_table.py`, and `tests/cluster/test_damaged_disks.py`.

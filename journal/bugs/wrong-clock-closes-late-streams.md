@@ -12,4 +12,4 @@ so late records got 413 far below it. After 267 streams, a run with large labels
 **Cost.** A restart begins that count again, so a late stream can stay in the log for longer. A run that 0.3.0 has given many late streams keeps them,
 and its smaller quota.
 
-**Test.** `tests/simulator/test_late_stream_age.py`.
+**Test.** `tests/service/test_submissions.py`.

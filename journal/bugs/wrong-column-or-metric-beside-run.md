@@ -13,4 +13,4 @@ one metric only under an explicit `--metric score`, and an alias never replaces 
 
 **Cost.** Comparing a column `passed` with a column `resolved` needs `--metric score`.
 
-**Tests.** The first four of `tests/cli/test_score_definitions.py`.
+**Tests.** The first four of `tests/cli/sources/test_score_definitions.py`.

@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from forkline.backup import restore_backup, write_backup
 from forkline.backup.backup_files import Manifest, encode_manifest
+from tests.backup.helpers import create_run
 from tests.cli.backup_helpers import read_manifest
-from tests.cli.test_interrupted_restore import create_run
 
 
 def restore_edited_run(open_client, backup_directory, run_id, **fields):

@@ -10,7 +10,7 @@ import forkline
 from forkline.client import handshake_budget
 from forkline.client.node_selector import NodeSelector
 from tests.server.harness import compute_record_id, make_record, run_server
-from tests.server.test_tls import AUTHORITY, SERVER_CONTEXT
+from tests.server.http.test_tls import AUTHORITY, SERVER_CONTEXT
 
 
 @pytest.fixture

@@ -12,6 +12,7 @@ from forkline.node.local_cluster import LocalCluster
 from forkline.node.local_process import LocalProcess
 from tests.cluster.helpers import (
     assert_pools,
+    create_sealed_run,
     decode_ndjson,
     encode_ndjson,
     generate_records,
@@ -232,3 +233,22 @@ def test_every_node_reports_health(nodes: Nodes) -> None:
         status = send_request(node, "GET", "/v1/cluster").json()
         assert [member["url"] for member in status["nodes"]] == [member.url for member in nodes]
         assert (status["replication_factor"], status["is_metadata_available"]) == (3, True)
+
+
+@pytest.mark.parametrize("sealed_count", [1, 500], ids=["one part", "a part of sealed records"])
+def test_sealed_records_exempt_no_late_ones_from_the_quota(start_cluster, sealed_count):
+    cluster = start_cluster(1, node_arguments=["--run-quota-gib", "0.004"])
+    sealed = generate_records(sealed_count, id_count=200)
+    with forkline.Client(cluster.urls) as client:
+        create_sealed_run(client, "run", sealed)
+    statuses = [
+        send_request(
+            cluster.nodes[0],
+            "POST",
+            "/v1/runs/run/records",
+            json=[*sealed, *generate_records(1, seed, id_count=50_000)],
+        ).status_code
+        for seed in range(1, 7)
+    ]
+    assert statuses[0] == 409
+    assert 413 in statuses

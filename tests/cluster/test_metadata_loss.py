@@ -1,15 +1,25 @@
 """Real nodes on a metadata store that is down, restored or emptied."""
 
+import asyncio
 import contextlib
+import os
 import shutil
 import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+import httpx
 import pytest
 
 import forkline
 from forkline.errors import ConfigurationError
+from forkline.metadata import open_store
+from forkline.metadata.registry import Registry
 from forkline.node.local_process import wait_until_ready
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
+from forkline.tokens import create_token
 from tests.cluster.helpers import (
     assert_pools,
     count_archives,
@@ -18,6 +28,7 @@ from tests.cluster.helpers import (
     send_request,
     wait_until,
 )
+from tests.cluster.test_security import SECRET
 
 RECORDS, LATE_RECORDS = generate_records(20), generate_records(2, seed=1)
 SHORT_TIMEOUT = ["--request-timeout-seconds", "2"]
@@ -137,3 +148,171 @@ def test_recovery_refuses_without_a_majority_of_the_disks(start_cluster, tmp_pat
     ) as client:
         assert client.export_result("sealed") == result
         assert len(list(client.export_records("sealed"))) == len(RECORDS)
+
+
+@pytest.mark.parametrize("founder_state", ["running", "stopped", "recovering"])
+def test_empty_node_denies_no_run_and_joins_the_recovery(start_cluster, founder_state):
+    def empty_store():
+        etcd.kill()
+        shutil.rmtree(etcd.data_directory)
+        etcd.start()
+        wait_until_ready([etcd])
+
+    cluster = start_cluster(metadata="etcd")
+    [etcd], (founder, *others) = cluster.metadata.etcd_members, cluster.nodes
+    with forkline.Client(cluster.urls) as client:
+        create_sealed_run(client, "sealed", generate_records(5))
+        result = client.export_result("sealed")
+    for node in cluster.nodes:
+        node.stop()
+    empty_store()
+    shutil.rmtree(founder.data_directory)
+    founder.start(["--request-timeout-seconds", "1"])
+    with forkline.Client([founder.url]) as client:
+        wait_until(lambda: founder.log_path.read_text().count("began epoch") == 2)
+        wait_until(lambda: [node for node in client.get_cluster_status().nodes if node.replica])
+    for path in "/v1/runs", "/v1/runs/sealed/result", "/readyz":
+        assert send_request(founder, "GET", path).status_code == 503
+
+    if founder_state != "running":
+        founder.stop()
+    if founder_state == "recovering":
+        empty_store()
+        founder.start(["--recover-metadata"])
+        wait_until(lambda: "waits for a node that has data" in founder.log_path.read_text())
+    for node in others:
+        node.start(["--recover-metadata"])
+    if founder_state == "stopped":
+        wait_until(lambda: "no reply from node node-0" in others[0].log_path.read_text())
+        founder.start()
+    wait_until_ready(others)
+    wait_until(founder.is_ready, "the empty node has joined")
+    with forkline.Client([founder.url]) as client:
+        assert client.export_result("sealed") == result
+
+
+async def read_home_names(cluster, run_id):
+    store = open_store(cluster.metadata.urls, login=cluster.metadata.login, timeout_seconds=10)
+    layout, _ = await Registry(store).read_layout()
+    await store.close()
+    return layout.list_holders(run_id)
+
+
+@pytest.mark.parametrize("is_founder_first", [False, True])
+def test_group_of_empty_disks_yields_to_a_node_with_runs(start_cluster, is_founder_first):
+    arguments = ["--replication-factor", "1", "--request-timeout-seconds", "2"]
+    cluster = start_cluster(2, metadata="etcd", node_arguments=arguments)
+    [etcd] = cluster.metadata.etcd_members
+    with forkline.Client(cluster.urls) as client:
+        wait_until(lambda: client.get_cluster_status().is_healthy, "the handoff has ended")
+        client.create_run("x")  # its records can be on either node
+        client.delete_run("x")
+    [home_name] = asyncio.run(read_home_names(cluster, "x"))  # it depends on which joined first
+    founder, holder = sorted(cluster.nodes, key=lambda node: node.name == home_name)
+    for process in founder, holder, etcd:
+        process.stop()
+    for process in founder, etcd:
+        shutil.rmtree(process.data_directory)
+    etcd.start()
+    if is_founder_first:
+        cluster.restart_node(cluster.nodes.index(founder))
+    holder.start()
+    wait_until(lambda: not holder.is_running(), "the node with the run refuses the store")
+    if not is_founder_first:
+        founder.start()
+    with forkline.Client([founder.url]) as client:
+        wait_until(lambda: "has runs that" in " ".join(client.get_cluster_status().problems))
+    for path in "/v1/runs", "/v1/runs/x", "/readyz":
+        assert send_request(founder, "GET", path).status_code == 503
+    assert send_request(founder, "PUT", "/v1/runs/x").status_code == 503
+
+    holder.start(["--recover-metadata", "--allow-missing-nodes"])
+    wait_until_ready(cluster.nodes)
+    assert send_request(founder, "PUT", "/v1/runs/x").status_code == 410
+
+
+def test_only_a_token_shows_the_node_that_a_recovery_waits_for(start_cluster, tls_settings):
+    cluster = start_cluster(metadata="etcd", secret=SECRET, tls=tls_settings)
+    [etcd], (*started, stopped) = cluster.metadata.etcd_members, cluster.nodes
+    headers = {"Authorization": f"Bearer {create_token(SECRET, 'admin')}"}
+    assert send_request(stopped, "PUT", "/v1/runs/x", headers=headers).status_code == 201
+    for process in *cluster.nodes, etcd:
+        process.kill()
+    shutil.rmtree(etcd.data_directory)
+    etcd.start()
+    for node in started:
+        node.start(["--recover-metadata"])
+    wait_until(lambda: "the recovery is waiting" in node.log_path.read_text())
+
+    [problem] = send_request(node, "GET", "/v1/cluster", headers=headers).json()["problems"]
+    assert "no reply from node node-2" in problem
+    for path, status_code in ("/v1/cluster", 401), ("/readyz", 503):
+        reply = send_request(node, "GET", path)
+        assert (reply.status_code, "node-2" in reply.text) == (status_code, False)
+    options = {"headers": headers, "json": generate_records(500)}
+    assert send_request(node, "POST", "/v1/runs/x/records", **options).status_code == 503
+    stopped.start()
+    wait_until_ready(cluster.nodes)
+    assert send_request(node, "POST", "/v1/runs/x/records", **options).status_code == 200
+
+
+def test_node_accepts_records_after_one_of_its_ingress_processes_died(start_cluster):
+    def submit_record(record):
+        try:
+            path = "/v1/runs/r/records"
+            return send_request(node, "POST", path, json=record, timeout=10).status_code
+        except httpx.TimeoutException:
+            return "timeout"
+
+    cluster = start_cluster(1, metadata="etcd", node_arguments=["--ingress-count=2"])
+    [node], [etcd] = cluster.nodes, cluster.metadata.etcd_members
+    # The kernel chooses a listener for each connection, so one gets none with probability 2**-40.
+    records = generate_records(40)
+    send_request(node, "PUT", "/v1/runs/r").raise_for_status()
+    for record in records:
+        send_request(node, "POST", "/v1/runs/r/records", json=record).raise_for_status()
+    etcd.kill()
+    pid = cluster.read_role_pids(0)["ingress-0"]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: cluster.read_role_pids(0)["ingress-0"] != pid, "the ingress has exited")
+    with ThreadPoolExecutor(len(records)) as executor:
+        statuses = set(executor.map(submit_record, records))
+    assert statuses == {200}, statuses
+
+
+def test_replica_resumes_in_an_outage_and_keeps_its_records_afterwards(start_cluster):
+    cluster = start_cluster(1, metadata="etcd")
+    [node], [etcd] = cluster.nodes, cluster.metadata.etcd_members
+    records = generate_records(3)
+    send_request(node, "PUT", "/v1/runs/r").raise_for_status()
+    send_request(node, "POST", "/v1/runs/r/records", json=records[0]).raise_for_status()
+    etcd.kill()
+    for index, record in enumerate(records[1:]):
+        wait_until(
+            lambda count=index: node.log_path.read_text().count("can resume") > count,
+            "the replica has saved its state",
+        )
+        os.kill(cluster.read_role_pids(0)["replica"], signal.SIGKILL)
+        submit = partial(send_request, node, "POST", "/v1/runs/r/records", json=record)
+        wait_until(lambda submit=submit: submit().status_code == 200, "the replica has resumed")
+    etcd.start()
+    wait_until(
+        lambda: send_request(node, "POST", "/v1/runs/r/seal").is_success, "the run is sealed"
+    )
+    assert send_request(node, "GET", "/v1/runs/r/result").json()["record_count"] == 3
+    assert "began epoch 2; the disk is intact" in node.log_path.read_text()
+
+
+def test_sealed_run_with_late_records_is_exported_in_an_etcd_outage(start_cluster):
+    cluster = start_cluster(1, metadata="etcd")
+    [node], [etcd] = cluster.nodes, cluster.metadata.etcd_members
+    record, late_record = generate_records(2)
+    send_request(node, "PUT", "/v1/runs/r").raise_for_status()
+    send_request(node, "POST", "/v1/runs/r/records", json=record).raise_for_status()
+    send_request(node, "POST", "/v1/runs/r/seal").raise_for_status()
+    assert send_request(node, "POST", "/v1/runs/r/records", json=late_record).status_code == 409
+    etcd.kill()
+    [line] = send_request(node, "GET", "/v1/runs/r/records").raise_for_status().text.splitlines()
+    assert "omits late records" in line
+    command = [sys.executable, "-m", "forkline", "runs", "export", "r", "--timeout=3"]
+    assert "omits late records" in subprocess.check_output([*command, "--url", node.url], text=True)

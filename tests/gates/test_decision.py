@@ -11,11 +11,15 @@ from msgspec.structs import replace
 import forkline
 from calibration.gates import measure_pass_rate
 from forkline.gates.decision import evaluate_gate
-from tests.cli.test_gate_readings import client, create_run
-from tests.cli.test_gate_rule import BASELINE, BETTER, WORSE, build_records, convert_to_mean
+from tests.cli.gate_inputs import (
+    BASELINE,
+    BETTER,
+    WORSE,
+    build_records,
+    convert_to_mean,
+    create_run,
+)
 from tests.gates.builders import build_gate
-
-__all__ = ["client"]
 
 WORKER_IDS = [f"w{index}" for index in range(100)]
 

@@ -4,7 +4,7 @@ import pytest
 
 import forkline
 from forkline.gates.missing_parts import list_missing_parts
-from tests.cli.test_gates_on_missing_records import build_replicates, build_seeds
+from tests.cli.commands.test_gate_missing_records import build_replicates, build_seeds
 from tests.gates.builders import build_gate, gate_difference, gate_records
 
 

@@ -3,7 +3,7 @@
 import math
 
 import forkline
-from tests.cli.test_gate_rule import BETTER, build_records
+from tests.cli.gate_inputs import BETTER, build_records
 from tests.gates.test_missing_parts import build_single_task_records
 
 

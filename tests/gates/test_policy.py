@@ -7,10 +7,8 @@ import pytest
 import forkline
 from forkline.gates.decision import evaluate_gate
 from forkline.gates.policy import parse_policy
-from tests.cli.test_gate_readings import client, create_run
+from tests.cli.gate_inputs import create_run
 from tests.gates.builders import build_gate
-
-__all__ = ["client"]
 
 
 def draw_trials(rate, seed, test_count=200):

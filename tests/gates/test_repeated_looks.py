@@ -7,7 +7,7 @@ from msgspec.structs import replace
 import forkline
 from forkline.gates.repeated_looks import add_sequential_interval, compute_sequential_interval
 from tests.pooling.scores.score_builders import name_scores
-from tests.pooling.test_early_and_errored_attempts import compute_early_interval
+from tests.pooling.test_incomplete_attempts import compute_early_interval
 
 RECORDS = [{"worker_id": f"w{n}", "scores": {f"t{n}": n > 1}} for n in range(50)]
 

@@ -4,7 +4,7 @@ import pytest
 
 import forkline
 from forkline.cli.views.result_views import describe_verdict
-from tests.cli.test_gate_rule import BASELINE, BETTER
+from tests.cli.gate_inputs import BASELINE, BETTER
 
 TAGS = {test: {"half": str(int(test[1:]) % 2)} for test in BETTER}
 EVEN_TESTS = list(BETTER)[::2]

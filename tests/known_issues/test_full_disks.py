@@ -7,12 +7,7 @@ import pytest
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.cluster import RESERVED_DISK_BYTES
 from tests.simulator.rolling_replacement import drop_messages
-from tests.simulator.test_recovery_faults import (
-    RUN_ID,
-    call_ingress,
-    create_run,
-    submit_records,
-)
+from tests.simulator.steps import RUN_ID, call_ingress, create_run, submit_records
 from tests.simulator.unchecked_steps import (
     get_outcome,
     get_result,

@@ -3,11 +3,8 @@
 import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.simulator.test_forced_recoveries import (
-    recover_without_others,
-    replace_disks,
-)
-from tests.simulator.test_restored_sealed_runs import edit_labels, submit_late_record
+from tests.replication.witness.test_confirmation import edit_labels, submit_late_record
+from tests.replication.witness.test_forced_recovery import recover_without_others, replace_disks
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,

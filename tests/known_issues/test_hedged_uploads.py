@@ -10,9 +10,9 @@ from forkline import Client
 from forkline.client import delivery
 from forkline.client.batches import RequestBatch
 from forkline.settings import GIB, MIB
-from tests.client.test_client_hangs import SlowUploadHandler
 from tests.client.test_cluster_identity import build_alias
-from tests.client.test_half_open import RECORD
+from tests.client.test_deadlines import SlowUploadHandler
+from tests.client.test_half_open_connections import RECORD
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
 

@@ -5,7 +5,7 @@ import os
 
 from tests.known_issues.expected_failures import xfail_with_trigger
 from tests.known_issues.test_replaced_disks import assert_seal_is_complete_or_refused
-from tests.simulator.test_recovery_faults import create_run, submit_records
+from tests.simulator.steps import create_run, submit_records
 from tests.simulator.unchecked_steps import disconnect_store, partition_machines, simulate
 
 

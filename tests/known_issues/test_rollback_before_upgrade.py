@@ -3,8 +3,8 @@
 import asyncio
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.simulator.test_recovery_faults import delete_files, recover_store, start_machines
-from tests.simulator.test_upgrade_admission import imitate_earlier_release, roll_back_pin
+from tests.migrations.test_upgraded_nodes import imitate_earlier_release, roll_back_pin
+from tests.simulator.steps import delete_files, recover_store, start_machines
 from tests.simulator.unchecked_steps import get_outcome, get_run, simulate, stop_cleanly
 
 

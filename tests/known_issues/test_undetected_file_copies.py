@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.replication.test_restore_markers import is_current_after
+from tests.replication.disks.test_restore_markers import is_current_after
 
 
 @pytest.mark.usefixtures("require_inode_generations")

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.simulator.test_forced_recoveries import create_open_run
-from tests.simulator.test_lost_homes import accept_losses
-from tests.simulator.test_old_disks import copy_volume
-from tests.simulator.test_recovery_faults import (
+from tests.replication.witness.test_forced_recovery import create_open_run
+from tests.replication.witness.test_lost_homes import accept_losses
+from tests.replication.witness.test_old_disks import copy_volume
+from tests.simulator.steps import (
     create_run,
     delete_files,
     recover_store,

@@ -4,7 +4,7 @@ import pytest
 
 import forkline
 from forkline.errors import ConflictError
-from tests.cli.test_gate_rule import BETTER, WORSE, build_records
+from tests.cli.gate_inputs import BETTER, WORSE, build_records
 from tests.gates.builders import gate_records
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 

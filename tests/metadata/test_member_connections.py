@@ -1,11 +1,20 @@
 """Connections to a member are reused only when a whole exchange has ended on them."""
 
 import asyncio
-from contextlib import asynccontextmanager
+import os
+import socket
+import ssl
+import tomllib
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 
 import pytest
+import trustme
+import uvloop
+from packaging.requirements import Requirement
 
 from forkline.metadata.member_connections import MemberConnections
+from forkline.node.logs import log_loop_exception
 
 
 @asynccontextmanager
@@ -63,3 +72,58 @@ def test_unfinished_reply_never_answers_a_later_request(path, timeout_seconds, e
             assert await post_request("/next") == 2
 
     asyncio.run(post_requests())
+
+
+def test_cancelled_connection_closes_no_other_file():
+    async def cancel_connection():
+        client_socket, server_socket = socket.socketpair()
+        with client_socket, server_socket:
+            loop = asyncio.get_running_loop()
+            task = asyncio.create_task(loop.create_connection(asyncio.Protocol, sock=client_socket))
+            await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.wait([task])
+            descriptor = os.open(os.devnull, os.O_RDONLY)  # reuses that of client_socket
+        os.close(descriptor)
+
+    uvloop.run(cancel_connection())
+
+
+def test_dependencies_exclude_uvloop_releases_that_close_twice():
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    requirements = {item.name: item for item in map(Requirement, project["dependencies"])}
+    assert not list(requirements["uvloop"].specifier.filter(["0.21.0", "0.22.1"]))
+
+
+async def cancel_handshake():
+    loop, authority = asyncio.get_running_loop(), trustme.CA()
+    loop.set_exception_handler(log_loop_exception)
+    server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    authority.issue_cert("etcd").configure_cert(server_context)
+
+    class CancellingContext(ssl.SSLContext):
+        def wrap_bio(self, incoming, outgoing, **options):
+            """Put the server's reply into the socket before the loop polls it."""
+            session, reply = super().wrap_bio(incoming, outgoing, **options), ssl.MemoryBIO()
+            for side in session, server_context.wrap_bio(outgoing, reply, server_side=True):
+                with suppress(ssl.SSLWantReadError):
+                    side.do_handshake()
+            server_socket.sendall(reply.read())
+            task.cancel()
+            return session
+
+    authority.configure_trust(context := CancellingContext(ssl.PROTOCOL_TLS_CLIENT))
+    client_socket, server_socket = socket.socketpair()
+    with client_socket, server_socket:
+        options = {"sock": client_socket, "ssl": context, "server_hostname": "etcd"}
+        task = asyncio.create_task(loop.create_connection(asyncio.Protocol, **options))
+        await asyncio.wait([task])
+    assert task.cancelled()
+    loop.call_exception_handler(
+        {"message": "Fatal error on SSL protocol", "exception": RuntimeError("another error")}
+    )
+
+
+def test_only_other_errors_are_logged(caplog):
+    uvloop.run(cancel_handshake())
+    assert [str(record.exc_info[1]) for record in caplog.records] == ["another error"]

@@ -34,7 +34,7 @@ from forkline.storage.identity import IDENTITY_PATH, Identity, claim_directory
 from forkline.storage.name_marker import NameMarker
 from forkline.storage.sorted_table import SqliteTable
 from tests.cluster.release_fixtures import extract_cluster
-from tests.replication.test_restore_markers import is_disk_current, run_epoch
+from tests.replication.disks.test_restore_markers import is_disk_current, run_epoch
 
 
 def extract_node(fixture_name, directory):

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import math
 import os
 import signal
 import subprocess
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.reduce import dispatch
+from forkline.reduce.coordinator import root
 from forkline.reduce.memory import index_cache
 from forkline.reduce.partitions import tailer
 from forkline.reduce.partitions.query_codec import encode_value
@@ -301,3 +303,19 @@ def test_partition_sums_merge_by_union_and_only_under_one_tag():
 def test_client_imports_no_numerical_library():
     script = "import sys, forkline.reduce.client; print({'numba', 'scipy'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "set()\n"
+
+
+@pytest.mark.parametrize("value", [math.inf, math.nan])
+def test_result_that_is_not_finite_is_refused(tmp_path, monkeypatch, value):
+    def set_upper_bound(result):
+        return replace(result, interval=replace(result.interval, upper=value))
+
+    monkeypatch.setattr(root, "add_sequential_interval", set_upper_bound)
+    cluster = ReduceCluster(tmp_path, generate_records(4))
+
+    async def compute_result():
+        async with cluster.start() as client:
+            await client.compute_result(cluster.select(), "sealed")
+
+    with pytest.raises(UnavailableError, match=rf"finite, got {value} at `\$.interval.upper`"):
+        asyncio.run(compute_result())

@@ -14,7 +14,7 @@ from forkline.records.record_limits import MAX_RECORD_SIZE
 from forkline.server import export_stream
 from forkline.settings import MIB
 from tests.server.harness import encode_get, run_server
-from tests.server.test_tls import SERVER_CONTEXT, create_client_context
+from tests.server.http.test_tls import SERVER_CONTEXT, create_client_context
 
 LINES = b'{"a":1}\n' * 100_000
 

@@ -18,13 +18,7 @@ from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.network import Blockage
 from tests.simulator.reducers import count_records, create_record
 from tests.simulator.simulation import run_scenario
-from tests.simulator.test_recovery_faults import (
-    RUN_ID,
-    call_ingress,
-    create_run,
-    seal_run,
-    submit_records,
-)
+from tests.simulator.steps import RUN_ID, call_ingress, create_run, seal_run, submit_records
 
 ROSTER_RECORDS = [create_record("roster", 0)]
 

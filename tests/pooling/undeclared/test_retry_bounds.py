@@ -18,7 +18,7 @@ from tests.pooling.scores.score_builders import (
     get_width,
     name_scores,
 )
-from tests.pooling.test_renamed_tests import assert_same_bits
+from tests.pooling.test_name_independence import assert_same_bits
 from tests.pooling.undeclared.test_carried_scores import draw_carried_scores
 
 TEST_COUNT = 200
