@@ -59,6 +59,12 @@ Running the trend again after each checkpoint is a further multiplicity, which w
 - **`forkline pool` accepted an export of many runs,** and merged workers with equal IDs without a warning. The importer now needs one run.
 - **A step of `1.000`,** from a spreadsheet with points for thousands, sorted as 1. Beside plain integers it is now refused.
 
+## Few forks
+
+With two shards that count as branches, a fall from 0.80 to 0.10 in 20 checkpoints raised no alarm, and `--check` exited with 0: Student's t with one or two degrees of freedom
+is in the hundreds at a contrast's level. Calling every trend with few forks inconclusive would decide nothing on ordinary data. So a trend is inconclusive only if it has fewer than 12 groups and a fall
+is 1.5 times what a known variance would need. With 2 to 10 shards and 5 or 20 checkpoints, none of 100 series with a fall of 11 or 70 points then exited with 0, and 49 of 50 series without a fall did.
+
 ## Speed
 
 The target is 5 s for 30 runs of 40,000 workers. These are tied runs of the shape `single-task`, so 435 pairs, on three nodes. The first ranking misses it:

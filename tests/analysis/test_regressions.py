@@ -31,6 +31,22 @@ def test_each_fall_is_reported_once_at_its_first_checkpoint(rates, expected):
     assert trend.is_conclusive
 
 
+@pytest.mark.parametrize(("last_rate", "is_conclusive"), [(0.8, True), (0.55, False)])
+def test_fall_that_two_forks_cannot_confirm_is_inconclusive(last_rate, is_conclusive):
+    runs = {
+        str(step): [
+            build_record(draw_scores(rate, 2 * step + shard, 300), 300 * shard)
+            | {"worker_id": f"w{shard}"}
+            for shard in range(2)
+        ]
+        for step, rate in enumerate([0.8] * 11 + [last_rate])
+    }
+    trend = forkline.find_regressions(runs)
+    assert (trend.regressions, trend.is_conclusive) == ([], is_conclusive)
+    assert ("worsens at 11" in str(trend.notes)) != is_conclusive
+    assert bool(forkline.find_regressions(runs, branch_depth=0).regressions) != is_conclusive
+
+
 def test_gradual_fall_is_found_although_no_neighbours_differ():
     runs = build_runs([0.6 - 0.004 * step for step in range(24)])
     [regression] = forkline.find_regressions(runs).regressions

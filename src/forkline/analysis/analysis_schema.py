@@ -152,7 +152,7 @@ class Trend(msgspec.Struct, frozen=True, kw_only=True):
     regressions: list[TrendRegression]
     # Regressions of the present scores, which the missing scores could explain.
     possible_regressions: list[TrendRegression]
-    is_conclusive: bool  # no checkpoint has a `problem`, or missing scores that a gate bounds
+    is_conclusive: bool  # no `problem`, missing score or lack of forks can hide a regression
     notes: list[str]
 
 

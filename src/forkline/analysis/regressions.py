@@ -42,6 +42,8 @@ _MAX_DETAILED_BLOCK_SIZE = 8  # Slices and tests are compared for so many checkp
 _MAX_LISTED_TEST_COUNT, _CHANGED_TEST_LIMIT = 20, 1000
 # If a fall is predicted to be this multiple of its margin, the smaller blocks are tested first.
 _CLEAR_FALL_RATIO = 1.5
+# Below so many forks or clusters, Student's t at a contrast's level can hide a fall of any size.
+_MIN_GROUP_COUNT = 12
 
 
 class _Contrast(NamedTuple):
@@ -72,6 +74,9 @@ def compute_trend(
     for _, item in sorted(found.items()):
         (regressions if search.get_best_case(item.interval) < 0 else possible).append(item)
     note = f"missing scores could explain the possible regressions; {MISSING_SCORE_ADVICE}"
+    notes = [note] if possible else []
+    if not found and (unconfirmed_note := search.describe_unconfirmed_fall()):
+        notes.append(unconfirmed_note)
     return Trend(
         metric=metric,
         confidence=confidence,
@@ -83,9 +88,9 @@ def compute_trend(
         ],
         regressions=regressions,
         possible_regressions=possible,
-        is_conclusive=not (possible or search.lacks_scores)
+        is_conclusive=not (notes or search.lacks_scores)
         and all(x.report and not (x.report.missing and x.report.missing.parts) for x in pooled),
-        notes=[note] if possible else [],
+        notes=notes,
     )
 
 
@@ -182,6 +187,26 @@ class _RegressionSearch:
                 tests=tests,
             )
         return regressions
+
+    def describe_unconfirmed_fall(self) -> str | None:
+        """Return a note if a fall is clear against its standard error, but few groups hide it.
+
+        A margin is Student's t times the standard error, but the prediction divides it by z.
+        """
+        designs = [x.result.design for x in self._reports if x.result and x.result.design]
+        design = min(designs, key=lambda x: x.group_count or math.inf, default=None)
+        if not (design and self._contrasts) or (design.group_count or math.inf) >= _MIN_GROUP_COUNT:
+            return None
+        ratios = {item: self._predict_ratio(item, False) for item in self._contrasts}
+        contrast = max(ratios, key=ratios.__getitem__)
+        error_ratio = design.critical_value / _compute_z(self._confidence)
+        if ratios[contrast] * error_ratio <= _CLEAR_FALL_RATIO:
+            return None
+        return (
+            f"the score worsens at {self._runs[self._locate_fall(contrast)[0]].name}, but "
+            f"{design.group_count:.0f} forks or clusters are too few to confirm that; use more, or "
+            "pass --branch-depth 0 if the workers are only shards"
+        )
 
     def get_best_case(self, interval: Interval) -> float:
         """Return the bound of a difference that is most favourable to the later checkpoints."""

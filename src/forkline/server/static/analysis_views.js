@@ -136,7 +136,7 @@ function renderTrend(trend, selection) {
     );
   const note = [
     regressions.length > 0 ? "Red points are at a worse level." : "No regression was found.",
-    !trend.is_conclusive && " Some checkpoints are incomplete or not compared, which may hide a regression.",
+    !trend.is_conclusive && " Some checkpoints lack data, which may hide a regression.",
     ` The chance of any false alarm is at most ${formatConfidence(1 - trend.confidence)}.`,
   ];
   const columns = [
