@@ -7,7 +7,7 @@ import pytest
 
 from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.errors import UnavailableError
-from forkline.reconciliation import reconciler
+from forkline.reconciliation import run_reconciler
 from tests.simulator.disk import InjectedDiskError
 from tests.simulator.steps import list_paths
 from tests.simulator.unchecked_steps import create_sealed_run, set_draining, simulate
@@ -54,7 +54,10 @@ def test_archive_is_retried_once_if_its_size_does_not_explain_the_failure(
 
 @pytest.mark.parametrize(
     ("owner", "method_name", "expected_warning_count"),
-    [(reconciler.Reconciler, "_read_pending_run", 0), (ArchiveTransfer, "_download_archive", 1)],
+    [
+        (run_reconciler.RunReconciler, "_read_pending_run", 0),
+        (ArchiveTransfer, "_download_archive", 1),
+    ],
 )
 def test_archive_is_logged_as_missing_only_after_its_copy_has_failed(
     monkeypatch, owner, method_name, expected_warning_count
@@ -73,5 +76,7 @@ def test_archive_is_logged_as_missing_only_after_its_copy_has_failed(
 
     method, failed_nodes, warnings = getattr(owner, method_name), [], []
     monkeypatch.setattr(owner, method_name, fail_once_on_new_replica)
-    monkeypatch.setattr(reconciler.logger, "warning", lambda *arguments: warnings.append(arguments))
+    monkeypatch.setattr(
+        run_reconciler.logger, "warning", lambda *arguments: warnings.append(arguments)
+    )
     simulate(steps, node_count=4)

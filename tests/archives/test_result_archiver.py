@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from forkline.archives.result_archiver import ResultArchiver
-from forkline.reconciliation.reconciler import Reconciler
+from forkline.reconciliation.run_reconciler import RunReconciler
 from tests.archives.tier.test_archive_tier import (
     LARGE_CACHE_BYTES,
     count_files,
@@ -66,7 +66,7 @@ def test_start_reads_no_uploaded_run_without_a_file(monkeypatch):
     async def steps(script):
         await seal_and_upload(script)
         with monkeypatch.context() as patch:
-            patch.setattr(Reconciler, "_mark_if_pending", lambda _, run: swept_runs.append(run))
+            patch.setattr(RunReconciler, "mark_if_pending", lambda _, run: swept_runs.append(run))
             await restart_nodes(script)
 
     swept_runs = []

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.reconciliation import catch_up
-from forkline.reconciliation.reconciler import Reconciler
+from forkline.reconciliation.sweeper import Sweeper
 from forkline.service import roster
 from forkline.service.cluster_service import ClusterService
 from forkline.storage import archive_store
@@ -434,7 +434,7 @@ def test_replacing_each_node_under_a_new_name_loses_nothing():
 
 @pytest.mark.parametrize("is_sweep_delayed", [False, True])
 def test_last_holder_after_removals_is_unready(is_sweep_delayed, monkeypatch):
-    iterate_copies = Reconciler._iterate_copies
+    iterate_copies = Sweeper._iterate_copies
 
     async def iterate_after_delay(self, sweep):
         await asyncio.sleep(10)
@@ -446,7 +446,7 @@ def test_last_holder_after_removals_is_unready(is_sweep_delayed, monkeypatch):
         await progress.wait_for_status(cluster)
         holder, *retired = (x for x in cluster.machines if list_paths(x, ".archive"))
         if is_sweep_delayed:
-            monkeypatch.setattr(Reconciler, "_iterate_copies", iterate_after_delay)
+            monkeypatch.setattr(Sweeper, "_iterate_copies", iterate_after_delay)
         for machine in cluster.machines:
             delay_copies(cluster, machine, 15)
         for machine, is_expected in zip(retired, [True, False], strict=True):

@@ -10,7 +10,7 @@ import pytest
 
 from forkline.archives import archive_mover
 from forkline.archives.archive_transfer import ArchiveTransfer
-from forkline.reconciliation import reconciler
+from forkline.reconciliation import run_reconciler
 from tests.replication.witness.test_homes import drain_node
 from tests.simulator import cluster as simulated_cluster
 from tests.simulator.disk import FileSystem, InjectedDiskError, SimulatedDisk
@@ -115,7 +115,7 @@ def test_archive_that_does_not_fit_is_built_again_only_with_more_space(monkeypat
         [],
     )
     log_levels = []
-    monkeypatch.setattr(reconciler.logger, "log", lambda level, *_: log_levels.append(level))
+    monkeypatch.setattr(run_reconciler.logger, "log", lambda level, *_: log_levels.append(level))
     monkeypatch.setattr(SimulatedReducer, "compute_document", compute_small_document)
     monkeypatch.setattr(SimulatedDisk, "write", write_and_record)
     simulate(steps)
@@ -220,5 +220,7 @@ def test_node_that_has_copied_an_archive_does_not_report_it_as_missing(monkeypat
         assert not warnings
 
     warnings = []
-    monkeypatch.setattr(reconciler.logger, "warning", lambda *arguments: warnings.append(arguments))
+    monkeypatch.setattr(
+        run_reconciler.logger, "warning", lambda *arguments: warnings.append(arguments)
+    )
     simulate(steps, node_count=4)

@@ -678,7 +678,7 @@ def start_on_stale_store() -> Patch:
 
 @register_bug
 def hide_removed_nodes() -> Patch:
-    return mock.patch("forkline.reconciliation.reconciler.find_removed_quorum", return_value={})
+    return mock.patch("forkline.reconciliation.run_reconciler.find_removed_quorum", return_value={})
 
 
 @register_bug

@@ -10,7 +10,7 @@ from forkline.errors import UnavailableError
 from forkline.metadata import registry
 from forkline.metadata.model import Run
 from forkline.metadata.registry import LAYOUT_KEY, RUNS_PREFIX
-from forkline.reconciliation.reconciler import Reconciler
+from forkline.reconciliation.run_reconciler import RunReconciler
 from forkline.schema import RunFilter
 from tests.simulator.steps import (
     EMPTY_STORE,
@@ -32,7 +32,7 @@ RUN_KEY = RUNS_PREFIX + RUN_ID
 
 @pytest.fixture(autouse=True)
 def delay_background_upgrade(monkeypatch):
-    monkeypatch.setattr(Reconciler, "_needs_checksum", lambda *_: False)
+    monkeypatch.setattr(RunReconciler, "_needs_checksum", lambda *_: False)
 
 
 async def populate_cluster(cluster):
