@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from forkline.backup_schema import RestoredRunRequest
 from forkline.errors import InvalidRequestError, LimitExceededError
 from forkline.records.validation import validate_tag_value
 from forkline.schema import (
@@ -21,7 +22,6 @@ from forkline.schema import (
     SIDE_OPTION_NAMES,
     MethodOptions,
     PoolingOptions,
-    RestoredRunRequest,
     RunConfig,
     RunFilter,
     RunInfo,

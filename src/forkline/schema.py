@@ -1,4 +1,4 @@
-"""Run and cluster documents of the HTTP API, shared by the server and the client."""
+"""The documents of the HTTP API that describe a run: its options, roster and progress."""
 
 import reprlib
 import unicodedata
@@ -14,7 +14,6 @@ from forkline.results import Interval, MissingScores
 EvidenceKind = Literal["test_case", "prompt", "observation", "base_model"]
 RunState = Literal["open", "sealing", "sealed", "deleted"]
 RunOrder = Literal["id", "newest"]
-UnixTime = Annotated[float, Meta(ge=0, le=10**11)]
 
 RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._:@+=-]{0,199}"
 MAX_PARTITION_COUNT = 64
@@ -42,7 +41,7 @@ SIDE_OPTION_NAMES = (
 DESIGN_OPTION_NAMES = ("branch_depth", "max_missing_share", "repeats", "precisions")
 
 _Name = Annotated[str, Meta(min_length=1, max_length=1024)]
-_Labels = Annotated[
+RunLabels = Annotated[
     dict[Annotated[str, Meta(max_length=128)], Annotated[str, Meta(max_length=1024)]],
     Meta(max_length=64),
 ]
@@ -187,7 +186,7 @@ class RunOptions(MethodOptions, frozen=True, kw_only=True):
     require_scores: bool = False  # refuse a record without `scores`
     expected_workers: Annotated[int, Meta(ge=1, le=10**9)] | None = None
     auto_seal: bool = False
-    labels: _Labels = {}
+    labels: RunLabels = {}
     # Evidence partitions of the reduce; None chooses by run size. It cannot change the result.
     partition_count: Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)] | None = None
 
@@ -229,15 +228,6 @@ class RunRequest(RunOptions, frozen=True, kw_only=True):
             raise ValueError(
                 "auto_seal is true, so a roster or expected_workers is required, got neither"
             )
-
-
-class RestoredRunRequest(RunRequest, frozen=True, kw_only=True):
-    """The body of `PUT /v1/runs/{run_id}/restore`. Its names are not normalized."""
-
-    # These are as in `RunConfig`, and apply if `roster` was given up.
-    roster_digest: Annotated[str, Meta(max_length=64)] | None = None
-    planned_entry_count: Annotated[int, Meta(ge=0, le=10**9)] = 0
-    planned_cell_count: Annotated[int, Meta(ge=0, le=10**9)] = 0
 
 
 class RunConfig(RunOptions, frozen=True, kw_only=True):
@@ -340,112 +330,6 @@ class RunFilter(msgspec.Struct, frozen=True, kw_only=True):
     order: RunOrder = "id"
 
 
-class RestoreOwner(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The entry of a manifest from which a run is being restored."""
-
-    entry_digest: Annotated[str, Meta(max_length=64)]  # of its records, result, labels and pin
-    result_digest: Annotated[str, Meta(max_length=64)] | None  # the SHA-256 of the sealed reply
-    record_count: Annotated[int, Meta(ge=0, le=10**12)]  # includes the late records
-
-    def is_earlier(self, other: "RestoreOwner") -> bool:
-        """Return whether `other` is a later state of the same run."""
-        own, others = ((bool(item.result_digest), item.record_count) for item in (self, other))
-        return own < others
-
-
-class RunRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The body of `POST /v1/runs/{run_id}/restore`: what a backup knows beyond the records."""
-
-    created_at: UnixTime
-    auto_seal: bool = False
-    lost_disks: Annotated[list[Annotated[str, Meta(max_length=63)]], Meta(max_length=100)] = []
-    sealed_at: UnixTime | None = None
-    result: str | None = None  # the sealed reply, which the run is sealed with byte for byte
-    # Of the records, where the result has another: 0.3.0 could seal with the digest of no set.
-    record_set_digest: Annotated[str, Meta(max_length=64)] | None = None
-    owner: RestoreOwner | None = None  # the run serves no other client until this one finishes
-
-    def __post_init__(self) -> None:
-        if (self.result is None) != (self.sealed_at is None):
-            raise ValueError("result and sealed_at must be given together")
-
-
-class RestoreCompletion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The body of `POST /v1/runs/{run_id}/restore/finish`."""
-
-    labels: _Labels
-    is_pinned: bool
-    may_lack_pin: bool = False
-    owner: RestoreOwner | None = None
-    is_deleted: bool = False  # delete the run instead, unless it has served a client
-    sealed_at: UnixTime | None = None  # of a deleted run
-
-    def __post_init__(self) -> None:
-        if self.sealed_at is not None and not self.is_deleted:
-            raise ValueError(f"sealed_at={self.sealed_at} requires is_deleted")
-
-
-ClusterId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$")]
-
-
-class SegmentRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The body of `POST /v1/cluster/restore`."""
-
-    cluster_id: ClusterId
-    segment: Annotated[str, Meta(pattern=r"^[0-9a-f-]+$", max_length=100)]
-    run_ids: list[str] = []  # empty: all
-
-
-class RestoredSegment(msgspec.Struct, frozen=True, kw_only=True):
-    """What has become of each selected run of a segment."""
-
-    restored_runs: dict[str, str]  # those that the cluster has now, with their states there
-    missing_runs: dict[str, str]  # those whose records the bucket lacks, with their states
-    conflicting_runs: dict[str, str]  # those that the cluster has otherwise, with the differences
-
-
-UploadId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$")]
-
-
-class UploadedArchive(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    upload_id: UploadId
-    record_set_digest: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$")]
-    record_count: Annotated[int, Meta(ge=1, le=2**53)]
-
-
-class ArchivedRunRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The body of `POST /v1/runs/{run_id}/restore/archives`: a sealed run of a backup."""
-
-    config: RunConfig
-    restoration: RunRestoration  # with an `owner`, the run stays `is_restoring`
-    completion: RestoreCompletion
-    records: UploadedArchive
-    roster: UploadedArchive | None = None
-
-    def __post_init__(self) -> None:
-        if self.restoration.result is None:
-            raise ValueError("restoration.result is required")
-        if (self.roster is None) != (self.config.roster_digest is None):
-            raise ValueError("roster and config.roster_digest must be given together")
-
-
-class RunChanges(msgspec.Struct, frozen=True, kw_only=True):
-    """The runs that may have changed since a cursor, and the cursor for the next request."""
-
-    run_ids: list[str] | None  # None: any run may have
-    cursor: str
-
-
-class RunContent(msgspec.Struct, frozen=True, kw_only=True):
-    """What a run holds, for a restore to compare with its backup."""
-
-    record_ids: list[str]
-    late_record_ids: list[str]
-    result: str | None  # the sealed reply
-    is_suspended: bool  # it served clients before it became `is_restoring`
-    restore_owner: RestoreOwner | None
-
-
 class RunPage(msgspec.Struct, frozen=True, kw_only=True):
     """Some of the runs that match a filter. Pass `next_cursor` as `cursor` to continue."""
 
@@ -488,108 +372,3 @@ class CommitRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """All parts of one transaction."""
 
     part_ids: list[str]
-
-
-class PendingRun(msgspec.Struct, frozen=True):
-    """A run that a node has yet to archive, copy, move or delete."""
-
-    run_id: str
-    error: str | None  # of the last attempt, if that has failed
-
-
-class ObjectStoreStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """A node's use of the object store. The last two counts are since its replica started."""
-
-    error: str | None = None  # why the node cannot use it, or why a pending run waits
-    pending_run_count: int = 0  # runs whose objects it has yet to upload, find, verify or delete
-    damaged_object_count: int = 0  # objects that it found missing or corrupt
-    fetch_count: int = 0  # evicted archives that it downloaded for a read
-    # The bucket has every change of the metadata that is older. Only three members measure it.
-    backup_lag_seconds: float | None = None
-    has_foreign_objects: bool = False  # restored runs still name their original cluster's objects
-
-
-class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """What a reachable node reports about its storage."""
-
-    open_run_count: int
-    recovering_run_count: int
-    blocked_run_count: int = 0  # those of the recovering runs that wait for another node or a disk
-    damaged_run_count: int = 0  # those of the blocked runs whose majority of disks is damaged
-    is_caught_up: bool = True  # it holds its share of the data, so another node may be wiped
-    catch_up_stream_count: int = 0  # archives and open runs that it must copy before that
-    may_hold_last_copy: bool = False  # of an archive whose other replicas were removed
-    missing_archive_count: int  # runs with sealed records that this node should hold and does not
-    has_checked_archives: bool = True  # false until it has compared all runs with its disk
-    is_stale: bool = False  # no comparison with etcd and its peers for 10 s, so it may lack more
-    # Its runs that are on fewer answering nodes than the replication factor, or on a leaving one.
-    under_replicated_run_count: int = 0
-    under_replicated_run_ids: list[str] = []  # at most five that the nodes are copying
-    pending_run_count: int = 0  # runs that it has yet to archive, copy, move or delete
-    pending_runs: list[PendingRun] = []  # at most 20 of them; those with an error come first
-    archive_count: int
-    archive_bytes: int
-    log_bytes: int
-    free_bytes: int
-    is_storage_full: bool = False  # whether `free_bytes` is below its own reserve
-    corruption_count: int  # checksum failures found since the process started
-    is_scrubbing: bool  # also while it compares the runs with its disk, after a start or a drain
-    has_metadata_copy: bool = True  # whether its disk has its part of the store, and may vote on it
-    metadata_error: str | None = None  # why it refuses the metadata store
-    object_store: ObjectStoreStatus | None = None  # None: the cluster has none
-
-
-class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
-    name: str
-    url: str
-    zone: str | None
-    epoch: int
-    state: Literal["ready", "recovering", "storage_full", "unreachable"]
-    is_draining: bool
-    replica: ReplicaStatus | None
-
-
-ReplacementState = Literal["waiting", "blocked", "draining", "removed"]
-
-
-class NodeReplacement(msgspec.Struct, frozen=True):
-    """What the cluster has done about a silent node, or why it waits."""
-
-    name: str
-    state: ReplacementState
-    message: str  # also among the `warnings`
-
-
-class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
-    nodes: list[NodeStatus]
-    cluster_id: str = ""  # as in the header Forkline-Cluster-Id
-    is_restored_copy: bool = False  # a backup was restored into it, and it has not been promoted
-    replication_factor: int
-    is_metadata_available: bool
-    # What keeps the cluster from full redundancy, with the nodes and the command that resolves it.
-    problems: list[str] = []
-    warnings: list[str] = []  # what will become a problem; they do not affect `is_healthy`
-    # None if the metadata store has no quota, or does not report it.
-    metadata_used_bytes: int | None = None
-    metadata_quota_bytes: int | None = None
-    under_replicated_run_count: int = 0  # runs with too few copies on the members that answer
-    replacements: list[NodeReplacement] = []
-    is_healthy: bool = False  # no problem, every node ready, and the metadata store available
-
-
-class LossAcceptance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The body of `POST /v1/cluster/accept_loss`."""
-
-    run_ids: Annotated[list[Annotated[str, Meta(max_length=200)]], Meta(max_length=1000)] = []
-    all_runs: bool = False  # every run that waits for a majority of damaged disks
-
-    def __post_init__(self) -> None:
-        if bool(self.run_ids) == self.all_runs:
-            raise ValueError(
-                f"expected either run_ids or all_runs, got {len(self.run_ids)} run_ids and "
-                f"all_runs={self.all_runs}"
-            )
-
-
-class AcceptedLosses(msgspec.Struct, frozen=True):
-    run_ids: list[str]

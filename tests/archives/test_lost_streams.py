@@ -7,11 +7,12 @@ import msgspec
 import pytest
 
 from forkline.archives.archive_mover import ArchiveMover
+from forkline.cluster_schema import LossAcceptance
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Stream
 from forkline.reduce.client import ReducerClient
 from forkline.replication.streams import StreamTable
-from forkline.schema import LossAcceptance, RunConfig
+from forkline.schema import RunConfig
 from forkline.service import lifecycle, roster
 from forkline.service.background import maintenance
 from forkline.service.background.run_mover import RunMover

@@ -15,9 +15,9 @@ from forkline.backup import (
     write_backup,
 )
 from forkline.backup.backup_files import Manifest, encode_manifest
+from forkline.backup_schema import RestoreCompletion, RestoredRunRequest, RunRestoration
 from forkline.client.batches import RequestBatch
 from forkline.errors import ConflictError, InvalidRequestError, UnavailableError
-from forkline.schema import RestoreCompletion, RestoredRunRequest, RunRestoration
 from tests.backup.helpers import LATE_RECORDS, RECORDS, InterruptionError, create_run
 from tests.cli.backup_helpers import read_manifest
 from tests.cluster.helpers import (

@@ -8,8 +8,8 @@ import pytest
 
 import forkline
 from forkline.backup import write_backup
+from forkline.backup_schema import RunRestoration
 from forkline.errors import ConflictError, InvalidRequestError
-from forkline.schema import RunRestoration
 from tests.cluster.helpers import assert_pools, generate_records
 
 RECORDS, LATE_RECORDS = generate_records(30), generate_records(3, seed=1)

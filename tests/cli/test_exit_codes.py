@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from forkline.cli import main
-from forkline.cli.sources.source_reader import FileSource
+from forkline.cli.sources.file_source import FileSource
 
 GATE = ["check", "scores.csv", "--at-least", "0.1"]
 

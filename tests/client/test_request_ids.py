@@ -4,7 +4,8 @@ import pytest
 
 import forkline
 from forkline import Client
-from forkline.schema import REQUEST_ID_HEADER, RunRestoration
+from forkline.backup_schema import RunRestoration
+from forkline.schema import REQUEST_ID_HEADER
 from tests.client.scripted_node import reply_with, reply_with_problem
 from tests.client.test_retries import NO_HEDGING
 

@@ -13,10 +13,11 @@ import h11
 import msgspec
 import uvloop
 
+from forkline.cluster_schema import ClusterStatus
 from forkline.errors import RunNotFoundError
 from forkline.records.encoding import encode_record, split_records
 from forkline.records.score_policy import ScorePolicy
-from forkline.schema import ClusterStatus, RunConfig
+from forkline.schema import RunConfig
 from forkline.server.application import Application
 from forkline.server.http.http_limits import ConnectionLimits
 from forkline.server.http.http_server import HttpServer

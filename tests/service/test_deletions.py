@@ -5,8 +5,9 @@ from unittest import mock
 
 import pytest
 
+from forkline.cluster_schema import LossAcceptance
 from forkline.replication.witness.confirmation import ConfirmedRuns
-from forkline.schema import LossAcceptance, RunFilter
+from forkline.schema import RunFilter
 from tests.replication.witness.test_old_disks import copy_volume
 from tests.simulator.checker import PromiseViolationError
 from tests.simulator.faults import list_process_names

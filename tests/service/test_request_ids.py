@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from forkline.backup_schema import RunRestoration
+from forkline.cluster_schema import LossAcceptance
 from forkline.errors import (
     ConflictError,
     RequestDroppedError,
@@ -13,7 +15,7 @@ from forkline.errors import (
 )
 from forkline.metadata.model import Node, Run, decode_value
 from forkline.metadata.registry import NODES_PREFIX, RUNS_PREFIX
-from forkline.schema import LossAcceptance, RunConfig, RunRestoration
+from forkline.schema import RunConfig
 from forkline.service.request_guard import MAX_LOGGED_KEYS, ChangeRequest
 from tests.simulator.script import Script, wait_one_step
 from tests.simulator.steps import (

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
+from forkline.cluster_schema import LossAcceptance
 from forkline.errors import (
     ConflictError,
     ForklineError,
@@ -14,7 +15,7 @@ from forkline.errors import (
     RunSealedError,
 )
 from forkline.metadata.group_layout import Names
-from forkline.schema import LossAcceptance, RunConfig
+from forkline.schema import RunConfig
 from forkline.service.background.run_mover import RunMover
 from forkline.service.request_guard import ChangeRequest
 from forkline.service.run_service import RunService

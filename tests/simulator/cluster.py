@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from types import UnionType
 from typing import Any
 
+from forkline.cluster_schema import ReplicaStatus
 from forkline.errors import ConfigurationError, CorruptDataError, SupersededError
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.group_layout import HomeGroup, Layout, build_initial_layout
@@ -27,7 +28,6 @@ from forkline.rpc.node_context import NodeContext, format_peer_namespace
 from forkline.rpc.node_updates import follow_replica_nodes
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE, Handlers
-from forkline.schema import ReplicaStatus
 from forkline.service.background.node_replacer import RejoinError
 from forkline.service.background.replica_node import run_replica_node
 from forkline.service.cluster_service import ClusterService

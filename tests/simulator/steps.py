@@ -7,8 +7,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from forkline.cluster_schema import LossAcceptance
 from forkline.errors import UnavailableError
-from forkline.schema import LossAcceptance, RunConfig
+from forkline.schema import RunConfig
 from tests.simulator.cluster import ClusterOptions
 from tests.simulator.metadata import StoreImage
 from tests.simulator.reducers import Document, create_record

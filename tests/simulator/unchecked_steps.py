@@ -6,10 +6,11 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from forkline.cluster_schema import ClusterStatus
 from forkline.errors import ForklineError
 from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
-from forkline.schema import ClusterStatus, RunConfig, RunInfo
+from forkline.schema import RunConfig, RunInfo
 from tests.simulator import progress
 from tests.simulator.cluster import Cluster, ClusterOptions, Machine
 from tests.simulator.disk import Volume

@@ -11,6 +11,13 @@ from forkline.backup.backup_files import (
     get_creation_fields,
 )
 from forkline.backup.backup_store import BackupStore
+from forkline.backup_schema import (
+    ArchivedRunRestoration,
+    RestoreCompletion,
+    RestoreOwner,
+    RunRestoration,
+    UploadedArchive,
+)
 from forkline.client import Client
 from forkline.errors import (
     ConflictError,
@@ -21,14 +28,7 @@ from forkline.errors import (
 )
 from forkline.records.formats.archive_description import ArchiveContent
 from forkline.records.formats.archive_format import FrameReader
-from forkline.schema import (
-    ArchivedRunRestoration,
-    RestoreCompletion,
-    RestoreOwner,
-    RunConfig,
-    RunRestoration,
-    UploadedArchive,
-)
+from forkline.schema import RunConfig
 
 PART_BYTES = 2**22
 

@@ -29,6 +29,13 @@ from forkline.backup.backup_files import (
 from forkline.backup.backup_store import BackupStore, open_backup_store
 from forkline.backup.manifest_order import find_regressions
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
+from forkline.backup_schema import (
+    RestoreCompletion,
+    RestoredRunRequest,
+    RestoreOwner,
+    RunContent,
+    RunRestoration,
+)
 from forkline.client import Client
 from forkline.client.batches import MAX_BATCH_BYTES, RequestBatch, group_by_size
 from forkline.errors import (
@@ -45,15 +52,7 @@ from forkline.records.encoding import deduplicate_records, split_records
 from forkline.records.formats import archive
 from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
 from forkline.records.record_layout import RECORD_ID_SIZE
-from forkline.schema import (
-    RestoreCompletion,
-    RestoredRunRequest,
-    RestoreOwner,
-    RunConfig,
-    RunContent,
-    RunInfo,
-    RunRestoration,
-)
+from forkline.schema import RunConfig, RunInfo
 
 
 def restore_backup(

@@ -22,6 +22,7 @@ from forkline.backup.backup_files import (
 from forkline.backup.backup_store import BackupStore, open_backup_store
 from forkline.backup.manifest_order import find_regressions
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
+from forkline.backup_schema import RunChanges
 from forkline.client import Client
 from forkline.errors import (
     ConflictError,
@@ -43,7 +44,7 @@ from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
 from forkline.records.ingest import parse_body
 from forkline.records.set_digest import compute_record_set_digest
-from forkline.schema import GAP_LABEL, RunChanges, RunInfo
+from forkline.schema import GAP_LABEL, RunInfo
 
 MAX_EXPORT_ATTEMPTS = 4
 MAX_VERIFIED_MANIFEST_BYTES = 2**28  # bounds what a further backup reads of the earlier ones

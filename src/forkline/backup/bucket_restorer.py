@@ -5,9 +5,9 @@ from collections import Counter
 from collections.abc import Sequence
 
 from forkline.backup.run_tasks import BackupSummary
+from forkline.backup_schema import SegmentRestoration
 from forkline.client import Client
 from forkline.errors import ConflictError, NotFoundError
-from forkline.schema import SegmentRestoration
 
 
 def restore_from_bucket(

@@ -21,6 +21,16 @@ from forkline.analysis.analysis_schema import (
     Trend,
     split_analysis_arguments,
 )
+from forkline.backup_schema import (
+    ArchivedRunRestoration,
+    RestoreCompletion,
+    RestoredRunRequest,
+    RestoredSegment,
+    RunChanges,
+    RunContent,
+    RunRestoration,
+    SegmentRestoration,
+)
 from forkline.client.batch_window import (
     DEFAULT_CONCURRENCY,
     TARGET_LATENCY_SECONDS,
@@ -37,6 +47,7 @@ from forkline.client.client_options import ClientArguments, ClientOptions, parse
 from forkline.client.connection_pool import ApiReply
 from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest, build_options_query, build_query, build_run_path
+from forkline.cluster_schema import AcceptedLosses, ClusterStatus, LossAcceptance
 from forkline.errors import (
     ForklineError,
     InvalidRequestError,
@@ -56,28 +67,17 @@ from forkline.request_validation import build_run_filter, convert_document
 from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
     ARCHIVE_TYPE,
-    AcceptedLosses,
     Acknowledgement,
-    ArchivedRunRestoration,
-    ClusterStatus,
     CommitRequest,
-    LossAcceptance,
     MissingWorkers,
     OptionArguments,
-    RestoreCompletion,
-    RestoredRunRequest,
-    RestoredSegment,
     Roster,
-    RunChanges,
-    RunContent,
     RunEdit,
     RunInfo,
     RunOrder,
     RunPage,
     RunRequest,
-    RunRestoration,
     RunState,
-    SegmentRestoration,
     StagedPart,
 )
 

@@ -46,11 +46,6 @@ def _compile_on_first_use(name: str, load_kernel: Callable[[], Any]) -> Any:
     return FIRST_USE_COMPILER.compile_and_load(name, load_kernel)
 
 
-def compile_inline(function: Function) -> Function:
-    """Compile `function` into each kernel that calls it."""
-    return cast(Function, numba.njit(inline="always")(function))
-
-
 def view_bytes(buffer: bytes | bytearray | memoryview) -> Bytes:
     """Return a read-only array over `buffer`, so that one kernel signature serves every buffer."""
     return np.frombuffer(memoryview(buffer).toreadonly(), np.uint8)

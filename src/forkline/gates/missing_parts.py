@@ -81,10 +81,6 @@ def get_design(result: Result) -> DesignSummary:
     return result.design
 
 
-def _count_unscored_tests(result: Result) -> int:
-    return (result.missing_scores and result.missing_scores.test_count) or 0
-
-
 class _RunCounts:
     """The counts of one side of a gate. With one run, that run is its own `other` side."""
 

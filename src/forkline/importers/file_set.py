@@ -67,7 +67,7 @@ class FileSet:
     """Record files, eval logs and score tables, as the records of one run.
 
     Logs and tables are read and checked by the constructor; record files are streamed by
-    `iterate_records`, which may be called again unless the set `has_streams`. The logs have one
+    `iterate_records`, which may be called again unless a file is a pipe. The logs have one
     model and one selected metric, and no log is an earlier attempt of another. Use it as a
     context manager.
 
@@ -151,11 +151,6 @@ class FileSet:
         """The formats of the files."""
         kinds = {log.kind for log in self.logs}
         return kinds | {"record file"} if self._record_files else kinds
-
-    @property
-    def has_streams(self) -> bool:
-        """Whether a record file is a pipe, which can be read only once."""
-        return any(records for _, records in self._record_files)
 
     @property
     def gaps(self) -> list[str]:

@@ -8,8 +8,9 @@ from typing import Literal, TypeVar
 import msgspec
 from xxhash import xxh3_64_digest
 
+from forkline.backup_schema import RestoreOwner, RunRestoration
 from forkline.errors import ConfigurationError, CorruptDataError, UnavailableError
-from forkline.schema import RestoreOwner, RunConfig, RunRestoration, RunState
+from forkline.schema import RunConfig, RunState
 from forkline.settings import NodeSettings
 from forkline.storage.batch_sets import BatchSet
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from forkline.archives.archive_manager import NO_OBJECT_STORE_MESSAGE, ArchiveManager
 from forkline.archives.archive_placement import get_membership
 from forkline.archives.archive_uploads import ArchiveUploads
+from forkline.cluster_schema import ObjectStoreStatus, ReplicaStatus
 from forkline.errors import UnavailableError
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.model import Node, Run, get_run_id
@@ -41,7 +42,6 @@ from forkline.replication.witness.run_counts import UnderReplicatedCounts
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import ReportDeletionBlocker
 from forkline.rpc.transport import Handlers
-from forkline.schema import ObjectStoreStatus, ReplicaStatus
 from forkline.utils.concurrency import Jobs, repeat_forever
 
 POLL_INTERVAL_SECONDS = 0.5

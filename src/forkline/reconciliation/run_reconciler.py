@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from forkline.archives.archive_manager import ArchiveManager
 from forkline.archives.result_archiver import ResultArchiver
+from forkline.cluster_schema import PendingRun
 from forkline.errors import ForklineError, RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.reconciliation.catch_up import CatchUp
@@ -26,7 +27,6 @@ from forkline.replication.replica_messages import (
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import Handlers
-from forkline.schema import PendingRun
 from forkline.utils.concurrency import Jobs
 
 MAX_JOB_COUNT = 256

@@ -5,7 +5,7 @@ import numpy as np
 from forkline.pooling.comparison import compare, survey_reduction
 from forkline.pooling.index import holder_lists
 from forkline.pooling.methods import compute_explanation
-from forkline.pooling.paired import run_summary
+from forkline.pooling.paired.run_summary import summarize_hypothesis
 from forkline.pooling.pool import (
     DEFAULT_OPTIONS,
     LocalReduction,
@@ -15,8 +15,9 @@ from forkline.pooling.pool import (
     run_rounds,
 )
 from forkline.pooling.queries import OverlapQuery
+from forkline.pooling.scores.scored_run import design_run
 from forkline.records.placeholders import ValidRoster
-from forkline.records.record_layout import ALL_KINDS_MASK
+from forkline.records.record_layout import ALL_KINDS_MASK, DEFAULT_METRIC
 from forkline.reduce.extent_kernel import read_ranges
 
 
@@ -100,8 +101,7 @@ def load_kernels() -> None:
     ]
     compare(runs[0], runs[1], cluster_by="tag")
     # The summary of a large run has a kernel of its own, and a million scores would slow the start.
-    limit, run_summary.MAX_UNMERGED_SCORE_COUNT = run_summary.MAX_UNMERGED_SCORE_COUNT, 0
-    try:
-        compare(runs[0], runs[1])
-    finally:
-        run_summary.MAX_UNMERGED_SCORE_COUNT = limit
+    reduction = LocalReduction(encode_records(runs[0]))
+    run = reduction.run_rounds(design_run(reduction.columns, DEFAULT_OPTIONS, DEFAULT_METRIC))
+    design = run.designs[DEFAULT_METRIC]
+    reduction.run_rounds(summarize_hypothesis(design, design.hypotheses[0], is_large=True))

@@ -9,6 +9,17 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from forkline.backup_schema import (
+    ArchivedRunRestoration,
+    ClusterId,
+    RestoreCompletion,
+    RestoredRunRequest,
+    RunRestoration,
+    SegmentRestoration,
+    UnixTime,
+    UploadId,
+)
+from forkline.cluster_schema import LossAcceptance
 from forkline.errors import ForklineError, OverloadedError, RunSealedError
 from forkline.gates.exports import build_export_marks
 from forkline.records.export_ids import format_export_id
@@ -20,18 +31,9 @@ from forkline.schema import (
     NDJSON_TYPE,
     RECORD_COUNT_HEADER,
     REQUEST_ID_HEADER,
-    ArchivedRunRestoration,
-    ClusterId,
     CommitRequest,
-    LossAcceptance,
     RequestId,
-    RestoreCompletion,
-    RestoredRunRequest,
     RunEdit,
-    RunRestoration,
-    SegmentRestoration,
-    UnixTime,
-    UploadId,
 )
 from forkline.server.access import AccessPolicy
 from forkline.server.export_stream import iterate_export_chunks

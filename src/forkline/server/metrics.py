@@ -14,7 +14,7 @@ from typing import get_args
 from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 
-from forkline.schema import ClusterStatus, ReplacementState
+from forkline.cluster_schema import ClusterStatus, ReplacementState
 from forkline.server.http.http_context import HttpRequest
 from forkline.server.routing import UNMATCHED_ROUTE_NAME
 from forkline.server.shared_counters import SharedCounters

@@ -6,11 +6,11 @@ import socket
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from forkline.cluster_schema import ClusterStatus
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import get_replication_factor
 from forkline.replication.witness.metadata_recovery import WAIT_REASON_PATH
 from forkline.rpc.node_context import NodeContext
-from forkline.schema import ClusterStatus
 from forkline.server import handlers
 from forkline.server.access import AccessPolicy
 from forkline.server.http.parsing import RequestHead, parse_head

@@ -2,32 +2,32 @@
 
 from forkline import errors
 from forkline.analysis.analysis_schema import RankReport, Trend
+from forkline.backup_schema import (
+    ArchivedRunRestoration,
+    RestoreCompletion,
+    RestoredRunRequest,
+    RestoredSegment,
+    RunChanges,
+    RunContent,
+    RunRestoration,
+    SegmentRestoration,
+)
+from forkline.cluster_schema import AcceptedLosses, ClusterStatus, LossAcceptance
 from forkline.gates.gate_schema import GateReport
 from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
     ARCHIVE_TYPE,
     NDJSON_TYPE,
-    AcceptedLosses,
     Acknowledgement,
-    ArchivedRunRestoration,
-    ClusterStatus,
     CommitRequest,
-    LossAcceptance,
     MissingWorkers,
     RequestId,
-    RestoreCompletion,
-    RestoredRunRequest,
-    RestoredSegment,
     Roster,
-    RunChanges,
-    RunContent,
     RunEdit,
     RunInfo,
     RunPage,
     RunRequest,
-    RunRestoration,
-    SegmentRestoration,
     StagedPart,
 )
 from forkline.server import analysis_handlers, handlers

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncGenerator
 
 from forkline.archives.archive_uploads import InstallUpload, WriteUpload
+from forkline.backup_schema import ArchivedRunRestoration, UploadedArchive
 from forkline.errors import (
     ConflictError,
     CorruptDataError,
@@ -17,7 +18,6 @@ from forkline.replication.replica import FETCH_TIMEOUT_SECONDS
 from forkline.replication.replica_messages import Locate, Location, ReadArchive
 from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, PeerRequest
-from forkline.schema import ArchivedRunRestoration, UploadedArchive
 from forkline.service.cluster_identity import set_restored_copy
 from forkline.service.lifecycle import (
     Lifecycle,

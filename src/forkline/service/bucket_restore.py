@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from forkline.archives.tier.backup_segments import ListSegments, ReadSegment, decode_segment
 from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.backup_schema import RestoredSegment, SegmentRestoration
 from forkline.errors import ConflictError, CorruptDataError, NotFoundError, UnavailableError
 from forkline.metadata.change_log import SERIES_KEY
 from forkline.metadata.group_layout import HomeGroup, Layout
@@ -20,7 +21,6 @@ from forkline.metadata.registry import LAYOUT_KEY, SCAN_PAGE_SIZE
 from forkline.replication.witness.witness_messages import WitnessReply, WitnessRuns
 from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, call_replicas
-from forkline.schema import RestoredSegment, SegmentRestoration
 from forkline.service.cluster_identity import set_restored_copy
 from forkline.service.lifecycle import Lifecycle
 

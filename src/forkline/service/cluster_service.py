@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from forkline.archives.archive_placement import get_membership
+from forkline.cluster_schema import ClusterStatus, NodeReplacement, NodeStatus, ReplicaStatus
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from forkline.metadata.cached_read import CachedRead
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
@@ -42,7 +43,6 @@ from forkline.replication.witness.store_witness import RECOVERY_HINT
 from forkline.rpc.node_context import NodeContext, describe_other_protocol
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
-from forkline.schema import ClusterStatus, NodeReplacement, NodeStatus, ReplicaStatus
 from forkline.service.cluster_identity import (
     initialize_cluster,
     promote_cluster,

@@ -12,6 +12,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
+from forkline.backup_schema import RunRestoration
 from forkline.errors import (
     ConflictError,
     ForklineError,
@@ -37,7 +38,7 @@ from forkline.replication.result_reader import ResultReader
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.request_validation import convert_document, validate_names
 from forkline.rpc.node_context import NodeContext
-from forkline.schema import MissingWorkers, RunConfig, RunRestoration
+from forkline.schema import MissingWorkers, RunConfig
 from forkline.service.cluster_service import broadcast
 from forkline.service.request_guard import RunRequestGuard
 from forkline.service.scaling.placer import request_replicas

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from forkline.cluster_schema import AcceptedLosses, LossAcceptance
 from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.blockers import describe_blocker, find_removed_quorum
@@ -16,7 +17,6 @@ from forkline.replication.witness.lost_homes import (
     list_unaccepted_names,
 )
 from forkline.rpc.node_context import NodeContext
-from forkline.schema import AcceptedLosses, LossAcceptance
 from forkline.service.cluster_service import (
     ADOPTION_POLL_SECONDS,
     ADOPTION_TIMEOUT_SECONDS,

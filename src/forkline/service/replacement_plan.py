@@ -12,11 +12,11 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from forkline.cluster_schema import NodeReplacement, ReplacementState, ReplicaStatus
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, get_replication_factor
 from forkline.replication.blockers import format_nodes
 from forkline.rpc.transport import PeerRequest
-from forkline.schema import NodeReplacement, ReplacementState, ReplicaStatus
 from forkline.service.scaling.placement import list_replica_groups
 from forkline.settings import NodeSettings
 

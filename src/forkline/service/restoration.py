@@ -10,11 +10,11 @@ import hashlib
 import msgspec
 from msgspec.structs import replace
 
+from forkline.backup_schema import RestoreCompletion, RestoreOwner, RunContent, RunRestoration
 from forkline.errors import ConflictError, InvalidRequestError
 from forkline.metadata.model import Run
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.replication.reducers import RecordCounts, Selection
-from forkline.schema import RestoreCompletion, RestoreOwner, RunContent, RunRestoration
 from forkline.service.background.run_mover import RunMover
 from forkline.service.lifecycle import Lifecycle, get_restored_digest, require_live
 from forkline.service.request_guard import RunRequestGuard

@@ -9,6 +9,7 @@ import functools
 from collections.abc import Collection
 from contextlib import suppress
 
+from forkline.backup_schema import RunChanges
 from forkline.errors import InvalidRequestError, UnavailableError
 from forkline.metadata.change_log import ChangeCursor, has_mark, read_changes, write_mark
 from forkline.metadata.endpoints import MetadataQuotaError
@@ -30,7 +31,7 @@ from forkline.replication.witness.witness_messages import (
     SearchReply,
 )
 from forkline.rpc.node_context import NodeContext
-from forkline.schema import RunChanges, RunFilter, RunOrder
+from forkline.schema import RunFilter, RunOrder
 
 
 async def find_runs(

@@ -18,6 +18,16 @@ from typing import TypeVar
 
 import msgspec
 
+from forkline.backup_schema import (
+    ArchivedRunRestoration,
+    RestoreCompletion,
+    RestoredSegment,
+    RunChanges,
+    RunContent,
+    RunRestoration,
+    SegmentRestoration,
+)
+from forkline.cluster_schema import AcceptedLosses, LossAcceptance
 from forkline.errors import (
     ConflictError,
     ForklineError,
@@ -38,21 +48,7 @@ from forkline.replication.reducers import Progress, Reducers, ResultState, Selec
 from forkline.results import Explanation, Result
 from forkline.rpc.liveness import IsolatedError
 from forkline.rpc.node_context import NodeContext
-from forkline.schema import (
-    AcceptedLosses,
-    ArchivedRunRestoration,
-    LossAcceptance,
-    RestoreCompletion,
-    RestoredSegment,
-    RunChanges,
-    RunConfig,
-    RunContent,
-    RunFilter,
-    RunInfo,
-    RunPage,
-    RunRestoration,
-    SegmentRestoration,
-)
+from forkline.schema import RunConfig, RunFilter, RunInfo, RunPage
 from forkline.service import archive_files, bucket_restore
 from forkline.service.cluster_identity import set_restored_copy
 from forkline.service.gate_requests import build_gate_request, resolve_run_options

@@ -132,7 +132,7 @@ def test_runs_are_pooled_and_compared_by_their_cluster(run_on_cluster, run_id, m
     run_ids = [f"{run_id}-{side}" for side in "ab"]
     for name, side_id in zip(names, run_ids, strict=True):
         run_on_cluster("runs", "submit", side_id, name, "--create", "--seal")
-    monkeypatch.setattr("forkline.cli.sources.source_reader.RunSource.iterate_records", pytest.fail)
+    monkeypatch.setattr("forkline.cli.sources.run_source.RunSource.iterate_records", pytest.fail)
     options = ["--confidence", 0.8, "--json"]
     comparisons = [
         run_on_cluster("compare", *pair, *options).parse_json() for pair in (run_ids, names)

@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from forkline.cluster_schema import LossAcceptance
 from forkline.errors import ConflictError, RunDeletedError
 from forkline.replication.witness import confirmation
-from forkline.schema import LossAcceptance
 from tests.replication.witness.test_confirmation import READS, edit_labels, restore_before_change
 from tests.service.test_deletions import assert_is_deleted, create_run_outside_home, list_run_ids
 from tests.simulator.steps import (

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from forkline.schema import LossAcceptance
+from forkline.cluster_schema import LossAcceptance
 from tests.replication.witness.test_forced_recovery import (
     assert_seal,
     create_open_run,

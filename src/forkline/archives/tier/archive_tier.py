@@ -19,6 +19,7 @@ from forkline.archives.tier.object_reconciler import CheckUploader, ObjectReconc
 from forkline.archives.tier.object_scrubber import ObjectScrubber
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.cluster_schema import ObjectStoreStatus
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
 from forkline.replication.disks.hosts import ProcessIdentity
@@ -27,7 +28,6 @@ from forkline.replication.replica_messages import ClaimObjects, Locate, Location
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import Handlers
-from forkline.schema import ObjectStoreStatus
 from forkline.utils.concurrency import Jobs, repeat_forever
 
 WORKER_COUNT = 2  # each uploads one archive at a time, and writes it to the disk to verify it

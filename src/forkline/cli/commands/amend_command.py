@@ -46,7 +46,7 @@ class Amendment:
     def __init__(
         self, client: "Client", run_id: str, add_late: bool, excluded_workers: frozenset[str]
     ) -> None:
-        from forkline.cli.sources.source_reader import get_sealed_run
+        from forkline.cli.sources.run_source import get_sealed_run
 
         self._client, self._add_late = client, add_late
         self._source = get_sealed_run(client, run_id)
@@ -188,7 +188,7 @@ class Amendment:
         return not any(ID_EXPORT_FIELD in sentence for sentence in sentences)
 
     def _download_lines(self, *, late: bool) -> Iterator[bytes]:
-        from forkline.cli.sources.source_reader import download_ndjson
+        from forkline.cli.sources.run_source import download_ndjson
 
         for lines in download_ndjson(self._client, self._source, late=late):
             yield from (line.removesuffix(b"\n") for line in lines)

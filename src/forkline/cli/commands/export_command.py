@@ -92,7 +92,7 @@ def export_runs(
 
 def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[list[bytes]]:
     """Return lists of lines, whose records have the marks that gates need."""
-    from forkline.cli.sources.source_reader import download_ndjson
+    from forkline.cli.sources.run_source import download_ndjson
 
     return download_ndjson(client, run, late=late, raw=False)
 

@@ -23,7 +23,7 @@ from forkline.cli.views.text import escape_text, print_diagnostic, print_json
 from forkline.errors import InvalidRequestError
 
 if TYPE_CHECKING:
-    from forkline.cli.sources.source_reader import Source
+    from forkline.cli.sources.source_options import Source
     from forkline.gates.gate_schema import GateOptions, GateReport
 
 EXIT_CODES = {
@@ -233,7 +233,8 @@ def compare_runs(
 
     With --at-least or --at-most, gate on the difference as `check` does.
     """
-    from forkline.cli.sources.source_reader import collect_test_names, open_sources
+    from forkline.cli.sources.source_options import collect_test_names
+    from forkline.cli.sources.source_reader import open_sources
     from forkline.cli.views.gate_views import build_gate_fields, describe_decision, explain_decision
 
     gate = options.build_gate(

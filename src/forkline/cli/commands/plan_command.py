@@ -33,12 +33,9 @@ def plan_runs(
     as_json: JsonFlag = False,
 ) -> None:
     """Say how many tests, repeats and branches two runs need for `compare` to find a difference."""
-    from forkline.cli.sources.source_reader import (
-        FileSource,
-        check_export_options,
-        open_sources,
-        resolve_arguments,
-    )
+    from forkline.cli.sources.file_source import FileSource
+    from forkline.cli.sources.source_options import check_export_options, resolve_arguments
+    from forkline.cli.sources.source_reader import open_sources
     from forkline.cli.views.terminal import build_table, print_sections
     from forkline.pooling.planning import plan
 

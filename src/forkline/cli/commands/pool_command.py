@@ -28,7 +28,8 @@ def pool_files(
     as_json: JsonFlag = False,
 ) -> None:
     """Pool record files, eval logs or score tables without a cluster."""
-    from forkline.cli.sources.source_reader import FileSource, resolve_local_arguments
+    from forkline.cli.sources.file_source import FileSource
+    from forkline.cli.sources.source_options import resolve_local_arguments
 
     given = method.build_arguments(where)
     options = selection.build_options(given, allow_incomplete)

@@ -31,7 +31,7 @@ from forkline.errors import (
 from forkline.records.record_layout import DEFAULT_METRIC
 
 if TYPE_CHECKING:
-    from forkline.cli.sources.source_reader import FileSource
+    from forkline.cli.sources.file_source import FileSource
     from forkline.client import Client
     from forkline.importers import ImportOptions
     from forkline.schema import Roster, RunInfo
@@ -64,7 +64,8 @@ def submit_files(
     as_json: JsonFlag = False,
 ) -> None:
     """Submit record files, eval logs or score tables. Repeating the same command is harmless."""
-    from forkline.cli.sources.source_reader import FileSource, resolve_arguments
+    from forkline.cli.sources.file_source import FileSource
+    from forkline.cli.sources.source_options import resolve_arguments
     from forkline.cli.sources.spool import spool_records
     from forkline.cli.views.progress_bar import show_progress
     from forkline.gates.exports import get_run_arguments

@@ -27,18 +27,11 @@ from forkline.cli.options import (
     parse_assignments,
 )
 from forkline.cli.sources.analysis_selection import AnalysisSelection, RunSelection
+from forkline.cli.sources.file_source import FileSource
+from forkline.cli.sources.run_source import RunSource, download_ndjson
 from forkline.cli.sources.source_gates import gate_sources
-from forkline.cli.sources.source_reader import (
-    FILE_SUFFIXES,
-    FileSource,
-    RunSource,
-    Source,
-    collect_test_names,
-    download_ndjson,
-    is_file_argument,
-    open_sources,
-    resolve_arguments,
-)
+from forkline.cli.sources.source_options import Source, collect_test_names, resolve_arguments
+from forkline.cli.sources.source_reader import FILE_SUFFIXES, is_file_argument, open_sources
 from forkline.cli.views.progress_bar import show_progress
 from forkline.errors import InvalidRequestError
 from forkline.gates.gate_schema import GateReport

@@ -3,7 +3,8 @@
 import time
 from collections.abc import Callable, Sequence
 
-from forkline.cli.sources.source_reader import RunSource, Source
+from forkline.cli.sources.run_source import RunSource
+from forkline.cli.sources.source_options import Source
 from forkline.cli.views.text import print_diagnostic
 from forkline.errors import ConflictError, InvalidRequestError
 from forkline.gates.gate_schema import GateReport

@@ -6,8 +6,8 @@ from typing import Any
 
 import msgspec
 
-from forkline.cli.sources.source_reader import (
-    RunSource,
+from forkline.cli.sources.run_source import RunSource
+from forkline.cli.sources.source_options import (
     Source,
     build_local_options,
     check_export_options,

@@ -9,7 +9,8 @@ from rich.filesize import decimal as format_size
 
 from forkline.cli.views.result_views import NumberFormat
 from forkline.cli.views.terminal import Cell, build_table, build_text
-from forkline.schema import ClusterStatus, NodeStatus, OptionArguments, RunInfo
+from forkline.cluster_schema import ClusterStatus, NodeStatus
+from forkline.schema import OptionArguments, RunInfo
 
 
 def format_progress(run: RunInfo) -> str:

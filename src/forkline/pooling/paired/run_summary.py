@@ -157,8 +157,12 @@ def summarize_hypothesis(
     fit: ScoreFit | None = None,
     *,
     has_slices: bool = False,
+    is_large: bool = False,
 ) -> Rounds[HypothesisSummary]:
-    """Describe the factors of `hypothesis`. A partition builds the matrix when a query needs it."""
+    """Describe the factors of `hypothesis`. A partition builds the matrix when a query needs it.
+
+    With `is_large`, the run is summarized as if it exceeded `MAX_UNMERGED_SCORE_COUNT`.
+    """
     records, branches, bounds = hypothesis.records, hypothesis.factors[0], hypothesis.retry_bounds
     sample = design.sample.regroup(branches.grouping)
     run = FittedRun(hypothesis.factors, design.scale, hypothesis.branch_copy_counts)
@@ -174,7 +178,7 @@ def summarize_hypothesis(
     )
     weights = normalize_weights(weights * records.test_counts.clip(min=1))
     factors = [factor for factor in hypothesis.factors if factor.kind != "lineages"]
-    is_large = design.scores.traits.scored_test_count > MAX_UNMERGED_SCORE_COUNT
+    is_large |= design.scores.traits.scored_test_count > MAX_UNMERGED_SCORE_COUNT
     all_columns = [_merge_groups(factor, weights, is_large) for factor in factors]
     is_merged = all_columns[0].max() < len(branches.labels) - 1
     sources = [
