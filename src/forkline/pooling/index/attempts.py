@@ -12,7 +12,7 @@ from forkline.pooling.index.grouped_scores import get_table
 from forkline.pooling.index.kept_tables import Changes, KeptTable, TableRequest, build_request
 from forkline.pooling.index.sample_cells import SampleCells
 from forkline.pooling.index.selected_scores import SelectedScores, identify_entries
-from forkline.pooling.index.slots import NO_TIES, number_slots
+from forkline.pooling.index.slots import number_slots
 from forkline.pooling.scores.moment_queries import PassRatesQuery
 from forkline.pooling.scores.score_queries import Grouping
 from forkline.pooling.structure.key_groups import find_first_rows, number_labels
@@ -105,7 +105,7 @@ def _count_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> 
     selection, table = grouping.limited_selection, get_table(scores, metric, grouping)
     codes = table.entries.state.codes
     units = scores.get_executions(selection.executions).trial_units
-    has_ties = (codes >= 2 * NO_TIES) | (codes & access.HAS_TIE_LIST > 0)
+    has_ties = (codes >= 2 * access.NO_TIES) | (codes & access.HAS_TIE_LIST > 0)
     labels = np.where(has_ties & (table.groups.groups >= 0), units, np.int32(-1))
     name = table.groups.worker_digest, identify_entries(selection)
     request = build_request(TiedSlotTable, None, metric, table.entries, labels, name)

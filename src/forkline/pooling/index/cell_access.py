@@ -42,6 +42,7 @@ IS_COMPLEX = 32  # it has repeats, is padded or is unplaced; only such records u
 # The bits from TIES_SHIFT have the number of attempts that count in each of its slots, or 0 if its
 # own do not. With HAS_TIE_LIST, they have the start of one such number for each attempt instead.
 HAS_TIE_LIST, TIES_SHIFT = 64, 7
+NO_TIES = 1 << TIES_SHIFT  # the tie fields of a record whose attempts all count whole
 # Columns of `key_factors`: the share of a test's omitted repeats that is missing, and whether its
 # other entries take the weight of its unplaced placeholders.
 OMITTED_SHARE, IS_PLACED = range(2)
@@ -450,11 +451,13 @@ def _impute_scores(imputation: Any, sums: Any) -> Any:
 def is_simple(reader: Any, code: Any) -> Any:
     """Return whether `read_score` gives the VALUE and the WEIGHT of a record's entries.
 
-    Its weight must be a power of two, so that the bits are those of the general path.
+    Its weight must be a power of two, so that the bits are those of the general path. The log has
+    a null for each test of a placeholder.
     """
     ties, imputation = code >> TIES_SHIFT, reader.imputation
     is_plain = imputation.score_factor > 0 and not len(imputation.unplaced_ratios)
-    return is_plain and code & (2**TIES_SHIFT - 1) == 0 and ties > 0 and ties & (ties - 1) == 0
+    flags = code & (2**TIES_SHIFT - 1)
+    return is_plain and flags in (HAS_METRIC, PLACEHOLDER) and ties > 0 and ties & (ties - 1) == 0
 
 
 @compile_inline_helper
@@ -478,10 +481,12 @@ def read_score(scores: Any, index: Any, null_code: float, null_entry: Any, weigh
 def load_scores(reader: Any, row: Any, first: Any) -> Any:
     """Load the keys of `row` from `first`, VALUE and WEIGHT."""
     code, columns, log = reader.codes[row], reader.columns, reader.log
-    if not is_simple(reader, code):
+    ties, has_tie_list = code >> TIES_SHIFT, code & HAS_TIE_LIST > 0
+    if not is_simple(reader, code & (HAS_TIE_LIST - 1) | NO_TIES if has_tie_list else code):
         return _load_any_scores(reader, row, first)
     count, segment = load_keys(reader, row, first), log.segments[reader.segments[row]]
-    null, weight, start = get_null_entry(reader), 1 / (code >> TIES_SHIFT), segment[VALUES_START]
+    null, start, max_tie_count = get_null_entry(reader), segment[VALUES_START], 0
+    weight = 1.0 if has_tie_list else 1 / ties
     for i in range(count * (start >= 0)):
         value, columns[WEIGHT, i] = read_score(log.values, start + first + i, np.nan, null, weight)
         columns[VALUE, i] = value + 0.0
@@ -490,7 +495,12 @@ def load_scores(reader: Any, row: Any, first: Any) -> Any:
         columns[VALUE, i], columns[WEIGHT, i] = read_score(
             log.passes, start + first + i, float(NULL_PASS), null, weight
         )
-    return count
+    for i in range(count * has_tie_list):
+        tie_count = reader.tie_counts[np.uint64(ties + first + i)]
+        max_tie_count = max(max_tie_count, tie_count)
+        columns[WEIGHT, i] *= 0.5 if tie_count == 2 else np.float64(tie_count)
+        columns[VALUE, i] = columns[VALUE, i] if tie_count else np.nan
+    return count if max_tie_count <= 2 else _load_any_scores(reader, row, first)
 
 
 @compile_helper

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from forkline.compiled.intrinsics import compile_kernel
+from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
@@ -211,6 +211,8 @@ def _add_records(
                 mark = marks[reader.keys[entry]]
                 mark, size = base + size if mark < base else mark, size + (mark < base)
                 marks[reader.keys[entry]], indexes[entry] = mark, mark - base
+                prefetch(terms, access.TOTAL * len(keys) + start + mark - base)
+                prefetch(terms, SCORE_WEIGHT * len(keys) + start + mark - base)
             if start + size > bounds[_LIMIT, group]:
                 start = start if bounds[_LIMIT, group] == used_count else used_count
                 bounds[_LIMIT, group] = used_count = start + int(size * _GROWTH_FACTOR)
@@ -222,10 +224,13 @@ def _add_records(
             for entry in unsummed:
                 cell = np.uint64(start) + indexes[entry]
                 keys[cell] = reader.keys[entry]
-                for term in range(TERM_COUNT):
-                    terms[term, cell] += reader.terms[term, entry]
+                terms[access.TOTAL, cell] += reader.terms[access.TOTAL, entry]
+                terms[SCORE_WEIGHT, cell] += reader.terms[SCORE_WEIGHT, entry]
+                for term in NULL_WEIGHT, access.TOTAL_FRACTION:  # A zero needs no cache line.
+                    if reader.terms[term, entry]:
+                        terms[term, cell] += reader.terms[term, entry]
                 fraction_bits |= reader.terms[access.TOTAL_FRACTION, entry]
-                has_empty_cell |= terms[SCORE_WEIGHT, cell] | terms[NULL_WEIGHT, cell] == 0
+                has_empty_cell |= terms[SCORE_WEIGHT, cell] == 0 and terms[NULL_WEIGHT, cell] == 0
             bounds[_END, group], index = start + size, index + 1
         if has_empty_cell:
             _remove_empty_cells(arrays, bounds, group)

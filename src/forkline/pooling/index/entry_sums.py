@@ -163,6 +163,9 @@ def _mark_stale_keys(
     """Mark the keys of `rows` that have lost a minimum, and return whether there are any."""
     has_stale_key = False
     for row in rows:
+        is_placeholder = reader.codes[row] & access.KIND_MASK >= access.PLACEHOLDER
+        if is_placeholder and not reader.rule.has_null_score:  # It had no score.
+            continue
         for key in reader.keys[: access.load_keys(reader, row, 0)]:
             for column in columns:
                 if sums[key, presence_column] and not sums[key, column + 1]:
@@ -267,7 +270,7 @@ def _sum_by_record(reader: Any, rows: Any, scaling: Any, sums: Any) -> None:
     for index, row in enumerate(rows):
         segment, code = reader.log.segments[reader.segments[row]], reader.codes[row]
         is_whole = segment[KEY_COUNT] == segment[TOTAL_COUNT] and not reader.rule.has_null_score
-        if is_whole and code == 1 << access.TIES_SHIFT and not scale:  # Its summary has the counts.
+        if is_whole and code == access.NO_TIES and not scale:  # Its summary has the counts.
             sums[row, 0] = segment[KEY_COUNT]
             sums[row, 1] = reader.log.summaries[reader.segments[row], SCORED_TEST_COUNT]
             continue

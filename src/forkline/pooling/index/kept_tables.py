@@ -75,7 +75,7 @@ class KeptTable(abc.ABC):
         entries, labels, label_map = request.entries, request.labels, self.match_labels(request)
         is_added, removed = labels >= 0, _NO_ROWS
         if len(self.labels):
-            old_labels = label_map.take(self.labels, mode="wrap") if len(label_map) else self.labels
+            old_labels = label_map.take(self.labels) if len(label_map) else self.labels
             old = old_labels, _invalidate_codes(self.state, entries, is_added), old_labels >= 0
             size = max(len(labels), len(old_labels)) * self.has_joint_labels
             _keep_equal_rows(old, (labels, entries.state.codes, is_added), np.zeros(size, np.bool_))

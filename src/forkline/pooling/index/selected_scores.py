@@ -22,7 +22,6 @@ from forkline.pooling.index.kept_tables import (
 )
 from forkline.pooling.index.score_index import ScoreLog
 from forkline.pooling.index.slots import (
-    NO_TIES,
     ExecutionRows,
     Slots,
     SlotTable,
@@ -235,7 +234,7 @@ class SelectedScores:
             ties, tie_counts, _ = self.get_slots(metric, selection)
             codes |= ties[: len(codes)]
         else:
-            codes |= NO_TIES
+            codes |= access.NO_TIES
         return entries._replace(state=entries.state._replace(codes=codes), tie_counts=tie_counts)
 
     def _build_entries(self, metric: str, selection: ScoreSelection) -> Entries:

@@ -12,7 +12,7 @@ from forkline.compiled.intrinsics import compile_kernel
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, GrowingArray, allocate_zeros
-from forkline.pooling.index.cell_access import KIND_MASK, TIES_SHIFT
+from forkline.pooling.index.cell_access import KIND_MASK, NO_TIES, TIES_SHIFT
 from forkline.pooling.index.entries import Entries, sort_rows
 from forkline.pooling.index.kept_tables import Changes, KeptTable, TableRequest
 from forkline.pooling.index.score_index import (
@@ -30,7 +30,6 @@ _REPLACED_NULL_PRIORITY, _PLACEHOLDER_PRIORITY = 2**33, 2**34
 # The fields of `ExecutionRows.codes` above the kind.
 _IS_PLANNED, _HAS_WORKER_PLAN, _HAS_UNIT = (bit << TIES_SHIFT for bit in (1, 2, 4))
 _RANK_SHIFT = TIES_SHIFT + 3
-NO_TIES = 1 << TIES_SHIFT  # the tie fields of a record whose attempts all count whole
 
 
 class ExecutionRows(NamedTuple):

@@ -261,8 +261,12 @@ def _choose_smallest(data: Any, spans: Any, variants: Any, texts: Any, has_confl
 @compile_kernel
 def mark_keys(all_segments: Any, keys: Any, segments: Any, is_marked: Any) -> None:
     """Mark the keys of `segments`. Equal lists of common keys have the same start."""
-    marked_start = -1
+    marked_start, unmarked_key = -1, 0
     for index in range(len(segments)):
+        while unmarked_key < len(is_marked) and is_marked[unmarked_key]:
+            unmarked_key += 1
+        if unmarked_key == len(is_marked):
+            return
         prefetch_segments(all_segments, keys, segments, index)
         segment = all_segments[segments[index]]
         start = segment[COMMON_COUNT] if segment[COMMON_START] == marked_start else 0

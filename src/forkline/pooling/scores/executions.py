@@ -20,7 +20,8 @@ def resolve_declarations(columns: RecordColumns, branch_depth: int | None) -> Re
     ranks = 2 * number_keys(columns.retries)[1]
     if has_trial.any():
         columns = merge_declared_workers(columns, branch_depth)
-        ranks += has_trial & _find_copies(columns)
+        rows = np.flatnonzero(has_trial & ~is_placeholder)
+        ranks[rows] += _find_copies(columns, rows)
     ranks[is_placeholder] = PLACEHOLDER_RANK
     workers, is_settled = columns.worker_indexes, np.zeros_like(is_placeholder)
     is_planned = np.bincount(workers, is_placeholder & ~has_trial)[workers] > 0
@@ -57,16 +58,16 @@ def _find_settled_entries(columns: RecordColumns, trials: Integers, is_by_worker
     return is_settled[owners]
 
 
-def _find_copies(columns: RecordColumns) -> Array:
-    """Return the records that repeat an execution which differs from no other record of it.
+def _find_copies(columns: RecordColumns, rows: Integers) -> Array:
+    """Return which of `rows` repeat an execution that differs from no other record of it.
 
     Averaging them would change no slot, but they would add to the size of their fork.
     """
     nodes, metrics = columns.node_indexes, columns.metrics
-    owners = columns.trial_indexes * len(columns.node_parents) + nodes
-    firsts = find_first_rows(owners, columns.retries, columns.evidence_set_indexes)
+    owners = (columns.trial_indexes * len(columns.node_parents) + nodes)[rows]
+    firsts = find_first_rows(owners, columns.retries[rows], columns.evidence_set_indexes[rows])
     is_copy: Array = firsts != np.arange(len(firsts))
     for words in (metrics.fingerprints, metrics.list_fingerprints) if is_copy.any() else ():
-        words = words.view(np.int64)
+        words = words[rows].view(np.int64)
         is_copy &= (np.bincount(firsts, words != words[firsts]) == 0)[firsts]
     return is_copy

@@ -50,12 +50,14 @@ class MetricScores(Struct, frozen=True):
         selection = replace(self.selection, repeat_limit=MAX_REPEATS, max_attempt_count=0)
         query = build_sums_query(self.columns, self.metric, selection)
         [sums] = yield [replace(query, has_sums=True)]
-        summaries = np.zeros((len(self.columns.estimates), fields.SCORED_TEST_COUNT + 1))
-        summaries[:, [fields.LOWEST, fields.HIGHEST, fields.IS_PASS_FAIL]] = np.inf, -np.inf, 1
-        if original := self.columns.metrics.by_name.get(self.metric):
-            summaries[original.positions] = original.summaries
-        positions = np.flatnonzero(sums[1])
-        rows, test_counts = summaries[positions].T, sums[1, positions]
+        positions, original = np.flatnonzero(sums[1]), self.columns.metrics.by_name.get(self.metric)
+        test_counts, segments = sums[1, positions], np.full(len(self.columns.estimates), -1)
+        if original:
+            segments[original.positions] = original.rows
+        table = original.table if original else np.empty((1, fields.SCORED_TEST_COUNT + 1))
+        rows, empty = table.take(segments := segments[positions], axis=0).T, np.zeros_like(table[0])
+        empty[[fields.LOWEST, fields.HIGHEST, fields.IS_PASS_FAIL]] = np.inf, -np.inf, 1
+        rows.T[segments < 0] = empty
         totals, squares = sums[2:, positions] / RECORD_SUM_SCALE
         rows[fields.MEAN_SUM] = query.lowest * test_counts + query.unit * totals
         squares = np.maximum(0, squares - totals * totals / test_counts)

@@ -135,14 +135,20 @@ def map_metrics(
 
 
 def pool_metrics(
-    run: ScoredRun, names: Iterable[str], cache: RoundsCache
+    run: ScoredRun, names: Iterable[str], cache: RoundsCache, fit: ScoreFit | None = None
 ) -> Rounds[dict[str, PooledMetric]]:
-    """Pool each of the metrics `names` in which a test that matches `where` has a score."""
+    """Pool each of the metrics `names` in which a test that matches `where` has a score.
+
+    `fit` is that of the only one, if known.
+    """
 
     def pool_metric(name: str) -> Rounds[PooledMetric | None]:
         design = run.designs[name]
         keeps_fit = len(run.designs) <= _MAX_KEPT_FIT_COUNT
-        rounds, key = _summarize_metric(design, keeps_fit, cache), (_build_key(design), keeps_fit)
+        rounds, key = (
+            _summarize_metric(design, fit, keeps_fit, cache),
+            (_build_key(design), keeps_fit),
+        )
         fields = yield from cache.get_or_run(key, rounds, _FIT_WEIGHT if keeps_fit else 1)
         return PooledMetric(design, *fields) if fields else None
 
@@ -174,19 +180,15 @@ def _build_key(design: MetricDesign) -> Hashable:
 
 
 def _summarize_metric(
-    design: MetricDesign, keeps_fit: bool, cache: RoundsCache
+    design: MetricDesign, fit: ScoreFit | None, keeps_fit: bool, cache: RoundsCache
 ) -> Rounds[tuple[MetricSummary, bool, list[ScoreFit]] | None]:
-    tags = yield from find_cluster_tags(design.sample, design.scores.traits)
-    [covered] = yield from cover_samples(design, [design.sample], ClusterTags(tags.drawn))
-    if not covered:
-        return None
-    return *(yield from _build_summary(design, covered.fit, cache)), [covered.fit] * keeps_fit
-
-
-def _build_summary(
-    design: MetricDesign, fit: ScoreFit, cache: RoundsCache
-) -> Rounds[tuple[MetricSummary, bool]]:
-    """Return `PooledMetric.summary` and `lacks_scores`. Invalid weights give no share."""
+    """Return the last three fields of a `PooledMetric`. Invalid weights give no missing share."""
+    if not fit:
+        tags = yield from find_cluster_tags(design.sample, design.scores.traits)
+        [covered] = yield from cover_samples(design, [design.sample], ClusterTags(tags.drawn))
+        if not covered:
+            return None
+        fit = covered.fit
     share, lacks_scores = None, False
     if design.selected.may_lack_scores:
         sample = design.planned_sample.reselect(
@@ -198,9 +200,8 @@ def _build_summary(
         if not (lacks_scores := share > 0) or (yield from find_weight_error(sample)):
             share = None
     fields = msgspec.structs.asdict(fit.build_summary())
-    return MetricSummary(
-        **fields, score_model=design.scale.model, missing_share=share
-    ), lacks_scores
+    summary = MetricSummary(**fields, score_model=design.scale.model, missing_share=share)
+    return summary, lacks_scores, [fit] * keeps_fit
 
 
 def _measure_missing_scores(pooled: PooledMetric) -> Rounds[MissingScores | None]:
@@ -235,10 +236,8 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
             f"where must match the tags of a test that has metric {run.metric!r}, "
             f"got {options.where}"
         )
-    summary = yield from cache.get_or_run(
-        _build_key(design), _build_summary(design, covered.fit, cache)
-    )
-    headline = metrics[run.metric] = PooledMetric(design, *summary)
+    metrics |= yield from pool_metrics(run, [run.metric], cache, covered.fit)
+    headline = metrics[run.metric]
     missing_scores = yield from _measure_missing_scores(headline)
     conflict_count = 0
     if used_tags := sorted(

@@ -7,6 +7,8 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel, mix_word
 from forkline.pooling.index.arrays import Array
 
+_MAX_COUNTED_KEYS_PER_ROW = 4
+
 
 def find_first_rows(*keys: Array) -> Array:
     """Return, for each row of the integer columns `keys`, the index of the first equal row.
@@ -33,6 +35,8 @@ def number_labels(labels: Array) -> tuple[Array, Array]:
 
 def number_keys(keys: Array) -> tuple[Array, Array]:
     """Return the result of `number_labels` for any integers."""
+    if len(keys) and 0 <= keys.min() <= keys.max() < _MAX_COUNTED_KEYS_PER_ROW * len(keys):
+        return number_labels(keys)
     rows, indexes = number_labels(find_first_rows(keys))
     distinct, ranks = np.unique(keys[rows], return_inverse=True)
     return distinct, ranks[indexes]

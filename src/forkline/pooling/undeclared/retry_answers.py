@@ -12,7 +12,7 @@ from forkline.pooling.index.cell_access import ATTEMPT_COUNT, NULL_WEIGHT, SCORE
 from forkline.pooling.index.entry_sums import LOWEST_SCORE
 from forkline.pooling.index.grouped_scores import get_table
 from forkline.pooling.index.sample_cells import SampleCells, SampleTests
-from forkline.pooling.index.score_index import KEY_COUNT
+from forkline.pooling.index.score_index import COMMON_START, KEY_COUNT, RARE_START
 from forkline.pooling.index.selected_scores import SelectedScores
 from forkline.pooling.queries import KeyedSums
 from forkline.pooling.undeclared import bound_queries as queries
@@ -121,14 +121,22 @@ def _compare_records(reader: Any, order: Any, sign: float, scratch: Any, flags: 
     start, keys, values = 0, reader.keys, reader.columns[access.VALUE]
     while start < len(rows):
         end, size = access.find_run_end(groups, start), access.load_keys(reader, rows[start], 0)
-        for i in range(size):
-            key_columns[keys[i]] = i
+        first_segment, has_columns = reader.log.segments[reader.segments[rows[start]]], False
         for index in range(start, end):
             row = min(index - start, flags.shape[1])
             scores = matrix[row * size : (row + 1) * size]
             access.prefetch_records(reader, rows, index, True)
-            for i in range(access.load_scores(reader, rows[index], 0)):
-                scores[key_columns[keys[i]]] = sign * values[i]  # 0 / 0 without a score
+            segment = reader.log.segments[reader.segments[rows[index]]]
+            is_aligned = segment[COMMON_START] == first_segment[COMMON_START]
+            is_aligned &= segment[RARE_START] == first_segment[RARE_START]
+            if not (is_aligned or has_columns):
+                for i in range(access.load_keys(reader, rows[start], 0)):
+                    key_columns[keys[i]], has_columns = i, True
+            count = access.load_scores(reader, rows[index], 0)
+            for i in range(count * is_aligned):
+                scores[i] = sign * values[i]  # 0 / 0 without a score
+            for i in range(count * (not is_aligned)):
+                scores[key_columns[keys[i]]] = sign * values[i]
             if row < flags.shape[1] and index + 1 < end:
                 column = 0
                 for i in range(size):
