@@ -1,5 +1,6 @@
-"""Fixtures for tests that need real nodes."""
+"""The `slow` marker, and the fixtures for tests that need real nodes."""
 
+import gc
 import uuid
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -22,6 +23,19 @@ __all__ = ["open_client", "run_command", "run_on_cluster", "write_records"]
 
 # These test a node's start, depend on its duration, or need a different hash seed in each node.
 NEW_INTERPRETER_PATHS = ("tests/node/", "tests/faults/", "tests/cluster/test_reproducibility.py")
+
+
+@pytest.hookimpl(tryfirst=True)  # before `-m` selects tests
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """Mark the tests that scripts/list-slow-tests has listed."""
+    slow_names = set(Path(__file__).with_name("slow_tests.txt").read_text().split())
+    for item in items:
+        if item.originalname in slow_names:
+            item.add_marker(pytest.mark.slow)
+
+
+def pytest_collection_finish() -> None:
+    gc.freeze()  # Each full collection would otherwise scan all tests and imported libraries.
 
 
 @pytest.fixture(scope="module", autouse=True)

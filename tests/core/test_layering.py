@@ -1,9 +1,11 @@
 """The package's imports follow the table in docs/architecture.md."""
 
 import ast
+import functools
+import math
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from graphlib import TopologicalSorter
 from itertools import accumulate
 from pathlib import Path
@@ -19,32 +21,39 @@ def read_layer_indexes() -> dict[str, int]:
     return {name: index for index, row in enumerate(rows) for name in re.findall(r"\w+", row)}
 
 
-def iterate_imported_parts(path: Path) -> Iterator[str]:
-    """Yield the top-level part of each import from the package, those in functions included."""
-    for node in ast.walk(ast.parse(path.read_text())):
-        if isinstance(node, ast.Import | ast.ImportFrom):
-            prefix = f"{node.module}." if isinstance(node, ast.ImportFrom) else ""
-            for alias in node.names:
-                package, _, name = (prefix + alias.name).partition(".")
-                if package == "forkline":
-                    yield name.partition(".")[0]
+def get_module_name(path: Path) -> str:
+    parts = path.relative_to(PACKAGE_DIRECTORY.parent).with_suffix("").parts
+    return ".".join(parts).removesuffix(".__init__")
+
+
+@functools.cache
+def list_imports() -> list[tuple[str, str]]:
+    """Return (importer, imported) for all modules, with imports in functions and for typing."""
+    paths = {get_module_name(path): path for path in PACKAGE_DIRECTORY.rglob("*.py")}
+    imports = []
+    for name, path in paths.items():
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import):
+                imports += [(name, alias.name) for alias in node.names if alias.name in paths]
+            elif isinstance(node, ast.ImportFrom) and node.module in paths:
+                members = (f"{node.module}.{alias.name}" for alias in node.names)
+                imports += [(name, item if item in paths else node.module) for item in members]
+    return imports
 
 
 def test_each_part_imports_only_from_earlier_layers():
     layer_indexes = read_layer_indexes()
-    parts_by_path = {
-        path: Path(path.relative_to(PACKAGE_DIRECTORY).parts[0]).stem
-        for path in PACKAGE_DIRECTORY.rglob("*.py")
-        if path not in (PACKAGE_DIRECTORY / "__init__.py", PACKAGE_DIRECTORY / "__main__.py")
-    }
-    assert set(parts_by_path.values()) == layer_indexes.keys()
+    paths = PACKAGE_DIRECTORY.rglob("*.py")
+    parts = {Path(path.relative_to(PACKAGE_DIRECTORY).parts[0]).stem for path in paths}
+    assert parts - {"__init__", "__main__"} == layer_indexes.keys()
 
-    violations = [
-        f"{path} imports {imported}"
-        for path, part in parts_by_path.items()
-        for imported in iterate_imported_parts(path)
-        if imported != part and layer_indexes[imported] >= layer_indexes[part]
-    ]
+    violations = []
+    for importer, imported in list_imports():
+        part, imported_part = (f"{name}.".split(".")[1] for name in (importer, imported))
+        if part not in layer_indexes or imported_part == part:
+            continue
+        if layer_indexes.get(imported_part, math.inf) >= layer_indexes[part]:
+            violations.append(f"{importer} imports {imported}")
     assert violations == []
 
 
@@ -64,23 +73,6 @@ def test_methods_for_means_and_for_scores_do_not_import_each_other():
         if f"forkline.pooling.{other}" in path.read_text()
     ]
     assert imports == []
-
-
-def get_module_name(path: Path) -> str:
-    parts = path.relative_to(PACKAGE_DIRECTORY.parent).with_suffix("").parts
-    return ".".join(parts).removesuffix(".__init__")
-
-
-def list_imports() -> list[tuple[str, str]]:
-    """Return (importer, imported) for all modules, with imports in functions and for typing."""
-    paths = {get_module_name(path): path for path in PACKAGE_DIRECTORY.rglob("*.py")}
-    return [
-        (name, imported if imported in paths else node.module)
-        for name, path in paths.items()
-        for node in ast.walk(ast.parse(path.read_text()))
-        if isinstance(node, ast.ImportFrom) and node.module in paths
-        for imported in (f"{node.module}.{alias.name}" for alias in node.names)
-    ]
 
 
 def check_no_cycle(imports: Iterable[tuple[str, str]]) -> None:
