@@ -104,6 +104,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 ## Nodes and scaling
 
 - [Starting a node's processes](node-processes.md)
+- [One peer port for all reducers](shared-peer-port.md)
 - [The CPU time of ingress, replica and archiver processes at a moderate rate](node-overhead.md)
 - [When a node is ready](readiness.md)
 - [Replacing a dead node without an operator](node-replacement.md)

@@ -10,7 +10,7 @@ or slice, 0.15 s for an explanation, 0.6 s for a first result, 150 MiB of tables
 ## Results
 
 These are milliseconds of CPU from `python -m experiments.dashboard_reads`, before and after. Both versions shared one core of a 32-core Xeon VM at the same time,
-at a load average of about 50. [The reduce](../docs/reduce.md#kept-sums) has today's figures.
+at a load average of about 50. [Performance](../docs/performance.md#roofline) has today's figures.
 
 | Workers | Run | First result | Result | Metric | Slice | Explanation | Tables, MiB |
 |--:|---|--:|--:|--:|--:|--:|--:|

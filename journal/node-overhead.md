@@ -45,9 +45,24 @@ of six ingress processes and 1.6 ms in each of two replicas, or 37 us. That is a
 | etcd requests use the client's HTTP connection, in place of aiohttp | 24 | 11 | 95 lines |
 | Decoded runs are cached by their bytes and revision | 6 | 1 | Up to 1,024 values of 8 KiB in each process |
 | Set operations on batches skip origins that are equal or absent | 3 | 2 | |
-| With 8 to 64 small requests a tick, a process polls every 7 ms, and once more at the tick | 30 | 19 | Other requests wait 2.5 ms longer on average |
 
-Together they took the sum from 278 us to between 239 and 250 in four trials. The median acknowledgement was 22.5 ms before, and 18.4 to 21.0 after.
+These trials also had [sparse polls](#sparse-polls), which were worth 11 us and are no longer in the code. With them, the sum went from 278 us to between 239 and 250 in four trials, so
+the five changes above give about 250 to 261. That is a subtraction, and was not measured. The median acknowledgement was 22.5 ms before, and 18.4 to 21.0 after.
+
+Three later changes were timed only together, in two trials that also had other work on the reduce: 230 and 238 us with sparse polls, or about 241 and 249 without. A quorum's timer was cancelled only by a reply
+after the majority's, which never comes with a node down, so each call woke its process once more. The retries of abridging a result ask no replica while one is unreachable.
+Frames are split in one loop.
+
+**The goal is missed by a factor of four.** Cheaper requests are batched less: the replicas' etcd requests rose from 93 to 146 a second.
+What remains is about 100 us for the records, 60 for the lives of small runs, and 80 for reads, of which ten lists a second are the largest part. This split is an estimate from the profiles.
+
+A list takes 99 ms at the median and 296 ms at p99. Finding its runs is 67 and 249 of those, in five consecutive etcd requests, and counting their progress 18 and 73.
+The last two requests audit the store. They could overlap with the count, but replicas would then act on values that no witness has checked, so that was not built.
+The first two were [removed later](serving-reads.md#reads-around-a-decision).
+
+## Sparse polls
+
+With 8 to 64 small requests a tick, a process polled every 7 ms, and once more at the tick. That took the polls' part from 30 to 19 us, and other requests waited 2.5 ms longer on average.
 
 The pacer tells closed-loop clients from independent ones by the spread of their arrivals. A sparse poll therefore reports the earliest time
 at which a dense one would have seen its requests, or a burst would look spread and stay paced.
@@ -58,21 +73,11 @@ They now need more than half of the connections to be idle. Two alternating tria
 exclude a remaining loss. With 12 connections, and beside 200 idle ones, the ranges overlapped or were within 3%.
 
 **Sparse polls were removed again** (`experiments/sparse_polls.patch`). They saved about 0.1 of the main job's 8 cores, but delayed every read, may slow closed-loop
-clients by 14%, and added three constants that were tuned to one rate. The sums on this page still include their gain.
-
-Three later changes were timed only together, in two trials that also had other work on the reduce: 230 and 238 us. A quorum's timer was cancelled only by a reply
-after the majority's, which never comes with a node down, so each call woke its process once more. The retries of abridging a result ask no replica while one is unreachable.
-Frames are split in one loop.
-
-**The goal is missed by a factor of four.** Cheaper requests are batched less: the replicas' etcd requests rose from 93 to 146 a second.
-What remains is about 90 us for the records, 60 for the lives of small runs, and 80 for reads, of which ten lists a second are the largest part. This split is an estimate from the profiles.
-
-A list takes 99 ms at the median and 296 ms at p99. Finding its runs is 67 and 249 of those, in five consecutive etcd requests, and counting their progress 18 and 73.
-The last two requests audit the store. They could overlap with the count, but replicas would then act on values that no witness has checked, so that was not built.
+clients by 14%, and added three constants that were tuned to one rate.
 
 ## Realistic records
 
-In the main job they took 350 us after these changes, in one trial: ingress 234, replicas 102 and archivers 15. The kernels are 106 of that, and the rest is as above.
+In the main job they took 350 us after these changes and with sparse polls, in one trial: ingress 234, replicas 102 and archivers 15. The kernels are 106 of that, and the rest is as above.
 Without reads and small runs, at 13,000 a second on three nodes of two cores:
 
 | Ingress | Replicas | Archivers | Reducers, with seals and standbys | Sum |
@@ -86,7 +91,7 @@ So 50,000 a second would need 17 of these cores, and 12 serve at most 36,000. Th
 
 | Option | Result | Why not |
 |---|---|---|
-| One ingress process a node | 189 against 230 us, at the same latency | A third of the capacity for a burst. A connection cannot move to another process, so the count cannot follow the load |
+| One ingress process a node | 189 against 230 us, both with sparse polls, at the same latency | A third of the capacity for a burst. A connection cannot move to another process, so the count cannot follow the load |
 | Sending at 2 MiB in place of 1 MiB, so that 12,000 means a second in a process stay on the tick | 67 against 70 us; the median rose from 20 to 25 ms, and p99 from 93 to 113 ms. Realistic records: 185 against 187 us | Latency. It was measured with one ingress process a node; nine would share more commits |
 | Comparing the text between two scores with that of the previous test, in place of parsing it; vectorized checks of columns; prefetching names (`experiments/repeated_separators.patch`) | Parsing and hashing, with both versions on one core: realistic records 70 against 75 us, pass/fail 32 against 30, tests with varying metrics 89 against 81 | It only moves time between shapes |
 
