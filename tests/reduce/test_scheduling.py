@@ -339,11 +339,12 @@ def test_only_seals_and_counts_run_at_the_niceness_of_the_process():
         niceness[operation] = os.nice(0)
 
     async def run():
-        for operation in ("poll", "unindexed"), ("tail", "indexed"), ("seal", "indexed"):
+        polls = ("poll", "partitioned"), ("poll", "unindexed")  # the second builds a seal's index
+        for operation in *polls, ("tail", "indexed"), ("seal", "indexed"):
             await run_steps(queues, operation, functools.partial(record_niceness, operation), 1)
 
     run_on_executor(run)
-    assert list(niceness.values()) == [min(19, os.nice(0) + added) for added in (12, 2, 0)]
+    assert list(niceness.values()) == [min(19, os.nice(0) + added) for added in (12, 2, 2, 0)]
 
 
 @pytest.mark.parametrize(("has_long_locks", "added_niceness"), [(False, 12), (True, 2)])

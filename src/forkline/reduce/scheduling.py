@@ -121,8 +121,9 @@ class _Operation:
         if self.is_decision or SLACK_SECONDS.get(self.lane, 0) < 0:
             return 0
         # A seal can wait for the lock of a read that extends an index, or adds much to its sums.
-        is_large = self.cost_class in ("unindexed", "partitioned")
-        if self.purpose == "poll" and (is_large if blocks_nothing is None else blocks_nothing):
+        if blocks_nothing is None:
+            blocks_nothing = self.cost_class == "partitioned"
+        if self.purpose == "poll" and blocks_nothing:
             return SMALL_READ_NICENESS if self.cost_class == "small" else LARGE_READ_NICENESS
         return LARGE_READ_NICENESS if self.purpose == "standby" else BACKGROUND_NICENESS
 

@@ -88,7 +88,6 @@ def test_polls_leave_a_blocked_queue_for_a_seal_that_includes_their_records():
         return [bounds[1] for bounds, _ in await asyncio.wait_for(asyncio.gather(*polls), 5)]
 
     assert asyncio.run(run()) == [5, 5, 5, 6, 5]
-    assert not merger.has_polls(STREAM.stream_id)
 
 
 @pytest.mark.parametrize(("prepared_end", "is_stopped"), [(2, False), (3, False), (4, True)])

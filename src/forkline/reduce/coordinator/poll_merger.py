@@ -48,8 +48,8 @@ class PollMerger:
         self._polls: defaultdict[Hashable, _Polls] = defaultdict(_Polls)
         self.prepared_selections: dict[str, Selection] = {}  # of the seals, by stream ID
 
-    def has_polls(self, stream_id: str) -> bool:
-        return stream_id in self._polls
+    def has_polls_or_seal(self, stream_id: str) -> bool:
+        return stream_id in self._polls or stream_id in self.prepared_selections
 
     async def answer_poll(
         self, key: Hashable, selection: Selection, compute: Callable[[Selection], Awaitable[T]]

@@ -124,7 +124,7 @@ class Root:
         purpose: Purpose = "advance" if is_urgent else "tail"
         async with self._queues.admit(purpose, "small" if is_urgent else "indexed", stream_id):
             await self._cache.extend_index(request.reduction, request.partition)
-        is_reducing = stream_id in self._advance_reduces or self._polls.has_polls(stream_id)
+        is_reducing = stream_id in self._advance_reduces or self._polls.has_polls_or_seal(stream_id)
         if not is_reducing and self._cache.needs_advance_reduce(request.reduction):
             task = asyncio.create_task(self._reduce_in_advance(selection))
             self._advance_reduces[stream_id] = task
