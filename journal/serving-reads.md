@@ -114,3 +114,49 @@ One traced trial of `realistic --declarations` for each row, at a load average o
 - **The last row shows no gain in one trial.** We kept it because three runs shared a reducer after a node's failure in all 660 enumerated cases, and now do in 117.
 - **`SCHED_IDLE` for the threads of reads** gained little, and was not adopted.
 - **A job's arguments are released before its result is delivered.** Otherwise a thread of low priority kept an evicted index in memory.
+
+## Reads around a decision
+
+After the changes above, `realistic` decided in 1.8 s on eight reserved cores, and the median large read took 0.9 s. Its p99 of 5 to 6 s came from the schedule again.
+These were the cores in use, from one traced trial:
+
+| Ingress | Replicas | Archivers | Indexing | Large reads | Advance reduces | Small reads and seals | Large decisions | Reducers' event loops and other work | Idle, or in the kernel for others |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2.0 | 1.0 | 0.2 | 0.5 | 1.4 | 0.15 | 0.8 | 0.15 | 1.0 | 0.8 |
+
+Each row adds a change to the previous one. Values are single trials in their order. The nodes' cores were reserved, and the disk and the generator's cores were not.
+
+| Change | Read p99, s | Refused reads |
+|---|--:|--:|
+| Before | 5.2, 7.1, 3.2 | 73, 106, 31 |
+| No advance reduce while the run has a poll | 2.3 | 17 |
+| Waiting polls move to the seal's records, and a reduce of older records stops | 2.0, 2.0 | 9, 8 |
+
+One further trial of each of the last two rows had a p99 of 17 s. In the first, other processes took a fifth of the nodes' cores. The second ran beside a compilation. We did not count them.
+
+- **Advance reduces fed themselves.** Polls yield to one, so the sums that they keep current fell behind, and the next one was due. It answered no poll, because the tailer's records need not be durable.
+  The price: a run that is polled without pause, and only with other `fixed_kinds`, reaches its seal without sums.
+- **A poll that was in progress at the seal** waited for the seal, the summary and the comparison, and then moved the sums back to its records. Every later poll of the run waited behind it, although
+  most asked for the result that the seal had just computed. The seal's selection is durable on a majority, so it may answer them.
+- **Small reads yielded to the seal's listing of stored IDs,** which runs in their reducer and counted as a large decision. They waited up to 0.5 s for a job that is not on the seal's critical path. Not measured alone.
+- **A read built indexes at niceness 12.** In a declared run, one held the lock for 2.6 s while it added the placeholders in 0.7 s of CPU time, and the index was behind until the seal.
+  At niceness 2, the slowest decision of `realistic --declarations` went from 3.3 to 1.9 s and the read p99 from 7.7 to 4.4 s, in one trial each.
+- **A list audited the store twice.** The search reads only the witnesses' disks, and the audit after the read covers all that the first one did. An old store that is in place only for the read
+  passed both, and the anchors catch it either way. Finding the runs went from 151 to 85 ms at the median, and from 460 to 227 ms at p99. The simulator passed 2,000 new seeds.
+- **Each read of a declared run sorted its records twice** to name a worker without planned tests. Only new records are checked now: a roster's status takes 7.4 ms instead of 10.8.
+
+### Options that lost
+
+| Option | Numbers | Why not |
+|---|---|---|
+| A decision's metrics and imputed ends in three threads (`experiments/threaded_metrics.patch`) | On four idle cores, a result took 275 ms against 296, and a summary 250 against 434. Both took a fifth more CPU time | The summary already ends at about the time at which the command line has started, and the cores are not idle |
+| A read computes only the metric that it names | Not built. It saves a third of a slice, but a round also has a read of the whole result with a probability of 70% or more, which needs all metrics. We estimate a tenth of a round | `metrics` is documented to have all of them |
+| One query for all waiting slices | Not built. A round has 0.6 to 2 slices, and the other reads of a round already share its fits | |
+| The standby serves reads, in alternating rounds | Not built. It would shorten the wait from two rounds to one and a half, for twice the CPU time | There is no standby while a node is down |
+| Small runs move to the node with fewer large ones | Not built. Two of three large runs share a node, and get about 0.7 of a core each | A small run's index would move with the load |
+| Indexing placeholders at the run's creation | Not built. They take 0.7 to 0.9 s, and listing the roster's workers 0.3 s, so a declared run's first reads wait 1 to 2 s | The root would be [chosen at the wrong time](planned-rosters.md#faster-creation) |
+| A gate command without Pydantic, which Typer loads | 140 ms of its start | It would replace Typer's private modules |
+| Faster seals of means | Of 130 ms, the method is 83, indexing and sorting 25, and the commit 15. No function has a tenth | No single cost was worth a change |
+
+**Wrong guess: the remaining time is overhead around the method.** The reducers' event loops take 0.5 of a core, garbage collection 1% of every process, and no peer call has over 2% of the cores.
+A read waits for the round in progress and then for its own, so 0.5 s at p99 needs a round of under 0.25 s on a shared core. Only a cheaper method gets there.
