@@ -28,7 +28,10 @@ class WriteAttempt:
 
 
 class ArchiveBackoff:
-    """An archive's size is unknown until it is written, so every stream gets a first attempt."""
+    """Delays the next write of an archive that did not fit on the disk.
+
+    An archive's size is unknown until it is written, so every stream gets a first attempt.
+    """
 
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
@@ -68,7 +71,10 @@ class ArchiveBackoff:
             raise
 
     def is_waiting(self, stream_id: str) -> bool:
-        """This outlasts the stream's move to another node, so that it does not move back."""
+        """Return whether the stream's archive recently did not fit, and still would not.
+
+        This stays true after the stream has moved to another node, so that it does not move back.
+        """
         condition = self._conditions.get(stream_id)
         return (
             condition is not None

@@ -166,10 +166,11 @@ class ArchiveManager:
         return CopyState(has_archive, has_archive or is_unverified, batches)
 
     async def _report_loss(self, run: Run, stream: Stream) -> None:
-        """Publish whether the final `stream` is lost.
+        """Publish whether every replica has lost the records of the final `stream`.
 
-        An unsealed run must refuse records, maybe on other nodes, so the store says it. For sealed
-        runs, unmounted volumes would then cause a commit each.
+        The loss of an unsealed run is committed to the metadata store, because other nodes must
+        then refuse its records. That of a sealed run is only reported in this node's status: an
+        unmounted volume would otherwise cause one commit for each of its runs.
         """
         stream_id, blockers = stream.stream_id, self._replica.run_blockers
         has_archive = bool(stream.stored_object) or self._archives.has_intact_archive(stream_id)
@@ -198,7 +199,11 @@ class ArchiveManager:
                 await self._runs.confirm_run(committed)
 
     def _has_useless_file(self, abandoned: Stream) -> bool:
-        """An intact archive of records stays until its run is deleted: it is their only copy."""
+        """Return whether the abandoned stream has a file that may be removed.
+
+        An intact archive of records is kept until its run is deleted, because it is their only
+        copy.
+        """
         is_kept = abandoned.kind != "roster" and self._archives.has_intact_archive(
             abandoned.stream_id
         )

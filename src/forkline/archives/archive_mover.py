@@ -25,7 +25,10 @@ from forkline.rpc.transport import call_replicas
 
 
 class ArchiveMover:
-    """A move adds the new copy first, and removes a replica only once the others have theirs."""
+    """Moves archives between nodes after a change of the membership.
+
+    A move first adds the new replica. It removes an old one only after all others have the archive.
+    """
 
     def __init__(
         self,

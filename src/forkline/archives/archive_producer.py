@@ -30,7 +30,7 @@ logger = logging.getLogger(__name__)
 
 
 class ArchiveProducer:
-    """Installs an archive only if its digest is the stream's."""
+    """Builds or copies archives, and installs one only if it has its stream's digest."""
 
     def __init__(
         self,
@@ -147,9 +147,11 @@ class ArchiveProducer:
         raise UnavailableError(f"the digest of {stream.stream_id!r} has changed")
 
     def _guess_manifest(self, stream: Stream) -> Stream:
-        """Treat an archived stream as closed with this log's batches. The digest then decides.
+        """Return the archived `stream` as if it were closed with the batches in this node's log.
 
-        A volume that returns can hold the batches of archives that only its stand-ins had.
+        A remounted disk may hold the log batches of a stream whose archives were lost with the
+        replacement disks. An archive that is built from them is installed only if its digest
+        matches.
         """
         batches = omit_unfinished_transactions(self._replica.store.list_batches(stream.stream_id))
         if not batches or stream.stream_id in self.mismatched_ids:
@@ -170,7 +172,7 @@ class ArchiveProducer:
 
 
 def describe_archive(run: Run, stream: Stream) -> bytes:
-    """`run.result` must not be abridged."""
+    """Return the encoded `ArchiveDescription` of `stream`. `run.result` must not be abridged."""
     stream_ids = [item.stream_id for item in run.record_streams if stream.kind == "records"]
     description = ArchiveDescription(
         run_id=run.run_id,

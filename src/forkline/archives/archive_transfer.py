@@ -27,7 +27,7 @@ MAX_CONCURRENT_COPIES = 2
 
 
 class ArchiveTransfer:
-    """Every file that it copies is verified before it can be installed."""
+    """Copies archives from peers to temporary files, and verifies each before it is installed."""
 
     def __init__(
         self, replica: Replica, verifier: ArchiveVerifier, schedule: ArchiveSchedule

@@ -91,7 +91,11 @@ class ResultArchiver:
         self.pending_ids.discard(run_id)
 
     async def _abridge_result(self, run_id: str) -> None:
-        """An archive with other bytes, as after a repeated seal, leaves the result whole."""
+        """Replace the run's result in the metadata store by its digest, if the archive has it.
+
+        After a repeated seal, the archive can have other result bytes. The store then keeps the
+        whole result.
+        """
         copy = self._witness.copies.get_cached_copy(run_id)
         if copy and (copy.run.result_digest or copy.run.is_deleted):
             return

@@ -1,4 +1,4 @@
-"""The runs that need one kind of background work, each with the time of its next attempt."""
+"""A queue of the runs that need one kind of background work, with the time of each next attempt."""
 
 import asyncio
 import heapq

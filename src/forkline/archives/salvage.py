@@ -1,4 +1,8 @@
-"""Saving the log's records of a stream that its run has gone on without, before they are freed."""
+"""Saves the records that a run has lost, if their disk returns after the loss was accepted.
+
+The run no longer includes them, so they are written to an archive under `SALVAGE_DIRECTORY` before
+the log frees their space.
+"""
 
 import functools
 import logging

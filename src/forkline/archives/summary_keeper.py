@@ -56,7 +56,7 @@ class SummaryKeeper:
             await self._scan_forever()
 
     def track_run(self, run: Run) -> None:
-        """`run` can be outdated."""
+        """Note a value of `run`, which may be older than the one in the metadata store."""
         for name in self._names.get(run.run_id, ()):
             file = self._files[name]
             if not (stream := self._find_own_stream(run, file)):

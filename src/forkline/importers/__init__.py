@@ -1,5 +1,9 @@
 """Reading of records from record files, eval logs and score tables.
 
+`file_reader` recognizes a file's format, and the subpackage of that format reads it into an
+`ImportedLog` (`model`). `file_set` applies the `checks` to all files together, and `log_records`
+converts the logs to records.
+
 Importing this package loads neither NumPy, Numba nor Inspect AI.
 """
 

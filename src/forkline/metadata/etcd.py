@@ -259,7 +259,7 @@ class EtcdStore:
 
 
 def _decode_key(key: bytes) -> str:
-    """A damaged key need not be UTF-8, and a recovery must still be able to delete it."""
+    """Decode a key even if damage has made it invalid UTF-8, so that a recovery can delete it."""
     return key.decode(errors="surrogateescape")
 
 
@@ -268,7 +268,7 @@ def _encode_key(key: str) -> bytes:
 
 
 def _convert_to_number(key: bytes) -> int:
-    """Numbers sort like their keys."""
+    """Return an integer that sorts as the key does."""
     return int.from_bytes(key[:KEY_NUMBER_BYTES].ljust(KEY_NUMBER_BYTES, b"\0"))
 
 
@@ -282,7 +282,10 @@ def _split_ranges(requests: Sequence[RangeRequest]) -> Iterator[range]:
 
 
 def _split_txns(requests: Sequence[TxnRequest]) -> Iterator[list[int]]:
-    """etcd makes all comparisons of a txn first, so no member may write a key that another uses."""
+    """Split the txns into batches in which none writes a key that another compares or writes.
+
+    etcd evaluates all comparisons of a nested txn before it applies any write.
+    """
     indexes: list[int] = []
     used_keys: set[bytes] = set()
     written_keys: set[bytes] = set()

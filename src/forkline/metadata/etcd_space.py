@@ -53,7 +53,10 @@ class EtcdSpace:
         return await self._usage.get_value(USAGE_WAIT_SECONDS)
 
     async def require_headroom(self) -> None:
-        """It waits for etcd only if the last measurement would refuse."""
+        """Raise `MetadataQuotaError` if etcd is too near its quota for a new run.
+
+        This waits for etcd only if the cached usage is over that threshold.
+        """
         usage = await self._usage.get_value(0)
         if usage and not usage.has_headroom:
             await self.reclaim_space()
@@ -62,7 +65,11 @@ class EtcdSpace:
             raise MetadataQuotaError(usage.format_warning())
 
     async def require_writable(self) -> None:
-        """etcd checks its quota and alarms before it evaluates the comparison, which fails."""
+        """Raise if etcd refuses writes. The probe writes nothing.
+
+        It is a txn whose comparison fails, and etcd checks its quota and alarms before the
+        comparison.
+        """
         request = TxnRequest([RevisionComparison(PROBE_KEY, 1)], [SCRATCH_PUT])
         await self._endpoints.send_hedged(etcd_messages.TXN_PATH, request)
 

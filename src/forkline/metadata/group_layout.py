@@ -139,7 +139,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def get_slot(run_id: str) -> int:
-    """`run_id` can come from a damaged key of the store, which need not be UTF-8."""
+    """Return the slot of `run_id`, which may come from a damaged key that is not valid UTF-8."""
     return xxh3_64_intdigest(run_id.encode(errors="surrogateescape")) % SLOT_COUNT
 
 

@@ -77,7 +77,10 @@ def includes_run(later: Run | None, earlier: Run) -> bool:
 
 
 def _includes_label_edits(later: Run, earlier: Run) -> bool:
-    """Two histories of one generation can reach one `label_version`, but their logs differ."""
+    """Return whether the label log of `later` continues that of `earlier`.
+
+    A restored store can reach the same `label_version` through other edits.
+    """
     later_number, earlier_number = (
         r.label_version // EDITS_PER_GENERATION for r in (later, earlier)
     )
@@ -101,7 +104,7 @@ def _index_label_edits(run: Run) -> dict[int, bytes]:
 
 
 def _clear_revisions(run: Run) -> Run:
-    """A recovery stores a value again, at another revision."""
+    """Return `run` without its revisions, which change when a recovery stores it again."""
     streams = tuple(replace(stream, revision=0) for stream in run.streams)
     return replace(run, streams=streams, earlier_revisions=())
 

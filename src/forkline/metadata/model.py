@@ -356,7 +356,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def roster_stream(self) -> Stream | None:
-        """The last one. A repeated creation adds another if this one is abandoned."""
+        """The run's last roster stream. A repeated creation adds one after an abandoned one."""
         streams = reversed(self.streams) if self.config.roster_digest else ()
         return next((stream for stream in streams if stream.kind == "roster"), None)
 
@@ -439,7 +439,11 @@ def format_cluster_id(cluster_id: bytes) -> str:
 
 
 def format_stream_id(run_id: str, index: int, generation: Generation) -> str:
-    """Run IDs contain no '#'. Only a forced recovery frees one, and disks may keep its batches."""
+    """Return the ID of a run's stream. Run IDs contain no '#'.
+
+    A forced recovery can forget a run whose batches some disks still have, and the run ID can then
+    be used again. Later stream IDs therefore include the number of that recovery.
+    """
     forced_number = generation.last_forced_number
     return f"{run_id}#{index}.{forced_number}" if forced_number else f"{run_id}#{index}"
 

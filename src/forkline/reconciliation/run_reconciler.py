@@ -137,7 +137,11 @@ class RunReconciler:
         ]
 
     def _list_streams(self, run: Run) -> list[Stream]:
-        """After a recovery of the store, a tombstone can lack a stream that the log has."""
+        """Return the streams of `run`, and for a deleted run also its other streams in the log.
+
+        After a recovery of the metadata store, a tombstone can omit a stream that the log still
+        has.
+        """
         stream_ids = self._inactive_stream_ids.get(run.run_id, ()) if run.is_deleted else ()
         return [*run.streams, *(replace(run.streams[0], stream_id=key) for key in stream_ids)]
 
@@ -145,11 +149,18 @@ class RunReconciler:
         return any(self._archiver.needs_work(run, stream) for stream in self._list_streams(run))
 
     def _needs_checksum(self, run: Run) -> bool:
-        """Confirming a value of an earlier release stores it again, in the current format."""
+        """Return whether an earlier release stored `run`, and this node is in its home group.
+
+        Confirming such a value commits it again with a checksum.
+        """
         return not run.has_checksum and self._witness.layout.is_home(self._replica.name, run.run_id)
 
     def _needs_confirmation(self, run: Run) -> bool:
-        """A damaged disk never recovers a deleted run, so its damage counts until confirmation."""
+        """Return whether a job must confirm `run`, for its checksum or for its deletion.
+
+        A damaged disk does not recover the streams of a deleted run, so it would count as damaged
+        until some node confirms the tombstone.
+        """
         replica = self._replica
         streams = run.streams if run.is_deleted and run.is_unconfirmed else ()
         return self._needs_checksum(run) or any(
@@ -182,7 +193,10 @@ class RunReconciler:
         self._note_missing_replicas(run)
 
     def _note_missing_replicas(self, run: Run) -> None:
-        """`run` can be outdated. A job then reads it again, but only for its archives."""
+        """Record whether `run` has too few copies, and whether this node may hold the last one.
+
+        `run` can be outdated, so its unarchived streams are taken from the poller.
+        """
         active = self._poller.active_runs.get(run.run_id)
         streams = self._poller.list_logged_streams(active) if active else []
         if not run.is_deleted:

@@ -116,7 +116,11 @@ class Checkpointer:
             await self._log.recycle_segments(released_segments)
 
     async def _record_commit(self, positions: list[SegmentPosition]) -> None:
-        """The marker holds one position, so the disk's checkpoint must have all earlier ones."""
+        """Record the log's new end on the disk, with a checkpoint if a new segment has begun.
+
+        The commit marker holds only the last segment's position, so the checkpoint must have the
+        others.
+        """
         last_position = positions[-1]
         has_rotated = (self._marked_number or positions[0].number) != last_position.number
         checkpoint = self._prepare_checkpoint(is_final=False)[0] if has_rotated else None

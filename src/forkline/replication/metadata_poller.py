@@ -145,9 +145,10 @@ class MetadataPoller:
             )
 
     async def _read_runs(self, notifications: list[Notification]) -> list[Run]:
-        """Most values have already arrived with their confirmation.
+        """Return the runs that `notifications` name, from this node's copies where possible.
 
-        A restored store can give a copy's revision to another value, which no token would show.
+        Most values have already arrived with their confirmation. A copy whose revision the token
+        chain covers is read again: a restored store can have given that revision to another value.
         """
         runs, unknown_ids = [], []
         covered_revision = self._witness.tokens.coverage.max_revision
@@ -211,7 +212,10 @@ class MetadataPoller:
                 table.retire(stream)
 
     def _track_run(self, run: Run) -> None:
-        """A value that is already outdated is followed by a notification."""
+        """Update the sets of active runs, and call the listeners.
+
+        `run` may be outdated. Its newer value then follows with a notification.
+        """
         if not self.list_logged_streams(run):
             self.active_runs.pop(run.run_id, None)
             self._replica.quota_streams.pop(run.run_id, None)

@@ -234,7 +234,10 @@ class _Gathering(Generic[Q]):
             self._outcome.set_result(self._replies)
 
     def _expects_reply(self) -> bool:
-        """After a partial reply, the next one costs less than sending each refused part again."""
+        """Return whether to wait for a further replica after one has refused a part of the request.
+
+        That wait costs less than sending each refused part again.
+        """
         return self._loop.time() < self._started_at + MAX_PARTIAL_WAIT_SECONDS and not all(
             map(self._is_silent, self._waiting_nodes - self._errors.keys())
         )

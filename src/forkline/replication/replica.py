@@ -293,7 +293,11 @@ class Replica:
         return sum(end - start for _, start, end in ranges) > MAX_IN_FLIGHT_BATCH_COUNT
 
     async def _fetch_from(self, source: str, request: FetchBatches) -> list[Batch]:
-        """An abandoned fetch keeps its slot until it ends, because the source still sends it."""
+        """Fetch batches from `source`, and fail once it stops answering pings.
+
+        An abandoned fetch holds its semaphore slot until its reply arrives or times out, because
+        the source still sends it.
+        """
         endpoint = Endpoint(source)
         slots = self._fetch_slots.setdefault(source, asyncio.Semaphore(MAX_FETCHES_PER_SOURCE))
 

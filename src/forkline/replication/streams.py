@@ -132,7 +132,7 @@ class StreamTable:
             self._retired_ids.add(stream.stream_id)
 
     def get_trust(self, stream_id: str, opened_epochs: dict[str, int]) -> Trust:
-        """`opened_epochs` is the stream's `Stream.epochs`."""
+        """Return how far this disk is trusted for a stream with those `Stream.epochs`."""
         base_epoch = self._get_base_epoch(stream_id, opened_epochs)
         trust = self.history.get_trust(base_epoch)
         lost_batches = self.history.lost_batches.get(stream_id)
@@ -159,7 +159,10 @@ class StreamTable:
         return self.get_trust(stream_id, opened_epochs) == Trust.INTACT
 
     def add_recovery(self, stream_id: str) -> None:
-        """The disk now holds the stream durably. A damaged one counts once that is stored."""
+        """Record that the disk has durably recovered the stream from its peers.
+
+        A damaged disk serves the stream only after `adopt_history` shows that record as stored.
+        """
         self._recovered_ids.add(stream_id)
         self._notify_listeners()
         self.has_recoveries.set()
@@ -185,7 +188,7 @@ class StreamTable:
         )
 
     def adopt_history(self, history: DiskHistory) -> None:
-        """The result of `plan_history` is stored."""
+        """Adopt a result of `plan_history` that the caller has committed to the store."""
         self.history = history
         self._notify_listeners()
         self._recovered_ids = {
@@ -205,7 +208,10 @@ class StreamTable:
         return self.history.recovery_epochs.get(hash_stream_id(stream_id), opened_epoch)
 
     def _is_loss_accepted(self, stream_id: str, base_epoch: int) -> bool:
-        """An acceptance covers the disk that the node had then, and no later damage."""
+        """Return whether an operator has accepted the loss of the disk that ran `base_epoch`.
+
+        An acceptance does not cover damage that occurred after it.
+        """
         state = self.states.get(stream_id)
         epoch = state.accepted_losses.get(self._node_name, 0) if state else 0
         return epoch > base_epoch and self.history.get_trust(epoch) > Trust.DAMAGED

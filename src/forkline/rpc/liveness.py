@@ -131,7 +131,10 @@ class LivenessMonitor:
                 probe.checked_at, probe.silence_seconds = probe.task.get_loop().time(), 0.0
 
     def _may_start_later(self, endpoint: Endpoint) -> bool:
-        """An operator can start a stopped cluster by waiting for each node in turn."""
+        """Return whether a node that refuses connections may simply not have been started yet.
+
+        An operator can start a stopped cluster one node at a time, and wait for each to be ready.
+        """
         return self._probes[endpoint].is_refused and endpoint not in self._replied_at
 
     def _start_probe(self, endpoint: Endpoint) -> asyncio.Task[None]:

@@ -349,7 +349,10 @@ class ClusterService:
         )
 
     async def _wait_for_replicas(self) -> None:
-        """Let the replicas find the runs that a change affects. Until then, the status fails."""
+        """Wait until the replicas have found the runs that a change of the membership affects.
+
+        Until then, the cluster status reports a problem. A timeout is no error.
+        """
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(ADOPTION_TIMEOUT_SECONDS):
                 await self._context.directory.refresh()
@@ -472,12 +475,19 @@ class ClusterService:
 
 
 def _may_change(node: Node, membership: Membership) -> bool:
-    """An operator's removal of a replaced node keeps its running processes from rejoining."""
+    """Return whether an operator may give `node` that `membership`.
+
+    A removed node cannot be changed, with one exception: removing a node that the cluster has
+    replaced automatically keeps its running processes from rejoining.
+    """
     return node.membership != "removed" or (node.is_replaced and membership == "removed")
 
 
 def _require_remaining_majorities(name: str, runs: list[Run], nodes: dict[str, Node]) -> None:
-    """A stream moves only once it is archived, and cannot get there without a majority."""
+    """Raise `ConflictError` if an unarchived stream has no majority without the node.
+
+    A stream can move to other nodes only once it is archived, and archiving needs a majority.
+    """
     removed_names = {name, *(node.name for node in nodes.values() if node.membership == "removed")}
     run_ids = [
         run.run_id

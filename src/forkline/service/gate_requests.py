@@ -28,7 +28,11 @@ class _StoredResult(msgspec.Struct):
 
 
 def resolve_run_options(run: Run, overrides: Mapping[str, object]) -> PoolingOptions:
-    """Without an override, nothing is validated: an earlier release may have stored the options."""
+    """Return the options of `run` with the `overrides` of a request.
+
+    Without an override they are not validated again, because an earlier release may have stored
+    options that this one refuses.
+    """
     if all(value is None or (name, value) == ("where", {}) for name, value in overrides.items()):
         return run.config.get_pooling_options()
     return resolve_pooling_options([run.config], overrides)
@@ -77,7 +81,10 @@ async def build_gate_request(
 async def _find_current_result(
     lifecycle: Lifecycle, run: Run, options: PoolingOptions
 ) -> bytes | None:
-    """The sealed result of an earlier release may be wrong, and lacks what a gate needs."""
+    """Return the sealed result of `run` if it has these `options` and the current method.
+
+    The result of an earlier method may be wrong, and lacks fields that a gate needs.
+    """
     if not run.result or options != run.config.get_pooling_options():
         return None
     result = await lifecycle.read_result(run)

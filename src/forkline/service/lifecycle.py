@@ -75,7 +75,7 @@ def _begin_seal(run: Run) -> Run:
 
 
 def _begin_requested_seal(run: Run) -> Run:
-    """Only its restore seals a run that is being restored."""
+    """Fence `run` for a client's seal. Raise while the run is being restored."""
     return _begin_seal(require_restored(run))
 
 
@@ -244,7 +244,9 @@ class Lifecycle:
                 run.pin_version, self._registry.generation, has_changed=run.is_pinned != is_pinned
             )
             if run.missing_witnesses and version <= run.uncertain_pin_version:
-                version += 2  # ends `may_lack_pin`, and keeps the parity
+                # Exceed `uncertain_pin_version`, which clears `may_lack_pin`. Add 2, because an odd
+                # `pin_version` means pinned.
+                version += 2
             return replace(run, pin_version=version, is_restored_with_uncertain_pin=False)
 
         require_live(await self.runs.modify_run(run_id, guard.wrap_change(change_pin)))
@@ -418,7 +420,10 @@ class Lifecycle:
         return result, msgspec.json.decode(result, type=RecordCounts)
 
     async def read_epochs(self) -> None:
-        """Exclude superseded processes from the seal. One that starts later reads the fence."""
+        """Read every node's epoch, so that the seal counts no reply of a superseded process.
+
+        A process that starts after this call reads the fence from the metadata store.
+        """
         nodes = await self.context.directory.refresh()
         self.quorums.epochs.observe({name: node.epoch for name, node in nodes.items()})
 
@@ -475,7 +480,11 @@ class Lifecycle:
         nodes: dict[str, Node],
         is_restoring: bool,
     ) -> Run:
-        """The home group is asked first: a creation that it refuses must not stay in the store."""
+        """Choose the run's replicas and create it, or return the run that already has this ID.
+
+        The home group is asked before the commit, so that a creation which it would refuse never
+        enters the metadata store.
+        """
         stream, is_absent = await asyncio.gather(
             self.plan_stream(run_id, 0, nodes, is_new_run=not is_restoring),
             self.runs.is_absent(run_id),

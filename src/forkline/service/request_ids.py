@@ -72,5 +72,8 @@ def _format_request_id(context: NodeContext, run_id: str, logs: RequestLogs) -> 
 
 
 def _compute_scope(context: NodeContext, run_id: str) -> str:
-    """Positions are comparable only within one run and one generation of the store."""
+    """Return the prefix that ties a request ID to one run and one generation of the store.
+
+    Log positions from another run or generation are not comparable.
+    """
     return hashlib.sha256(context.peer_namespace + run_id.encode()).digest()[:KEY_SIZE].hex()

@@ -49,7 +49,8 @@ async def restore_run(
                 raise ConflictError(f"run {run_id!r} is {run.state}, expected open")
             return run
         stream = run.primary_stream
-        # Epoch 0 precedes every disk of this cluster, so it excuses no damage here.
+        # The lost disks were those of the original cluster. Epoch 0 precedes every disk of this
+        # one, so the mark does not accept the loss of a disk here.
         losses = dict.fromkeys(restoration.lost_disks, 0) | stream.accepted_losses
         config = replace(run.config, auto_seal=restoration.auto_seal)
         run = replace(run, config=config, created_at=restoration.created_at)
@@ -72,7 +73,11 @@ async def restore_run(
 
 
 def _set_owner(run: Run, owner: RestoreOwner) -> Run:
-    """A later entry has the records that an earlier owner may yet send, so it can take over."""
+    """Return `run` with `owner` as the only restore that may finish it.
+
+    The restore of a later manifest may take over from that of an earlier one, because it has every
+    record that the earlier one may still send.
+    """
     if run.restore_owner and owner.is_earlier(run.restore_owner):
         raise ConflictError(f"run {run.run_id!r} is being restored from a later manifest")
     if run.is_restoring:

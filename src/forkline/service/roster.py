@@ -140,7 +140,11 @@ def _split_parts(records: Iterable[bytes]) -> Iterator[tuple[list[bytes], int]]:
 
 
 def _fail_submissions(writer: StreamWriter, submissions: list[Submission]) -> None:
-    """After a restore of the store, replicas also report a stream as fenced that is only new."""
+    """Fail the parts of a roster whose stream a replica reports as fenced.
+
+    The error is transient: after a restore of the metadata store, a replica can mistake a new
+    stream for one that it has retired.
+    """
     error = UnavailableError(f"a replica refuses the roster {writer.stream.stream_id!r} as closed")
     _finish_submissions(submissions, error)
 

@@ -24,7 +24,7 @@ def _get_marker_path(archive_path: str) -> str:
 
 
 class ArchiveStore:
-    """An archive is written and verified under a temporary name, and then installed."""
+    """A node's archives. Each is written and verified under a temporary name, then installed."""
 
     def __init__(self, disk: Disk) -> None:
         self.disk = disk

@@ -54,7 +54,10 @@ class StoredStream:
 
 
 class BatchStore:
-    """A batch is listed as soon as it is added; await `log.flush()` before reporting it."""
+    """The batches in a node's log, by stream.
+
+    A batch is listed as soon as it is added. Await `log.flush()` before reporting it as durable.
+    """
 
     def __init__(self, log: Log) -> None:
         self.log = log
@@ -77,7 +80,7 @@ class BatchStore:
         return copy_batches(self.streams.get(stream_id, _EMPTY_STREAM).batches)
 
     def list_changed_streams(self, after_version: int) -> list[str]:
-        """Return the IDs of the streams that have gained a batch, in the time that they take."""
+        """Return the IDs of the streams that have gained a batch. It visits no other stream."""
         newest_first = reversed(self.streams)
         return list(
             itertools.takewhile(lambda i: self.streams[i].version > after_version, newest_first)

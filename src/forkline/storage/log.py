@@ -68,9 +68,10 @@ class _Commit:
 
 
 class Log:
-    """Appends take their offset at once, and are durable when a later `flush` returns.
+    """An append-only log of batches in segment files. Concurrent appends share one fsync.
 
-    `positions` describes durable commits only, and always covers every live batch among them.
+    An append gets its offset at once, and is durable when a later `flush` returns. `positions`
+    describes durable commits only, and always covers every live batch among them.
     """
 
     def __init__(self, disk: Disk, rng: random.Random, segment_bytes: int = SEGMENT_BYTES) -> None:
@@ -330,7 +331,10 @@ class Log:
         self.disk.sync(LOG_DIRECTORY)
 
     def _write_index(self, segment: Segment, index: bytes) -> None:
-        """Omit an index that does not fit: a start then scans the segment."""
+        """Write the index file of a full segment, unless the disk is full.
+
+        Without it, the next start scans the segment.
+        """
         try:
             self.disk.write(segment.get_path("index"), 0, [index])
         except OSError as error:

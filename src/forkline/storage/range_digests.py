@@ -16,7 +16,7 @@ class KeyRange(NamedTuple):
 
 
 class RangeDigests:
-    """The ranges cover all keys. Three lists take less memory than a list of `KeyRange`."""
+    """Ranges that cover all keys. Three lists take less memory than a list of `KeyRange`."""
 
     def __init__(self, ranges: Sequence[tuple[str, int, int]]) -> None:
         self.last_keys = [item[0] for item in ranges]

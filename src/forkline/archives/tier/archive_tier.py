@@ -100,7 +100,7 @@ class ArchiveTier:
         self._backup.request_pass()
 
     def may_have_object(self, stream_id: str) -> bool:
-        """False once a search has found no object of the stream. Until then, it requests one."""
+        """Return False if a search has found no object of the stream. Otherwise queue a search."""
         queue, run_id = self._reconciler.queue, get_run_id(stream_id)
         may_exist = stream_id not in self._reconciler.absent_ids
         if may_exist and run_id not in queue:
@@ -142,7 +142,11 @@ class ArchiveTier:
         return await replica.locate(request)
 
     async def _find_stored_object(self, stream: Stream) -> StoredObject | None:
-        """The caller's value of `stream` can be outdated, and so can this node's copy of it."""
+        """Return the object of `stream`, if it has been uploaded.
+
+        The caller's `stream` and this node's copy of the run can both predate the upload, so the
+        metadata store is read if neither names an object.
+        """
         run_id = get_run_id(stream.stream_id)
         if stream.state == "closed" and stream.stream_id in self._replica.store.streams:
             return None

@@ -13,7 +13,7 @@ from forkline.rpc.transport import Handlers, PeerRequest
 
 
 class SegmentName(NamedTuple):
-    """Of two segments with one run, the one whose name sorts last has the newer value."""
+    """A segment's name. Of the segments with one run, the last by name has its newest value."""
 
     generation_number: int
     revision: int  # each value includes its run's commits up to this one
@@ -61,7 +61,7 @@ class ReadSegment(PeerRequest, frozen=True):
 
 
 class SegmentService:
-    """Only a replica process opens the object store, so it reads for its node's ingress."""
+    """Reads segments for the node's ingress processes, which do not open the object store."""
 
     def __init__(self, store: ObjectStore) -> None:
         self._store = store

@@ -24,7 +24,11 @@ class ObjectLayout:
         return f"{self._root}/markers/{store_id.hex()}"
 
     def format_stream_directory(self, stream_id: str) -> str:
-        """A run ID is hashed, because providers and their tools escape its characters unequally."""
+        """Return the key prefix of the stream's objects.
+
+        It has a hash of the run ID, because providers and their tools escape special characters
+        differently.
+        """
         run_id, _, stream_number = stream_id.partition("#")
         run_hash = hashlib.sha256(run_id.encode()).hexdigest()[:32]
         return f"{self._root}/archives/{run_hash}/{stream_number}"

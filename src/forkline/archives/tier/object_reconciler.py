@@ -128,7 +128,11 @@ class ObjectReconciler:
                     self._report_run(run)
 
     def _needs_object(self, stream: Stream) -> bool:
-        """A recovery of the metadata can return an evicted stream to the state closed."""
+        """Return whether this replica must upload the stream's archive, or find its earlier upload.
+
+        That includes a closed stream of which the node has no data: a recovery of the metadata can
+        return an uploaded and evicted stream to that state.
+        """
         replica, stream_id = self._replica, stream.stream_id
         if stream.stored_object or stream.is_abandoned or replica.name not in stream.replicas:
             return False
@@ -151,7 +155,10 @@ class ObjectReconciler:
             await self._commit_object(run, stream, stored)
 
     async def _require_turn(self, stream: Stream) -> None:
-        """Concurrent uploads are safe, but each leaves an object until the run is deleted."""
+        """Raise `UnavailableError` if a replica of an earlier rank is going to upload `stream`.
+
+        Concurrent uploads are safe, but each leaves an object until the run is deleted.
+        """
         names = rank_replicas(self._context, stream)
         earlier_names = names[: names.index(self._replica.name)]
         requests = dict.fromkeys(earlier_names, CheckUploader(stream.stream_id))

@@ -31,7 +31,7 @@ class Trust(IntEnum):
 
     @classmethod
     def _missing_(cls, value: object) -> "Trust | None":
-        """0.4.0 stored 2 for the epochs before a crash of an earlier release."""
+        """Decode 2, which 0.4.0 stored for the epochs before a crash of an earlier release."""
         return cls.CONTESTED if value == 2 else None
 
 
@@ -89,7 +89,7 @@ DiskClassifier = Callable[[Checkpoint], tuple[Trust, list[TableEntry]]]
 
 
 def hash_stream_id(stream_id: str) -> int:
-    """Keeps the history of 100,000 open runs within etcd's limit on the size of a request."""
+    """Return a 64-bit key, so that the history of 100,000 open runs fits in one etcd request."""
     return xxh3_64_intdigest(stream_id.encode())
 
 

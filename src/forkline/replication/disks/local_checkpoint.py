@@ -365,7 +365,10 @@ def _identify_slot(slot: CheckpointSlot) -> bytes:
 
 
 def _digest_epoch(checkpoint: Checkpoint) -> bytes:
-    """The epoch's number is not enough: it repeats after a restore of the store."""
+    """Return a digest of the checkpoint's epoch and process.
+
+    The epoch alone does not identify a start, because a restored metadata store can issue it again.
+    """
     process = checkpoint.process
     identity = process and (process.supervisor_id, process.pid, process.start_ticks)
     return xxh3_64_digest(msgspec.msgpack.encode((checkpoint.epoch, identity)))

@@ -231,8 +231,9 @@ class _Start:
         return last
 
     async def _invalidate_peer_cursors(self) -> None:
-        """0.1.0 changes runs without notifications, so nodes that were upgraded earlier may lack
-        some.
+        """Make the nodes that were upgraded before this one compare all runs with their disks.
+
+        This node ran 0.1.0, whose commits leave no notifications, so they may have missed changes.
         """
         registry = self._context.registry
         for node in await registry.list_nodes():

@@ -54,7 +54,11 @@ class StoreAudit:
         await self._audits.get(None)
 
     async def _audit_store(self, _: None) -> None:
-        """The only witness of a change in a majority may have lost its disk, so all are asked."""
+        """Ask all nodes to compare the store with their disks, and raise if one finds it stale.
+
+        A majority must answer. The others get `OPTIONAL_REPLY_SECONDS`, because the only node in
+        that majority which had stored a change may have lost its disk since.
+        """
         context, settings = self._context, self._context.settings
         await context.directory.refresh()
         nodes = context.directory.nodes.values()
@@ -226,7 +230,11 @@ class ConfirmedRuns:
         return not await self._read_home_copies(run_id)
 
     async def _verify_before_change(self, run: Run) -> None:
-        """A commit gives a value a checksum, and can push a fork of its labels out of their log."""
+        """Raise if committing a change of `run` could hide damage or a restore of the store.
+
+        The commit would give a damaged value of an earlier release a valid checksum. It could also
+        push the entries that show a lost label edit out of the run's bounded request log.
+        """
         if not run.is_deleted:
             await require_no_lost_home(self._context, await self.homes.get_layout(), run.run_id)
         edit_count = run.request_logs.get("labels", RequestLog()).count
@@ -236,7 +244,7 @@ class ConfirmedRuns:
             await self._require_no_later_copy(run)
 
     async def _require_no_later_copy(self, run: Run) -> None:
-        """This vote needs no free disk space."""
+        """Raise unless `run` includes the home group's copies. This needs no free disk space."""
         if not all(includes_run(run, copy) for copy in await self._read_home_copies(run.run_id)):
             raise UnavailableError(f"run {run.run_id!r} has changed in the metadata store")
 
@@ -324,7 +332,11 @@ class ConfirmedRuns:
         return list(replies.values())
 
     async def _retire_streams(self, tombstone: Run, timeout_seconds: float | None) -> None:
-        """A final stream has been fenced, so each request for it reads the run first."""
+        """Make the replicas refuse the unfinished streams of a deleted run.
+
+        A final stream needs no call: each request for it reads the run first, and finds the
+        tombstone.
+        """
         streams = [stream for stream in tombstone.streams if not stream.is_final]
         timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
         await asyncio.gather(*(self._retire_stream(tombstone, s, timeout_seconds) for s in streams))

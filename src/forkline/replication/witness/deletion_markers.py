@@ -44,7 +44,10 @@ class DeletionMarkers:
             await self._disk.run(lambda: self._remove_files(map(self._format_path, removed_ids)))
 
     def _load_run_ids(self) -> set[str]:
-        """A recovery has decided the deletions of earlier generations."""
+        """Return the run IDs of this generation's markers, and remove those of earlier generations.
+
+        The recovery that began this generation has already applied or discarded those deletions.
+        """
         paths = {path for path in self._disk.list_names(".") if path.endswith(SUFFIX)}
         current_paths = {path for path in paths if path.startswith(self._prefix)}
         self._remove_files(sorted(paths - current_paths))

@@ -1,4 +1,8 @@
-"""Runs that a recovery of the store rebuilt without a majority of their disks. No I/O."""
+"""The runs that a forced recovery rebuilt, and their merge with disks that return later. No I/O.
+
+A recovery of the metadata store is *forced* if `allow_missing_nodes` let it finish without a
+majority of some group's disks. Those disks may hold confirmed values that the store now lacks.
+"""
 
 import random
 from collections.abc import Collection

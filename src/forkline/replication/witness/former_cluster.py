@@ -1,4 +1,8 @@
-"""The claim that keeps empty disks from serving as a new cluster on another's emptied store."""
+"""Keeps empty disks from forming a new cluster on a store that an existing cluster has lost.
+
+A node that has runs and finds the store empty writes its cluster ID under `FORMER_CLUSTER_KEY`. The
+nodes of any other cluster then stop voting.
+"""
 
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.metadata.store import KeyValueStore

@@ -138,7 +138,10 @@ class Handoffs:
             self._marked_homes.add(key)
 
     async def _clear_lost_votes(self) -> None:
-        """This commit precedes the disk's first vote, so that the earlier disk counts as old."""
+        """Clear `Node.lost_vote_epoch` in the store, before this disk casts its first vote.
+
+        If the node's earlier disk returns afterwards, it then counts as old.
+        """
         context, name, epoch = self._context, self._replica.name, self._replica.epoch
         if not context.directory.nodes[name].lost_vote_epoch:
             return

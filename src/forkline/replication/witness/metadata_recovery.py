@@ -282,7 +282,10 @@ class _Recovery:
         )
 
     async def _has_own_layout(self) -> bool:
-        """Whether the layout's random nonces show that another cluster ID is a damaged one."""
+        """Return whether the store's layout shares a random nonce with this disk's.
+
+        If so, the store belongs to this cluster, and a differing cluster ID is damage.
+        """
         entry = await self._registry.store.get(LAYOUT_KEY)
         nonces = decode_entry(entry, Layout).lineage if entry else ()
         return not set(nonces).isdisjoint(self._witness.layout.lineage)
@@ -343,7 +346,10 @@ class _Recovery:
             await disk.run(write_reason)
 
     async def _publish_addresses(self) -> None:
-        """Another node's merge can replace them, if it has seen a later epoch of this node."""
+        """Commit this process's addresses, unless the store has them.
+
+        A peer that has seen a later epoch of this node can have overwritten them in its merge.
+        """
         stored, revision = await self._registry.read_node(self._node.name)
         node = replace(
             stored or Node(name=self._node.name, url=""),

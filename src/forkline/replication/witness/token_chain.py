@@ -1,6 +1,8 @@
 """One key in the metadata store whose presence proves that the store includes a disk's copies.
 
-The anchors prove that only if no delayed commit has repeated them on a restored store.
+A node checks two of its newest writes, the anchors, to detect a rollback of the store. After an
+etcd restore, delayed transactions can recreate those two writes. They cannot recreate a token,
+because its commit compares the previous token and every run that it covers.
 """
 
 import asyncio

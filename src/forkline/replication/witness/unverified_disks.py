@@ -1,4 +1,7 @@
-"""Disks that may have been rolled back, as a recovery weighs them in a conflict. No I/O."""
+"""Which nodes may have lost a vote, for a recovery that finds conflicting copies. No I/O.
+
+A disk is *unverified* if it may have been rolled back, and its peers have not admitted it since.
+"""
 
 from collections.abc import Mapping
 

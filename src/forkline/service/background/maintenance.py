@@ -115,7 +115,8 @@ class Maintenance:
         if run.state == "sealed":
             lifetime_seconds = LATE_STREAM_SECONDS * 2 ** min(len(run.late_streams) - 1, 32)
             now = asyncio.get_running_loop().time()
-            # Not since `opened_at`: one wrong wall clock would close every stream at once.
+            # The age counts from when this process first saw the stream. If it counted from
+            # `opened_at`, one wrong wall clock would close every late stream at once.
             age_seconds = now - self._seen_since.setdefault(stream.stream_id, now)
             return bool(age_seconds > min(lifetime_seconds, MAX_LATE_STREAM_SECONDS))
         return self._is_due_for_seal(run, stream)
@@ -133,7 +134,7 @@ class Maintenance:
         )
 
     async def _finish_seal(self, run: Run, stream: Stream) -> None:
-        """Have the status name a seal that keeps failing."""
+        """Finish an abandoned seal. If it keeps failing, report the error in the cluster status."""
         try:
             await self._close_stream(run, stream)
         except ForklineError as error:
@@ -172,7 +173,10 @@ class Maintenance:
         return sum(filter(None, counts)) >= _count_required_records(run)
 
     async def _compact_metadata(self) -> None:
-        """The nodes take turns, since each compaction reads the whole store."""
+        """Compact the metadata store if it is this node's turn.
+
+        The nodes take turns, because each compaction reads the whole store.
+        """
         context, registry = self._context, self._context.registry
         names = sorted(context.directory.nodes.keys() - context.directory.list_removed_names())
         period_index = int(context.get_unix_time() / METADATA_COMPACTION_SECONDS)
@@ -183,7 +187,10 @@ class Maintenance:
                 await self._discard_notifications(name)
 
     async def _discard_notifications(self, node_name: str) -> None:
-        """A removed node that rejoins finds no cursor, and so compares all runs with its disk."""
+        """Delete the notifications and the cursor of a removed node.
+
+        If the node rejoins, it finds no cursor and therefore compares all runs with its disk.
+        """
         registry = self._context.registry
         cursor, revision = await registry.read_notification_cursor(node_name)
         if (await self._context.directory.refresh())[node_name].membership != "removed":

@@ -98,7 +98,7 @@ class NodeReplacer:
         return sorted(directory.nodes.keys() - {self._name, *directory.list_removed_names()})
 
     def _reset_count_after_join(self, node: Node, previous: Node | None) -> None:
-        """A start, or an operator's `undrain`, gives the node its whole timeout again."""
+        """Forget the missed pings of a node that has restarted or was undrained."""
         if previous and (node.epoch, node.member_since) != (previous.epoch, previous.member_since):
             del self._missed_ping_counts[node.name]
 
@@ -116,7 +116,10 @@ class NodeReplacer:
             )
 
     async def _rejoin_if_replaced(self) -> None:
-        """A node that reaches only the store, or that its peers cannot call, stays replaced."""
+        """Raise `RejoinError` if this node was replaced, and half of its peers can call it.
+
+        A node that reaches only the metadata store would be replaced again, so it does not rejoin.
+        """
         if self._context.directory.nodes[self._name].is_replaced:
             names = self._list_peer_names()
             replies = await broadcast(self._context, names, PingBack(self._name), object)
@@ -173,7 +176,11 @@ class NodeReplacer:
         await self._audit.require_majority()  # the nodes store the change as they compare
 
     async def _require_no_active_run(self, name: str) -> None:
-        """The replicas' reports can lag. No stream opens on a replaced node, so this is final."""
+        """Raise `UnavailableError` if a stream of an active run still has the node as a replica.
+
+        This reads the metadata store, because the replicas' reports can lag. No new stream opens on
+        a drained node, so a check that has passed stays valid.
+        """
         for run in (await self._context.registry.list_active_runs())[0]:
             streams = self._context.directory.reassign_streams(run).streams
             if any(name in s.replicas and not s.is_abandoned for s in streams):

@@ -177,7 +177,10 @@ async def _end_epoch(log: Log, checkpointer: Checkpointer) -> None:
 
 
 async def _load_first_metadata(reconciler: Reconciler) -> None:
-    """Only the beginning of a start can report a stale store, or begin its recovery."""
+    """Load the metadata, and restart the node if the store has become stale meanwhile.
+
+    Only the first steps of a start can report a stale store or begin its recovery.
+    """
     try:
         await reconciler.load_metadata()
     except StaleMetadataError as error:

@@ -82,7 +82,9 @@ class Retention:
             await self._witness.observe_runs([run])
             if run.is_deleted or run.is_pinned or run.may_lack_pin or run.is_restoring:
                 return
-            await self._lifecycle.runs.confirm_run(run)  # unlike the read, it fails in a lost home
+            # `confirm_run` raises if a majority of the home group has lost its disks, which may
+            # have held a pin. `read_run` does not.
+            await self._lifecycle.runs.confirm_run(run)
             stream = self._replica.context.directory.reassign_stream(run, run.primary_stream)
             vote = CheckExpiry(run_id, stream.replicas)
             await self._lifecycle.quorums.gather(stream, vote, QuorumReply, VOTE_TIMEOUT_SECONDS)

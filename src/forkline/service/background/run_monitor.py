@@ -59,7 +59,11 @@ class RunMonitor:
             self._unchecked_runs[run.run_id] = run
 
     def _find_blocker(self, run: Run) -> Blocker | None:
-        """A creation that is still storing its roster matters only once that stream must move."""
+        """Return why the unsealed `run` needs an operator, if it does.
+
+        A roster that is still being stored is no reason, unless its stream must move to other
+        nodes.
+        """
         stream = run.roster_stream
         if stream and stream is run.streams[1] and not stream.is_final:
             must_move = get_membership(self._context).lacks_replicas(stream)

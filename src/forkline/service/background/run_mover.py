@@ -78,7 +78,11 @@ class RunMover:
         await self._announce_streams(run)
 
     async def _add_streams(self, run: Run, groups: list[Names]) -> Run:
-        """Every later step of the run needs each of `groups`, so all their nodes must be fit."""
+        """Commit `run` with a new, unrouted stream on each of `groups`.
+
+        Every later read and the seal need each of these groups. So this raises `UnfitGroupError`
+        unless all their nodes are members that answer, have disk space and are undamaged.
+        """
         context = self._context
         nodes = await context.directory.refresh()
         names = list(dict.fromkeys(name for group in groups for name in group))
