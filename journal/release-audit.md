@@ -41,7 +41,7 @@ The systemd units, several real hosts and the whole test suite were not part of 
 ## Found and left
 
 - After all three nodes crash, two of them do not serve an open run until the third returns or is
-  replaced. Neither can prove that its disk is current; see [the protocol](../docs/architecture.md#protocol).
+  replaced. Neither can prove that its disk is current; see [the protocol](../docs/protocol.md).
 - `/readyz` describes one node, so it answers 200 while the cluster has no quorum.
 - A node judges `storage_full` of every node by its own `--reserved-disk-gib`. With unequal reserves,
   the status shows a healthy node as full. The manual now asks for equal reserves.
