@@ -30,6 +30,8 @@ from forkline.pooling.scores.sibling_weights import SiblingTree
 
 # A `Correction` also applies to a sample that lacks at most this share of its tests.
 _MAX_OMITTED_SHARE = 0.02
+# The lineages of a large run with mostly private tests have few more cells than its branches.
+_MAX_EXACT_CELLS_PER_TEST = 4
 # Each tag takes a pass over the scores. Beyond these limits, slices need the index.
 _MAX_TAG_COUNT, _MAX_MULTIPLIER_COUNT = 8, 2**22
 
@@ -102,7 +104,9 @@ def summarize_siblings(
         parts.grouping, np.arange(part_count), np.ones(part_count), parts.branches
     )
     exact_name = structs.replace(source, factors=[*source.factors, factor]).name_matrix()
-    if not is_large:
+    totals = fit.totals
+    max_cell_count = totals.test_count + totals.shared_count * (part_count - 1)
+    if not is_large or max_cell_count <= _MAX_EXACT_CELLS_PER_TEST * totals.test_count:
         return exact_name, SiblingSummary(lineages=lineages)
 
     samples = [[(sums.sample, fit.test_count)]]
