@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from msgspec import structs
 
-from forkline.compiled.intrinsics import compile_kernel, prefetch
+from forkline.compiled.intrinsics import compile_kernel, multiply_fold, prefetch
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import moment_answers as answers
 from forkline.pooling.index.arrays import Array
@@ -24,11 +24,11 @@ from forkline.pooling.paired.score_matrix import MatrixBuilder, MatrixRows, RunM
 from forkline.pooling.queries import KeyedSums, Query
 from forkline.pooling.scores.moment_queries import GroupMoments
 from forkline.pooling.scores.score_queries import Sample
-from forkline.pooling.structure.key_groups import sort_rows
 from forkline.pooling.undeclared.bound_queries import RetrySumsQuery
 from forkline.pooling.undeclared.retry_answers import sum_retries
 
 _BYTES_PER_TEST, _CACHED_BYTES_PER_TEST, _MIN_CACHE_BYTES = 72, 512, 2**22
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 class _CommonRows:
@@ -120,7 +120,7 @@ class MatrixPair:
             case queries.CostPowersQuery():
                 return _sum_costs(tests, side, query)
             case queries.BranchPairsQuery():
-                return _count_branch_pairs(tests)
+                return _count_branch_pairs(tests, query)
             case queries.SliceAgreementQuery():
                 return _count_slice_agreement(tests, query, self._cache)
             case queries.ChangedTestsQuery():
@@ -208,12 +208,22 @@ def _sum_joint_weights(
     cells = tests.matrices[side].factors[query.factor_index]
     labels = tests.label_keys(query.columns)
     weights = tests.weigh_tests(query.sample, query.centering)[1] * query.centering.scale
-    order = np.flatnonzero(labels >= 0)
-    columns = sort_rows(order, labels[order]), tests.rows[side], labels, weights
-    output = np.empty((query.max_count, 2), np.int64), np.zeros(query.group_count, np.int64)
-    arrays = cells.starts, cells.groups, cells.shares
-    count = _sum_by_label(arrays, columns, len(query.columns.hashes), output)
-    return KeyedSums.from_rows(output[0][:count, 0], output[0][:count, 1:]) if count >= 0 else None
+    columns, table = (tests.rows[side], labels, weights), _create_sum_table(query.max_count)
+    arrays, limits = (
+        (cells.starts, cells.groups, cells.shares),
+        (len(query.columns.hashes), query.max_count),
+    )
+    return _list_sums(table) if _sum_by_label(arrays, columns, limits, table) else None
+
+
+def _create_sum_table(max_key_count: int) -> Array:
+    """Return an empty hash table for `_add_to_sum`. A row has one more than its key, and a sum."""
+    return np.zeros((2 << max_key_count.bit_length(), 2), np.int64)
+
+
+def _list_sums(table: Array) -> KeyedSums:
+    rows = table[table[:, 0] > 0]
+    return KeyedSums.from_rows(rows[:, 0] - 1, rows[:, 1:])
 
 
 def _sum_costs(tests: _PairedTests, side: int, query: queries.CostPowersQuery) -> Array:
@@ -223,12 +233,14 @@ def _sum_costs(tests: _PairedTests, side: int, query: queries.CostPowersQuery) -
     return sums
 
 
-def _count_branch_pairs(tests: _PairedTests) -> KeyedSums:
-    (a, b), (rows_a, rows_b) = (matrix.factors[0] for matrix in tests.matrices), tests.rows
-    starts_a, starts_b = a.starts.take(rows_a), b.starts.take(rows_b)
-    is_pair = (a.starts[1:][rows_a] - starts_a == 1) & (b.starts[1:][rows_b] - starts_b == 1)
-    keys = a.groups[starts_a[is_pair]].astype(np.int64) << 32 | b.groups[starts_b[is_pair]]
-    return KeyedSums.count_keys(keys)
+def _count_branch_pairs(tests: _PairedTests, query: queries.BranchPairsQuery) -> KeyedSums:
+    (a, b), count = (matrix.factors[0] for matrix in tests.matrices), len(tests.indexes)
+    cells, table = (
+        ((a.starts, a.groups), (b.starts, b.groups)),
+        _create_sum_table(min(count, query.max_count)),
+    )
+    _count_sole_groups(cells, tuple(tests.rows), table)
+    return _list_sums(table)
 
 
 def _count_slice_agreement(
@@ -318,24 +330,38 @@ def _sum_cells(cells: Any, rows: Any, columns: Any, scales: Any, totals: Any) ->
     return cell_squares, noise_squares, max_cell_weight
 
 
-@compile_kernel
-def _sum_by_label(cells: Any, columns: Any, label_count: int, output: Any) -> int:
-    """Write a key and a weight to `pairs` for each group of each label, and return their number.
+@compile_inline_helper
+def _add_to_sum(table: Any, key: Any, value: Any) -> Any:
+    """Add `value` to the sum of the non-negative `key`, and return whether that is new."""
+    mask = np.uint64(len(table) - 1)
+    slot = multiply_fold(np.uint64(key), _HASH_MULTIPLIER) & mask
+    while table[slot, 0] != key + 1 and table[slot, 0]:
+        slot = (slot + np.uint64(1)) & mask
+    is_new, table[slot, 0] = table[slot, 0] == 0, key + 1
+    table[slot, 1] += value
+    return is_new
 
-    It returns -1 if they do not fit. `order` sorts the tests by label. `last_pairs` has a zero for
-    each group, and then one more than the index of its last pair.
-    """
-    (starts, groups, shares), (order, rows, labels, weights) = cells, columns
-    (pairs, last_pairs), count, first_pair, label = output, 0, 0, -1
-    for index in order:
-        if labels[index] != label:
-            first_pair, label = count, labels[index]
-        for cell in range(np.uint64(starts[rows[index]]), np.uint64(starts[rows[index] + 1])):
-            group = groups[cell]
-            if last_pairs[group] <= first_pair:
-                if count == len(pairs):
-                    return -1
-                pairs[count, 0], pairs[count, 1] = group * label_count + label, 0
-                last_pairs[group] = count = count + 1
-            pairs[np.uint64(last_pairs[group] - 1), 1] += int(weights[index] * shares[cell])
-    return count
+
+@compile_kernel
+def _count_sole_groups(cells: Any, rows: Any, table: Any) -> None:
+    """Count the tests with one cell in each run, by the pair of their groups."""
+    ((starts_a, groups_a), (starts_b, groups_b)), (rows_a, rows_b) = cells, rows
+    for index in range(len(rows_a)):
+        start_a, start_b = starts_a[rows_a[index]], starts_b[rows_b[index]]
+        if starts_a[rows_a[index] + 1] - start_a == 1 == starts_b[rows_b[index] + 1] - start_b:
+            _add_to_sum(table, np.int64(groups_a[start_a]) << 32 | np.int64(groups_b[start_b]), 1)
+
+
+@compile_kernel
+def _sum_by_label(cells: Any, columns: Any, limits: Any, table: Any) -> bool:
+    """Add the weight of each pair of a group and a label. Return False if there are too many."""
+    (starts, groups, shares), (rows, labels, weights) = cells, columns
+    label_count, free_count = limits
+    for index, label in enumerate(labels):
+        start, end = starts[rows[index]], starts[rows[index] + (label >= 0)]
+        for cell in range(np.uint64(start), np.uint64(end)):
+            key = np.int64(groups[cell]) * label_count + label
+            free_count -= _add_to_sum(table, key, int(weights[index] * shares[cell]))
+            if free_count < 0:
+                return False
+    return True

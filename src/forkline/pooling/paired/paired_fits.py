@@ -127,7 +127,8 @@ class HypothesisPair:
                 query = paired.CellSumsQuery(sample, centering, 0, count, index)
             requests.add_query("siblings", side, query, side)
         if all(hypothesis.has_branch_term for hypothesis in self.sides):
-            requests.add_query("pairs", None, paired.BranchPairsQuery(sample))
+            a, b = (len(hypothesis.factors[0].labels) for hypothesis in self.sides)
+            requests.add_query("pairs", None, paired.BranchPairsQuery(sample, a * b))
 
 
 def _select_matrix(item: HypothesisSummary, sample: Sample, test_count: int) -> HypothesisSummary:

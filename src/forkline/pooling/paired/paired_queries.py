@@ -156,6 +156,8 @@ class CostPowersQuery(SampleQuery, frozen=True):
 class BranchPairsQuery(KeyedSumsQuery, SampleQuery, frozen=True):
     """The tests that only the branches g and h of the two runs hold, by g * 2**32 + h."""
 
+    max_count: int  # of such pairs
+
 
 class SliceAgreementQuery(SampleQuery, frozen=True):
     """Counts the tests of `sample` by each run's own value of `tag`.
