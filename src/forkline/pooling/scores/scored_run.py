@@ -84,7 +84,6 @@ class PooledRun:
     metrics: dict[str, PooledMetric]
     tags: ClusterTags
     covered: CoveredFit  # of the headline
-    imputed_fits: list[CoveredFit]  # of the designs of `headline.impute_range_ends`
     statistics: FitStatistics
     result: Result
 
@@ -141,14 +140,11 @@ def pool_metrics(
 
     `fit` is that of the only one, if known.
     """
+    keeps_fit = len(run.designs) <= _MAX_KEPT_FIT_COUNT
 
     def pool_metric(name: str) -> Rounds[PooledMetric | None]:
-        design = run.designs[name]
-        keeps_fit = len(run.designs) <= _MAX_KEPT_FIT_COUNT
-        rounds, key = (
-            _summarize_metric(design, fit, keeps_fit, cache),
-            (_build_key(design), keeps_fit),
-        )
+        design, key = run.designs[name], (_build_key(run.designs[name]), keeps_fit)
+        rounds = _summarize_metric(design, run.metric, fit, keeps_fit, cache)
         fields = yield from cache.get_or_run(key, rounds, _FIT_WEIGHT if keeps_fit else 1)
         return PooledMetric(design, *fields) if fields else None
 
@@ -180,7 +176,7 @@ def _build_key(design: MetricDesign) -> Hashable:
 
 
 def _summarize_metric(
-    design: MetricDesign, fit: ScoreFit | None, keeps_fit: bool, cache: RoundsCache
+    design: MetricDesign, headline: str, fit: ScoreFit | None, keeps_fit: bool, cache: RoundsCache
 ) -> Rounds[tuple[MetricSummary, bool, list[ScoreFit]] | None]:
     """Return the last three fields of a `PooledMetric`. Invalid weights give no missing share."""
     if not fit:
@@ -194,7 +190,10 @@ def _summarize_metric(
         sample = design.planned_sample.reselect(
             repeat_limit=MAX_REPEATS, imputed_score=1.0, is_indicator=True
         )
-        attempts = design.scores.columns.metrics.identify_attempts(sample.metric)
+        metrics = design.scores.columns.metrics
+        attempts = metrics.identify_attempts(sample.metric)
+        if attempts == metrics.identify_attempts(headline):  # Its imputed fits need its tables.
+            sample = msgspec.structs.replace(sample, metric=headline)
         key = "share", attempts, sample.grouping.cache_key, repr((sample.where, sample.weights))
         share = yield from cache.get_or_run(key, compute_sample_mean(sample))
         if not (lacks_scores := share > 0) or (yield from find_weight_error(sample)):
@@ -292,7 +291,7 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
     fits = [item.fit for item in (covered, *imputed_fits)]
     metrics[run.metric] = replace(headline, fits=fits)
     result = yield from add_design(result, run.columns, design, fits)
-    return PooledRun(run, metrics, tags, covered, imputed_fits, statistics, result)
+    return PooledRun(run, metrics, tags, covered, statistics, result)
 
 
 def _list_warnings(
