@@ -67,6 +67,7 @@ The shares are of 200 to 300 gates at the true score, which should pass at most 
 
 Each trial now counts, and forks whose sets of tests differ always have the factor. A fit ignores it if its own sample is even, so whole runs keep their intervals.
 Random slices of even forks are uneven by chance: those of 800, 200 and 53 tests in 16 forks became 2%, 5% and 11% wider. Workers without a lineage are still judged on the whole run.
+With 40,000 workers in 8,000 even lineages, the 32 slices became 11% wider in an explanation and 4% in a comparison, with the same verdicts. That run's summary rose from 0.09 to about 0.3 s.
 
 ## Speed
 

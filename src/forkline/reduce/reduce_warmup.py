@@ -101,7 +101,8 @@ def load_kernels() -> None:
     ]
     compare(runs[0], runs[1], cluster_by="tag")
     # The summary of a large run has a kernel of its own, and a million scores would slow the start.
-    reduction = LocalReduction(encode_records(runs[0]))
+    records = (x | {"scores": {"a": n, "b": 0}, "tags": {}} for n, x in enumerate(runs[0]))
+    reduction = LocalReduction(encode_records(records))
     run = reduction.run_rounds(design_run(reduction.columns, DEFAULT_OPTIONS, DEFAULT_METRIC))
     design = run.designs[DEFAULT_METRIC]
     reduction.run_rounds(summarize_hypothesis(design, design.hypotheses[0], is_large=True))

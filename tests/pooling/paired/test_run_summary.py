@@ -7,8 +7,11 @@ import pytest
 
 from forkline import compare
 from forkline.pooling.comparison import compare_stored
+from forkline.pooling.methods import compare_summaries, compute_summary
 from forkline.pooling.paired import run_summary
-from forkline.pooling.pool import encode_records
+from forkline.pooling.paired.matrix_pair import MatrixPair
+from forkline.pooling.paired.paired_queries import MatricesQuery
+from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
 from forkline.schema import PoolingOptions
 from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 
@@ -134,3 +137,21 @@ def test_corrections_of_a_large_run_give_nearly_the_exact_slices(monkeypatch):
     widths = [[get_width(item.interval) for item in slices] for slices in (actual, expected)]
     assert widths[0] == pytest.approx(widths[1], rel=0.02)
     assert len(actual) == 10
+
+
+def test_summary_of_private_tests_suffices_for_a_baseline_that_lacks_some(monkeypatch):
+    rng, runs = np.random.default_rng(0), [[], []]
+    for (side, run), worker in itertools.product(enumerate(runs), range(200)):
+        scores = name_scores(rng.normal(size=10 - side).tolist(), 10 * worker)
+        run.append(build_record(worker, scores, "s", str(worker // 20), str(worker**2 // 900)))
+    expected, options, summaries, matrices = compare(*runs), PoolingOptions(), [], []
+
+    monkeypatch.setattr(run_summary, "MAX_UNMERGED_SCORE_COUNT", 0)
+    for reduction in (LocalReduction(encode_records(run)) for run in runs):
+        summary = reduction.run_rounds(compute_summary(reduction.columns, options))
+        query = MatricesQuery(summary.list_matrices(), max_bytes=2**30)
+        matrices.append(reduction.snapshots[0].answer_query(query))
+        summaries.append(summary.omit_sources())
+    actual = run_rounds(compare_summaries(*summaries, options), [MatrixPair(matrices)])
+
+    assert actual.interval == expected.interval
