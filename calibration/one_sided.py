@@ -18,6 +18,7 @@ import numpy as np
 from scipy import special, stats
 
 import forkline
+from calibration.rate_designs import RateDesign
 from calibration.tail_designs import CostDesign, CostPairDesign, SizedClusterDesign
 from forkline.pooling.queries import Floats, Integers
 
@@ -98,7 +99,7 @@ class ProbitDesign:
         return records
 
 
-Design = ProbitDesign | SizedClusterDesign | CostDesign | CostPairDesign
+Design = ProbitDesign | SizedClusterDesign | CostDesign | CostPairDesign | RateDesign
 
 
 def draw_design(seed: int, is_paired: bool) -> ProbitDesign:
@@ -186,6 +187,12 @@ def list_suites(seed: int) -> dict[str, Sequence[Design]]:
             CostPairDesign(count, test_shape, noise_shapes)
             for count, test_shape in itertools.product((20, 80, 300), (0.4, 1.2))
             for noise_shapes in ((0.6, 0.6), (0.6, 0.2), (0.9, 0.6), (1.2, 0.3))
+        ],
+        "pass_hat_k": [
+            RateDesign(k, fork_count, are_trials, *tests, is_paired)
+            for k, fork_count in ((3, 6), (6, 12))
+            for tests in ((0, 0.8, 1.2), (0.3, 1.8, 0.3))
+            for are_trials, is_paired in itertools.product((False, True), repeat=2)
         ],
         "random": [draw_design(item, is_paired=False) for item in seeds],
         "random_paired": [draw_design(item, is_paired=True) for item in seeds],

@@ -411,6 +411,8 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     # The lowest and the highest difference under the runs' `missing_scores`, as in `Result`.
     filled_estimates: list[FilledEstimate] = []
     incomplete_metrics: list[str] = []  # the other `metrics` in which a run lacks scores
+    # The differences of the runs' rates, for each k at which no attempt may be a copy or a retry.
+    repeated_pass_rates: list[RepeatedPassRate] = []
     slice_count: int = 0
     slices: list[SliceDifference] = []  # 32: the largest and most changed, by tag and value
     a_higher_count: int = 0  # common tests that score higher in `a`

@@ -1,7 +1,5 @@
 """The estimate of a gate on pass@k or pass^k."""
 
-import math
-
 from forkline.errors import InvalidRequestError, RunIncompleteError
 from forkline.gates.bounds import GateInterval
 from forkline.gates.evidence import GateEvidence
@@ -52,18 +50,15 @@ def compute_pass_rate(
     a = _get_rate(evidence, options, 0)
     if not isinstance(document, Comparison):
         return a
-    b, correlation = _get_rate(evidence, options, 1), min(0.0, document.correlation)
-
-    def add_margins(first: float, second: float) -> float:
-        """The tests are not paired, so only a negative correlation of the means is used."""
-        return math.sqrt(first * first + second * second - 2 * correlation * first * second)
-
+    b = _get_rate(evidence, options, 1)
+    for rate in document.repeated_pass_rates:
+        if rate.k == options.attempt_count:
+            return rate.pass_at_k if options.pass_at_k else rate.pass_hat_k
+    # The intervals allow for copies or retries. Those are biases, so the margins add in full.
     difference = a.estimate - b.estimate
     interval = Interval(
-        lower=difference
-        - add_margins(a.estimate - a.interval.lower, b.interval.upper - b.estimate),
-        upper=difference
-        + add_margins(a.interval.upper - a.estimate, b.estimate - b.interval.lower),
+        lower=a.interval.lower - b.interval.upper,
+        upper=a.interval.upper - b.interval.lower,
         confidence=a.interval.confidence,
     )
     return ScoreSummary(

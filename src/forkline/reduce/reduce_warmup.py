@@ -80,6 +80,9 @@ def load_kernels() -> None:
     explain([{"worker_id": "w", "scores": {"a": None}}], missing_score=0)
     # Two executions of a worker tie in the slots of pass@k.
     explain({"worker_id": "w", "scores": {"a": [score, 1]}} for score in (0, 1))
+    # Forks with their own tests have a pass@k each.
+    for_forks = [{"worker_id": w, "scores": {w: [0, 1], 2 * w: [1, 1]}} for w in "vw"]
+    compare(for_forks, for_forks)
     explain(runs[0], roster=[{"worker_id": "0", "tests": ["d"]}])
     explain(record | {"lineage": [str(index // 2)]} for index, record in enumerate(runs[0]))
     # Three distinct records on the same tests are compared with a reference.

@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from forkline import pool
-from forkline.pooling.scores import pass_rates
+from calibration.one_sided import measure_design
+from calibration.rate_designs import RateDesign
+from forkline import compare, evaluate_gate, pool
+from forkline.pooling.scores import rate_fits
 from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 
 
@@ -127,7 +129,7 @@ def test_nulls_as_failures_do_not_widen_the_upper_bound_of_a_rate():
 def test_rates_do_not_depend_on_their_batches(monkeypatch):
     records = build_clustered_trials((np.random.default_rng(0).random((8, 120)) < 0.6).tolist())
     expected = pool(records, cluster_by="repo").repeated_pass_rates
-    monkeypatch.setattr(pass_rates, "_MAX_CLUSTER_SUM_COUNT", 100)
+    monkeypatch.setattr(rate_fits, "_MAX_GROUP_SUM_COUNT", 100)
 
     assert pool(records, cluster_by="repo").repeated_pass_rates == expected
 
@@ -142,3 +144,49 @@ def test_rate_of_only_the_lightest_tests_has_an_interval():
 
     assert rate.pass_hat_k.interval.lower < 0.5 < rate.pass_hat_k.interval.upper
     assert rate.pass_hat_k.estimate == pytest.approx(0.5)
+
+
+@pytest.mark.parametrize("are_trials", [False, True])
+def test_rate_covers_forks_that_move_only_the_reliable_tests(are_trials):
+    design = RateDesign(8, 10, are_trials, 0.3, 1.9, 0.3, fork_stddev=0.5)
+
+    miss_count, _ = measure_design(design, 120, seed=0)
+
+    assert miss_count <= stats.binom.ppf(0.99, 120, 0.025)
+
+
+def draw_repeats(seed):
+    """Return the passes of two equal models, by run, test and repeat."""
+    rng = np.random.default_rng(seed)
+    return rng.random((2, 1000, 4)) < rng.beta(0.6, 0.4, (1000, 1))
+
+
+def test_difference_of_rates_is_that_of_the_outcomes_of_each_test():
+    passes = draw_repeats(0)
+    a, b = ([build_record(0, name_scores(rows))] for rows in passes.tolist())
+
+    rate = compare(a, b).repeated_pass_rates[-1]
+
+    for summary, outcomes in (rate.pass_at_k, passes.any(2)), (rate.pass_hat_k, passes.all(2)):
+        expected = compare(*([build_record(0, name_scores(x))] for x in outcomes.tolist())).interval
+        assert summary.interval.lower == pytest.approx(expected.lower)
+        assert summary.interval.upper == pytest.approx(expected.upper)
+    assert evaluate_gate(a, b, pass_hat_k=4, at_least=0).gate_interval == rate.pass_hat_k.interval
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_nulls_that_hide_opposite_scores_do_not_pass_an_equal_model(is_declared):
+    passes = draw_repeats(1)
+    is_null = np.random.default_rng(2).random(passes.shape) < [[[0.3]], [[0.1]]]
+    is_null &= passes == [[[False]], [[True]]]
+    a, b = (
+        [
+            build_record(n, name_scores(row)) | ({"trial": str(n)} if is_declared else {})
+            for n, row in enumerate(rows)
+        ]
+        for rows in np.where(is_null, None, passes).transpose(0, 2, 1).tolist()
+    )
+
+    report = evaluate_gate(a, b, pass_hat_k=4, at_least=0)
+
+    assert report.gate_interval.lower < (passes[0].all(1).mean() - passes[1].all(1).mean())

@@ -10,7 +10,7 @@ from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.grouped_scores import get_table
 from forkline.pooling.index.kept_tables import Changes, KeptTable, TableRequest, build_request
-from forkline.pooling.index.sample_cells import SampleCells
+from forkline.pooling.index.sample_cells import SampleCells, SampleTests
 from forkline.pooling.index.selected_scores import SelectedScores, identify_entries
 from forkline.pooling.index.slots import number_slots
 from forkline.pooling.scores.moment_queries import PassRatesQuery
@@ -35,6 +35,14 @@ class Attempts(NamedTuple):
     @property
     def nbytes(self) -> int:
         return sum(array.nbytes for array in self)
+
+
+class RateTable(NamedTuple):
+    """The rates of some tests. Those with equal attempts share a *profile*."""
+
+    profiles: Array  # of each test
+    rates: Array  # by profile and rate
+    rate_counts: Array  # of each profile: how many of the rates it has the attempts for
 
 
 class TiedSlotTable(KeptTable):
@@ -80,22 +88,41 @@ def get_attempts(scores: SelectedScores, metric: str, grouping: Grouping) -> Att
     return scores.cache.get_or_build(key, lambda: _count_attempts(scores, metric, grouping))
 
 
-def sum_pass_rates(subset: SampleCells, query: PassRatesQuery) -> list[Array]:
-    """Return this partition's answer to `query`, whose sample is `subset`."""
-    attempts = get_attempts(subset.scores, query.sample.metric, query.sample.grouping)
-    keys, counts = subset.list_keys(), np.array(query.attempt_counts)
-    # Keys with equal attempts share a *profile*, whose rates are computed once.
+def tabulate_rates(attempts: Attempts, keys: Array, attempt_counts: list[int]) -> RateTable:
+    """Return the rates of `keys` for each of `attempt_counts`."""
+    counts = np.array(attempt_counts)
     _describe_attempts(attempts, keys, words := np.zeros((4, len(keys))))
     firsts, profiles = number_labels(find_first_rows(*words.view(np.int64)))
     rates = np.zeros((len(firsts), len(counts), 2))
     _rate_attempts(keys[firsts], attempts, counts, np.empty((4, counts[-1] + 1)), rates)
-    weights = subset.weigh_tests(query.sample, query.centering)[1][subset.is_selected]
-    rate_counts, answer = 2 * counts.searchsorted(attempts.counts[keys[firsts]], "right"), []
-    table = rates.reshape(len(firsts), 2 * len(counts)), rate_counts
-    for index, tag in enumerate(query.tags):
-        labels = subset.label_keys(tag)[subset.is_selected]
-        sums = np.zeros((len(tag.hashes) + 1, 4 if index else 6, 2 * len(counts)), np.int64)
-        _sum_rates((profiles, labels, weights), table, float(query.centering.scale), sums)
+    rate_counts = 2 * counts.searchsorted(attempts.counts[keys[firsts]], "right")
+    return RateTable(profiles, rates.reshape(len(firsts), 2 * len(counts)), rate_counts)
+
+
+def sum_pass_rates(subset: SampleCells, query: PassRatesQuery) -> list[Array]:
+    """Return this partition's answer to `query`, whose sample is `subset`."""
+    scores, sample, factors = subset.scores, query.sample, []
+    attempts = get_attempts(scores, sample.metric, sample.grouping)
+    for grouping in query.groupings:
+        labels = np.full(len(subset.is_selected), -1, np.int32)
+        table = get_table(scores, sample.metric, sample.regroup(grouping).grouping)
+        with subset.open_cells(table) as cells:
+            _label_keys(cells, grouping.group_count, labels)
+        factors.append((labels, grouping.group_count))
+    rates = tabulate_rates(attempts, subset.list_keys(), query.attempt_counts)
+    return sum_rates(subset, query, rates, factors)
+
+
+def sum_rates(
+    tests: SampleTests, query: PassRatesQuery, table: RateTable, factors: list[tuple[Array, int]]
+) -> list[Array]:
+    """`table` has the selected `tests`. `factors` has each key's group, and the group count."""
+    weights, answer = tests.weigh_tests(query.sample, query.centering)[1][tests.is_selected], []
+    tags = [(tests.label_keys(tag), len(tag.hashes)) for tag in query.tags]
+    for index, (labels, count) in enumerate(tags + factors):
+        sums = np.zeros((count + 1, 4 if index else 8, table.rates.shape[1]), np.int64)
+        columns = table.profiles, labels[tests.is_selected], weights
+        _sum_rates(columns, table[1:], float(query.centering.scale), sums)
         sums[:, :3] = sums[:, :3, ::-1].cumsum(axis=2)[:, :, ::-1]
         answer.append(sums)
     return answer
@@ -245,6 +272,15 @@ def _rate_attempts(tests: Any, attempts: Any, draws: Any, scratch: Any, rates: A
 
 
 @compile_kernel
+def _label_keys(cells: Any, group_count: int, labels: Any) -> None:
+    """Set `labels` to the last group that has a score for each key."""
+    for group in range(group_count):
+        for i in range(access.load_group(cells, group)):
+            if cells.entries.columns[access.WEIGHT, i] > 0:
+                labels[cells.entries.keys[i]] = group
+
+
+@compile_kernel
 def _sum_rates(tests: Any, table: Any, scale: float, sums: Any) -> None:
     """`table` has each profile's rates, and the number of those that it has the attempts for.
 
@@ -265,4 +301,7 @@ def _sum_rates(tests: Any, table: Any, scale: float, sums: Any) -> None:
             row[3, i] += int(weight * scale * values[i])
         for i in range(len(values) * (len(row) > 4)):
             row[4, i] += int(weight * weight * scale * values[i])
-            row[5, i] += int(weight * weight * scale * values[i] * values[i])
+            square = weight * weight * scale * values[i] * values[i]
+            row[5, i] += int(square)
+            row[6, i] += int(square * weight * values[i])
+            row[7, i] += int(square * weight * weight * values[i] * values[i])

@@ -41,16 +41,17 @@ def sum_cost_powers(costs: Any, weights: Any, scales: Any, sums: Any) -> None:
 
 
 def estimate_excess_tails(
-    sums: list[list[int]], mean_shares: list[float], test_count: float
+    sums: list[list[int]], costs: list[tuple[float, float]], test_count: float
 ) -> list[float]:
     """Return, for each of two runs, the share of its mean by which its tail exceeds the other's.
 
     Args:
         sums: Those of `sum_cost_powers` for each run.
-        mean_shares: Each run's mean cost over its highest cost.
+        costs: The mean and the highest cost of each run.
     """
     variances, weights, error = [], [], 1 / math.sqrt(test_count)
-    for (total, *powers), mean in zip(sums, mean_shares, strict=True):
+    for (total, *powers), (mean, highest) in zip(sums, costs, strict=True):
+        mean /= highest
         variance, skewness = _compute_moments(*(item / total for item in powers[:3]))
         root_variance, root_skewness = _compute_moments(*(item / total for item in powers[3:]))
         variances.append(16 * root_variance / math.sqrt(mean))  # about that of the logarithms
@@ -61,10 +62,12 @@ def estimate_excess_tails(
         # Attempts that cost nothing spread the roots too, but skew them to the left.
         root_weight = root_skewness + _ROOT_SKEWNESS_ERROR * error - _MIN_ROOT_SKEWNESS
         weights.append(_clip_share(weight) * _clip_share(root_weight / _ROOT_SKEWNESS_RAMP))
-    return [
-        weight * compute_excess_tail(own, other)
-        for weight, own, other in zip(weights, variances, variances[::-1], strict=True)
-    ]
+    tails = []
+    for side, weight in enumerate(weights):
+        # The tail of a cheaper run cancels only its share, even if the two have one shape.
+        share = _clip_share(costs[1 - side][0] / costs[side][0])
+        tails.append(weight * compute_excess_tail(variances[side], share * variances[1 - side]))
+    return tails
 
 
 def _compute_moments(first: float, second: float, third: float) -> tuple[float, float]:

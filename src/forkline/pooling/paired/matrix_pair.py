@@ -12,6 +12,7 @@ from forkline.compiled.intrinsics import compile_kernel, multiply_fold, prefetch
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import moment_answers as answers
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.attempts import RateTable, sum_rates
 from forkline.pooling.index.cell_access import EQUALITY_TOLERANCE
 from forkline.pooling.index.key_table import KeyTable, find_keys
 from forkline.pooling.index.sample_cells import SampleTests
@@ -24,6 +25,7 @@ from forkline.pooling.paired.score_matrix import MatrixBuilder, MatrixRows, RunM
 from forkline.pooling.queries import KeyedSums, Query
 from forkline.pooling.scores.moment_queries import GroupMoments
 from forkline.pooling.scores.score_queries import Sample
+from forkline.pooling.structure.key_groups import find_first_rows, number_labels
 from forkline.pooling.undeclared.bound_queries import RetrySumsQuery
 from forkline.pooling.undeclared.retry_answers import sum_retries
 
@@ -117,6 +119,8 @@ class MatrixPair:
                 return _sum_groups(tests, side, query)
             case queries.CellJointWeightsQuery():
                 return _sum_joint_weights(tests, side, query)
+            case queries.PairedRatesQuery():
+                return _sum_rate_differences(tests, query)
             case queries.CostPowersQuery():
                 return _sum_costs(tests, side, query)
             case queries.BranchPairsQuery():
@@ -224,6 +228,24 @@ def _create_sum_table(max_key_count: int) -> Array:
 def _list_sums(table: Array) -> KeyedSums:
     rows = table[table[:, 0] > 0]
     return KeyedSums.from_rows(rows[:, 0] - 1, rows[:, 1:])
+
+
+def _sum_rate_differences(tests: _PairedTests, query: queries.PairedRatesQuery) -> list[Array]:
+    a, b = (matrix.rates for matrix in tests.matrices)
+    assert a
+    assert b
+    own, other = a.profiles.take(tests.rows[0]), b.profiles.take(tests.rows[1])
+    firsts, profiles = number_labels(find_first_rows(own, other))
+    own, other = own[firsts], other[firsts]
+    start = 2 * tests.matrices[0].attempt_counts.index(query.attempt_counts[0])
+    end, factors = start + 2 * len(query.attempt_counts), []
+    counts = np.minimum(a.rate_counts[own], b.rate_counts[other]).clip(start, end) - start
+    table = RateTable(profiles, a.rates[own, start:end] - b.rates[other, start:end], counts)
+    for side, index, group_count in query.factors:
+        cells = tests.matrices[side].factors[index]
+        groups = cells.groups.take(cells.starts.take(tests.rows[side]), mode="clip")
+        factors.append((groups.astype(np.int32), group_count))
+    return sum_rates(tests, query, table, factors)
 
 
 def _sum_costs(tests: _PairedTests, side: int, query: queries.CostPowersQuery) -> Array:

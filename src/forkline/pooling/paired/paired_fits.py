@@ -98,11 +98,10 @@ class HypothesisPair:
                 totals[side] = structs.replace(totals[side], cell_counts=counts)
         sums_by_kind = answers["tests"][None], answers["tags"], answers["groups"], answers["joint"]
         sums = SampleSums(sample, runs, totals, [centering, mirrored], strata, *sums_by_kind)
-        builder, tails = _PairedTermBuilder(sums, self.sides, answers), [0.0, 0.0]
+        builder, tails = PairedTermBuilder(sums, self.sides, answers), [0.0, 0.0]
         if costs:
             powers = [answers["costs"][side].tolist() for side in range(2)]
-            shares = [mean / highest for mean, highest in costs]
-            tails = estimate_excess_tails(powers, shares, builder.test_term.effective_count)
+            tails = estimate_excess_tails(powers, costs, builder.test_term.effective_count)
         return build_fit(sums, builder, confidence, detail, tails)
 
     def _add_factor_queries(
@@ -175,18 +174,18 @@ def _split_totals(answer: paired.PairedTotals) -> list[Totals]:
     ]
 
 
-class _PairedTermBuilder(TermBuilder):
+class PairedTermBuilder(TermBuilder):
     """Takes the factors from summaries."""
 
     def __init__(
         self, sums: SampleSums, sides: Sequence[HypothesisSummary], answers: dict[Any, Any]
     ) -> None:
-        self._sides, self._answers = sides, answers
+        self.sides, self._answers = sides, answers
         super().__init__(sums)
 
     def list_weightings(self) -> list[Weighting]:
         weightings = [Weighting(list(self.factor_terms.values()))]
-        for side, hypothesis in enumerate(self._sides):
+        for side, hypothesis in enumerate(self.sides):
             siblings = hypothesis.siblings
             if siblings and (sums := self._sum_equal_siblings(side, siblings)) is not None:
                 sums /= sum_ordered(sums[WEIGHT])
@@ -210,7 +209,7 @@ class _PairedTermBuilder(TermBuilder):
         return sums if correction and correction.is_uneven else None
 
     def get_factor(self, key: tuple[int, int]) -> FactorSummary:
-        return self._sides[key[0]].factors[key[1]]
+        return self.sides[key[0]].factors[key[1]]
 
     def _compute_nested_share(
         self, key: FactorKey, term: FactorTerm, coarse_key: FactorKey, coarse: FactorTerm

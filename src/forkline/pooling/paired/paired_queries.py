@@ -21,6 +21,7 @@ from forkline.pooling.scores.moment_queries import (
     Centering,
     FieldsQuery,
     JointWeightsQuery,
+    PassRatesQuery,
     SampleQuery,
 )
 from forkline.pooling.scores.score_queries import Grouping, KeyedSumsQuery, Sample
@@ -61,6 +62,7 @@ class MatrixSource(QueryPart, frozen=True):
     multipliers: list[Multipliers | None] = field(default_factory=list)
     has_retry_bounds: bool = False
     carried: CarriedRecords | None = None
+    attempt_counts: list[int] = field(default_factory=list)  # for `ScoreMatrix.rates`
 
     def name_matrix(self) -> "MatrixName":
         """Return a new name for the matrix of this source."""
@@ -143,6 +145,12 @@ class CellJointWeightsQuery(JointWeightsQuery, frozen=True):
     @property
     def row_count(self) -> int:
         return self.group_count
+
+
+class PairedRatesQuery(PassRatesQuery, frozen=True):
+    """The values are the differences of the rates. `factors` replace `groupings`."""
+
+    factors: list[list[int]] = field(default_factory=list)  # side, factor index and group count
 
 
 class CostPowersQuery(SampleQuery, frozen=True):

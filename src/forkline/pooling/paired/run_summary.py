@@ -1,6 +1,7 @@
 """What the root needs of one run to compare it with any other, and how it is derived."""
 
 import math
+from collections.abc import Sequence
 from itertools import zip_longest
 
 import numpy as np
@@ -17,6 +18,7 @@ from forkline.pooling.scores.fitting import Detail, fit_samples
 from forkline.pooling.scores.metric_columns import ScoreTraits
 from forkline.pooling.scores.metric_design import Hypothesis, MetricDesign
 from forkline.pooling.scores.moment_queries import Totals, TotalsQuery
+from forkline.pooling.scores.pass_rates import may_have_copied_attempts
 from forkline.pooling.scores.sample_sums import FittedRun, has_branch_term
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
@@ -55,6 +57,7 @@ class HypothesisSummary(Struct, frozen=True):
     has_known_copies: bool
     omits_retries: bool
     has_informative_branch_size: bool
+    attempt_counts: list[int]  # the k for which the matrix has pass@k and pass^k
 
 
 class ComparedMetric(Struct, frozen=True):
@@ -103,11 +106,17 @@ def summarize_run(pooled: PooledRun) -> Rounds[RunSummary]:
     def summarize_metric(name: str) -> Rounds[ComparedMetric]:
         metric, variants = pooled.metrics[name], []
         for design, fit in zip_longest(list_designs(metric), metric.fits):
-            rounds = summarize_design(design, fit, has_slices=name == pooled.run.metric)
+            is_headline = name == pooled.run.metric
+            rounds = summarize_design(design, fit, counts * is_headline, has_slices=is_headline)
             variants.append((yield from rounds))
         return ComparedMetric(metric.design.scale, metric.design.scores.traits, variants)
 
     columns, fit = pooled.run.columns, pooled.covered.fit
+    counts = [
+        rate.k
+        for rate in pooled.result.repeated_pass_rates
+        if not may_have_copied_attempts(pooled.headline.design, pooled.covered, rate.k)
+    ] * (not pooled.covered.depends_on_retries)
     metrics = yield from map_metrics(summarize_metric, pooled.metrics, columns)
     variants = metrics[pooled.run.metric].variants
     named_tests = variants[-1][0].matrix
@@ -142,12 +151,16 @@ def list_designs(metric: PooledMetric) -> list[MetricDesign]:
 
 
 def summarize_design(
-    design: MetricDesign, fit: ScoreFit | None = None, *, has_slices: bool = False
+    design: MetricDesign,
+    fit: ScoreFit | None = None,
+    attempt_counts: Sequence[int] = (),
+    *,
+    has_slices: bool = False,
 ) -> Rounds[list[HypothesisSummary]]:
     """Return the summary of each hypothesis of `design`. `fit` is that of the first, if known."""
     pairs = zip_longest(design.hypotheses, [fit])
     return gather_rounds(
-        summarize_hypothesis(design, *pair, has_slices=has_slices) for pair in pairs
+        summarize_hypothesis(design, *pair, attempt_counts, has_slices=has_slices) for pair in pairs
     )
 
 
@@ -155,6 +168,7 @@ def summarize_hypothesis(
     design: MetricDesign,
     hypothesis: Hypothesis,
     fit: ScoreFit | None = None,
+    attempt_counts: Sequence[int] = (),
     *,
     has_slices: bool = False,
     is_large: bool = False,
@@ -196,6 +210,7 @@ def summarize_hypothesis(
         max_copy_counts,
         has_retry_bounds=bool(bounds) and design.imputed_score is None,
         carried=bounds.carried if bounds and design.imputed_score is None else None,
+        attempt_counts=list(attempt_counts),
     )
     matrix, siblings = source.name_matrix(), None
     if fit and len(factors) < len(hypothesis.factors):
@@ -220,6 +235,7 @@ def summarize_hypothesis(
         bool(hypothesis.has_known_copies),
         hypothesis.omits_retries,
         bool(fit and has_informative_branch_size(fit)),
+        source.attempt_counts,
     )
 
 

@@ -9,6 +9,7 @@ import numpy as np
 from forkline.pooling.numerics.differences import combine_margins
 from forkline.pooling.paired import paired_queries as queries
 from forkline.pooling.paired.metric_pair import MetricPair, build_difference
+from forkline.pooling.paired.rate_differences import compare_pass_rates
 from forkline.pooling.paired.run_summary import RunSummary, compute_test_stddev, list_designs
 from forkline.pooling.paired.slice_differences import compare_slices
 from forkline.pooling.queries import Rounds, gather_rounds, route_queries
@@ -16,6 +17,7 @@ from forkline.pooling.scores.fit_statistics import is_widened_by_workers
 from forkline.pooling.scores.fitting import Detail
 from forkline.pooling.scores.metric_design import apply_options, find_hypotheses
 from forkline.pooling.scores.moment_queries import compute_exact_mean
+from forkline.pooling.scores.pass_rates import imputes_rates
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_overlaps import ScoreOverlaps, rank_with_other_run
 from forkline.pooling.scores.score_queries import Executions, Grouping, Sample, ScoreSelection
@@ -103,11 +105,19 @@ def compare_scores(
         differences[metric] = build_difference(fit, common_count)
         has_worker_effects = is_widened_by_workers(fit)
     headline = differences.get(metric, all_tests)
-    filled_estimates = []
-    for end, item in enumerate((yield from pair.impute_differences(covered))):
+    filled_estimates, imputed = [], (yield from pair.impute_differences(covered))
+    for end, item in enumerate(imputed):
         own, other = (run.result.filled_estimates or (run.result,) * 2 for run in (a, b))
         separate = _subtract_estimates(own[end], other[1 - end], 0.0)
         filled_estimates.append(item.build_filled_estimate() if item else separate)
+    rates, results = [], (a.result, b.result)
+    if covered:
+        is_imputed = any(
+            imputes_rates(options, metric, x.metrics[metric].missing_share) for x in results
+        )
+        rates = yield from compare_pass_rates(
+            [covered, *filter(None, imputed * is_imputed)], results
+        )
     offset, limit = options.changed_test_offset, options.changed_test_limit
     slice_count, slices = (0, []) if options.headline_only else (yield from compare_slices(pair))
     query = queries.ChangedTestsQuery(sample, 0 if options.headline_only else offset + limit)
@@ -138,6 +148,7 @@ def compare_scores(
             for name, item in sorted(differences.items())
             if name != metric and any(_lacks_scores(run, name, item) for run in (a, b))
         ],
+        repeated_pass_rates=rates,
         slice_count=slice_count,
         slices=slices,
         a_higher_count=higher_in_a.count,

@@ -9,6 +9,7 @@ from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros, hash_array
+from forkline.pooling.index.attempts import RateTable, get_attempts, tabulate_rates
 from forkline.pooling.index.grouped_scores import GroupedScores, get_table
 from forkline.pooling.index.score_index import COMMON_COUNT, COMMON_START, KEY_COUNT
 from forkline.pooling.index.selected_scores import SelectedScores
@@ -77,11 +78,14 @@ class ScoreMatrix(Struct, frozen=True):
     sibling_shares: list[Array]  # of the branches' cells, with each of the source's `multipliers`
     key_sums: Array  # these two are the input of the bounds for retries, or empty
     carried_totals: Array
+    attempt_counts: list[int]
+    rates: RateTable | None  # pass@k and pass^k for those, if there are any
 
     @property
     def nbytes(self) -> int:
         arrays = [x for c in self.factors for x in (c.starts, c.groups, c.shares, c.distances)]
         arrays += self.means, self.worker_counts, self.extents, *self.sibling_shares
+        arrays += self.rates or ()
         return sum(array.nbytes for array in (*arrays, self.key_sums, self.carried_totals))
 
 
@@ -173,6 +177,10 @@ class MatrixBuilder:
         extents = np.zeros((3, len(keys)), np.float32)
         factors = [self._build_cells(source, n, extents) for n in range(len(source.factors))]
         is_unscored = (table.key_sums[access.SCORE_WEIGHT] == 0) & table.is_imputed
+        rates = None
+        if source.attempt_counts:
+            attempts = get_attempts(scores, metric, source.sample.grouping)
+            rates = tabulate_rates(attempts, keys, source.attempt_counts)
         return ScoreMatrix(
             source.unit,
             table.averages.means.take(keys),
@@ -185,6 +193,8 @@ class MatrixBuilder:
             get_carried_totals(scores, metric, source.carried).take(
                 keys if source.carried else keys[:0], axis=0
             ),
+            source.attempt_counts,
+            rates,
         )
 
     def _build_cells(

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from msgspec import structs
+from msgspec import field, structs
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import (
@@ -309,15 +309,17 @@ class JointWeightsQuery(SampleQuery, frozen=True):
 
 
 class PassRatesQuery(SampleQuery, frozen=True):
-    """For each of `tags`: an array by value, row and rate. Each k has pass@k, and then pass^k.
+    """For each of `tags` and `groupings`: an array by value or group, row and rate.
 
-    The last value stands for the tests without the tag. With a test's rate x, the rows are the sums
-    of 1, w, w**2 and w x over the tests with k attempts. The first tag adds w**2 x and (w x)**2.
+    Each k has pass@k, and then pass^k. The last value stands for the tests that have none. With a
+    test's rate x, the rows are the sums of 1, w, w**2 and w x over the tests with k attempts. The
+    first tag adds w**2 x, and the second to fourth power of w x.
     """
 
     centering: Centering
     attempt_counts: list[int]
     tags: list[TagValues]
+    groupings: list[Grouping] = field(default_factory=list)  # each test lies in one group
 
     def merge_answers(self, answers: Sequence[list[Integers]]) -> Any:
         return _merge_field("sums", answers)
