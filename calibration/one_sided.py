@@ -184,9 +184,10 @@ def list_suites(seed: int) -> dict[str, Sequence[Design]]:
             for shape in (0.5, 1, 1.5, 2)
         ],
         "costs_paired": [
-            CostPairDesign(count, test_shape, noise_shapes)
+            CostPairDesign(count, test_shape, noise_shapes, ratio)
             for count, test_shape in itertools.product((20, 80, 300), (0.4, 1.2))
             for noise_shapes in ((0.6, 0.6), (0.6, 0.2), (0.9, 0.6), (1.2, 0.3))
+            for ratio in (1, 1.3)
         ],
         "pass_hat_k": [
             RateDesign(k, fork_count, are_trials, *tests, is_paired)

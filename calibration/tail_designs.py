@@ -60,18 +60,23 @@ class CostDesign:
 
 @dataclass(frozen=True)
 class CostPairDesign:
-    """Two runs have the same mean cost. A cost is that of its test times log-normal noise."""
+    """A cost is that of its test, times log-normal noise with the mean 1."""
 
     test_count: int
     test_shape: float
     noise_shapes: tuple[float, float]
-    true_value: float = 0.0
+    ratio: float = 1.0  # of the first run's mean to the second's
+
+    @property
+    def true_value(self) -> float:
+        return (self.ratio - 1) * math.exp(self.test_shape**2 / 2)
 
     def measure_trial(self, rng: np.random.Generator) -> tuple[float, float]:
         """Return the bounds of the difference of two new runs."""
         costs, tags = rng.lognormal(0, self.test_shape, self.test_count), np.zeros(0, int)
         a, b = (costs * rng.lognormal(-x * x / 2, x, self.test_count) for x in self.noise_shapes)
-        interval = forkline.compare([_build_record(a, tags)], [_build_record(b, tags)]).interval
+        runs = [_build_record(self.ratio * a, tags)], [_build_record(b, tags)]
+        interval = forkline.compare(*runs).interval
         return interval.lower, interval.upper
 
 

@@ -30,6 +30,18 @@ A candidate with a tenth of its attempts at a cost of 0 fell from 90% to 33%. Th
 
 On the product, 24 new designs (`python -m calibration.one_sided costs_paired --seed 4`) miss in at most 3.6% of 1,000 runs.
 
+## Proportional costs
+
+If one run costs 1.2 times the other on every test, the variances of the logarithms are equal, but the differences are log-normal. A gate at the true difference passed in up to 11% of 500 runs.
+
+| Option | Highest miss rate of 8 designs | Width over t's for equal costs: 30 tests, 100 tests |
+|---|--:|--:|
+| The other run's variance counts in proportion to its mean | 8.6% | Not measured |
+| 0.3 of the run's own tail, times the upper bound of its surplus over its mean | 5.6% | 1.53, 1.39 |
+| **0.5 of it** | 4.4% | 1.71, 1.54 |
+
+The first option fails because the samples that miss understate the surplus too. The chosen term is 0 where the normal bound is a difference of 0, so it hardly affects gates at 0.
+
 ## Groups that multiply one run's costs
 
 If every fork runs every test, the tests' means do not show the forks' tail. The same extension therefore applies to the variance of each factor's effects, less the other run's.

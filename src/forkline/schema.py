@@ -119,6 +119,11 @@ class MethodOptions(
         score = scores.get(metric) if isinstance(scores, dict) else scores
         return "unknown" if score is None else score
 
+    def omits_missing(self, metric: str, share: float | None) -> bool:
+        """Return whether a `share` of missing scores in `metric` counts as random."""
+        is_random = self.get_missing_score(metric) == "random"
+        return is_random and (share or 0) <= self.get_max_missing_share()
+
     def get_max_missing_share(self) -> float:
         """Return the largest share of missing scores that a gate accepts as random."""
         share = self.max_missing_share

@@ -1,12 +1,15 @@
 """A policy passes only if each of its checks runs and passes."""
 
 import random
+from dataclasses import replace
 
 import pytest
 
 import forkline
+from forkline.gates.bounds import compute_gate_interval
 from forkline.gates.decision import evaluate_gate
 from forkline.gates.policy import parse_policy
+from forkline.gates.repeated_attempts import compute_pass_rate
 from tests.cli.gate_inputs import create_run
 from tests.gates.builders import build_gate
 
@@ -109,3 +112,14 @@ def test_nulls_of_other_tests_do_not_hide_tests_with_too_few_attempts():
     policy = {"check": [{"name": "a", "at_least": 0.1, "pass_hat_k": 4, "repeats": "planned"}]}
     with pytest.raises(forkline.RunIncompleteError, match=r"10 tests of .* fewer than 4"):
         forkline.evaluate_policy(policy, records)
+
+
+def test_gate_on_pass_hat_k_refuses_random_nulls_of_an_open_run():
+    records = [*RECORDS[:3], RECORDS[3] | {"scores": RECORDS[3]["scores"] | {"t0": None}}]
+    arguments = {"pass_hat_k": 4, "at_least": 0.1, "missing_score": "random", "score_range": (0, 1)}
+    evidence, options = build_gate([records], **arguments)
+    gated = compute_gate_interval(evidence, options)
+    assert compute_pass_rate(evidence, options, gated)
+
+    with pytest.raises(forkline.RunIncompleteError, match="of a do not count as random"):
+        compute_pass_rate(evidence, options, replace(gated, random_sides=[]))

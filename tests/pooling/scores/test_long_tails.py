@@ -154,3 +154,9 @@ def test_grades_without_a_range_are_near_student_width(counts):
     scores = np.repeat([0, 0.5, 1], counts).tolist()
 
     assert_near_student_width(forkline.pool([build_record(0, name_scores(scores))]), scores)
+
+
+def test_difference_covers_proportionally_higher_costs():
+    miss_count, _ = measure_design(CostPairDesign(50, 1.5, (0.3, 0.3), 1.2), 300, seed=0)
+
+    assert miss_count <= stats.binom.ppf(0.99, 300, 0.025)

@@ -17,6 +17,7 @@ from forkline.pooling.numerics.long_tails import compute_excess_tail
 COST_SUM_COUNT = 7  # the weights, and three powers each of the costs and of their roots
 # This share of the mean is added to each cost, so that costs near 0 do not dominate the spread.
 _OFFSET_SHARE = 1 / 32
+_SURPLUS_TAIL_SHARE = 0.5
 _MIN_SKEWNESS, _SKEWNESS_ERROR, _SKEWNESS_RAMP = 1.25, 3, 0.6
 _MIN_ROOT_SKEWNESS, _ROOT_SKEWNESS_ERROR, _ROOT_SKEWNESS_RAMP = 0.2, 2.5, 0.3
 
@@ -41,13 +42,14 @@ def sum_cost_powers(costs: Any, weights: Any, scales: Any, sums: Any) -> None:
 
 
 def estimate_excess_tails(
-    sums: list[list[int]], costs: list[tuple[float, float]], test_count: float
+    sums: list[list[int]], costs: list[tuple[float, float]], test_count: float, margin: float
 ) -> list[float]:
     """Return, for each of two runs, the share of its mean by which its tail exceeds the other's.
 
     Args:
         sums: Those of `sum_cost_powers` for each run.
         costs: The mean and the highest cost of each run.
+        margin: That of the difference of their means, by the normal approximation.
     """
     variances, weights, error = [], [], 1 / math.sqrt(test_count)
     for (total, *powers), (mean, highest) in zip(sums, costs, strict=True):
@@ -62,11 +64,13 @@ def estimate_excess_tails(
         # Attempts that cost nothing spread the roots too, but skew them to the left.
         root_weight = root_skewness + _ROOT_SKEWNESS_ERROR * error - _MIN_ROOT_SKEWNESS
         weights.append(_clip_share(weight) * _clip_share(root_weight / _ROOT_SKEWNESS_RAMP))
-    tails = []
+    tails, means = [], [mean for mean, _ in costs]
     for side, weight in enumerate(weights):
-        # The tail of a cheaper run cancels only its share, even if the two have one shape.
-        share = _clip_share(costs[1 - side][0] / costs[side][0])
-        tails.append(weight * compute_excess_tail(variances[side], share * variances[1 - side]))
+        # Costs of one shape differ by a multiple of that shape. The upper bound of that multiple
+        # counts, so it is 0 in a sample whose bound is a difference of 0.
+        surplus = _clip_share((means[side] + margin - means[1 - side]) / means[side])
+        tail = _SURPLUS_TAIL_SHARE * surplus * compute_excess_tail(variances[side], 0.0)
+        tails.append(weight * (tail + compute_excess_tail(variances[side], variances[1 - side])))
     return tails
 
 

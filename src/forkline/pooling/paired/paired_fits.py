@@ -1,5 +1,6 @@
 """The interval of one difference, from the sums of two runs' matrices."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -8,7 +9,7 @@ from typing import Any
 import numpy as np
 from msgspec import structs
 
-from forkline.pooling.numerics.arithmetic import sum_ordered
+from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_ordered
 from forkline.pooling.paired import paired_queries as paired
 from forkline.pooling.paired.cost_tails import estimate_excess_tails
 from forkline.pooling.paired.run_summary import FactorSummary, HypothesisSummary, IndexRequiredError
@@ -101,7 +102,9 @@ class HypothesisPair:
         builder, tails = PairedTermBuilder(sums, self.sides, answers), [0.0, 0.0]
         if costs:
             powers = [answers["costs"][side].tolist() for side in range(2)]
-            tails = estimate_excess_tails(powers, costs, builder.test_term.effective_count)
+            margin = compute_critical_value(confidence, math.inf) * centering.unit
+            margin *= math.sqrt(builder.test_term.variance)
+            tails = estimate_excess_tails(powers, costs, builder.test_term.effective_count, margin)
         return build_fit(sums, builder, confidence, detail, tails)
 
     def _add_factor_queries(

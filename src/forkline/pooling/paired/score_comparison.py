@@ -17,7 +17,6 @@ from forkline.pooling.scores.fit_statistics import is_widened_by_workers
 from forkline.pooling.scores.fitting import Detail
 from forkline.pooling.scores.metric_design import apply_options, find_hypotheses
 from forkline.pooling.scores.moment_queries import compute_exact_mean
-from forkline.pooling.scores.pass_rates import imputes_rates
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.score_overlaps import ScoreOverlaps, rank_with_other_run
 from forkline.pooling.scores.score_queries import Executions, Grouping, Sample, ScoreSelection
@@ -112,9 +111,8 @@ def compare_scores(
         filled_estimates.append(item.build_filled_estimate() if item else separate)
     rates, results = [], (a.result, b.result)
     if covered:
-        is_imputed = any(
-            imputes_rates(options, metric, x.metrics[metric].missing_share) for x in results
-        )
+        shares = (result.metrics[metric].missing_share for result in results)
+        is_imputed = not all(options.omits_missing(metric, share) for share in shares)
         rates = yield from compare_pass_rates(
             [covered, *filter(None, imputed * is_imputed)], results
         )

@@ -13,7 +13,6 @@ from forkline.pooling.scores.moment_queries import PassRatesQuery
 from forkline.pooling.scores.rate_fits import RateFits, RateResponse, fit_rates, list_responses
 from forkline.pooling.scores.score_queries import AttemptsQuery
 from forkline.results import Interval, RepeatedPassRate, ScoreSummary
-from forkline.schema import PoolingOptions
 
 _ATTEMPT_COUNTS = (2, 3, 4, 5, 6, 7, 8, 10, 16, 20, 32, 50, 64, 100)
 
@@ -52,12 +51,6 @@ def list_pass_rates(
         )
         for k, any_passes, all_pass in zip(counts, summaries[::2], summaries[1::2], strict=True)
     )
-
-
-def imputes_rates(options: PoolingOptions, metric: str, missing_share: float | None) -> bool:
-    """Return whether the bounds of a run's rates count its missing scores at their worst."""
-    is_random = options.get_missing_score(metric) == "random"
-    return not is_random or (missing_share or 0) > options.get_max_missing_share()
 
 
 def may_have_copied_attempts(design: MetricDesign, mean: CoveredFit, k: int) -> bool:

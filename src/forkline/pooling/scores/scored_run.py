@@ -19,7 +19,7 @@ from forkline.pooling.scores.fit_statistics import (
 )
 from forkline.pooling.scores.fitting import Detail
 from forkline.pooling.scores.metric_design import MetricDesign, find_design
-from forkline.pooling.scores.pass_rates import imputes_rates, list_pass_rates
+from forkline.pooling.scores.pass_rates import list_pass_rates
 from forkline.pooling.scores.sample_sums import compute_sample_mean
 from forkline.pooling.scores.score_design import add_design
 from forkline.pooling.scores.score_fit import ScoreFit
@@ -249,7 +249,7 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
     )
     imputed_fits = [item for [item] in rows if item]
     rated_runs = [(design, covered)]
-    if imputes_rates(options, run.metric, headline.summary.missing_share):
+    if not options.omits_missing(run.metric, headline.summary.missing_share):
         rated_runs += zip(designs, imputed_fits, strict=False)
     pass_rates = yield from list_pass_rates(rated_runs)
     fit, counts = covered.fit, build_empty_result(run.columns)
