@@ -66,7 +66,10 @@ def _iterate_blocks(
     tag_names: list[str],
     declared_tags: dict[str, str] | None,
 ) -> Iterator[RowBlock]:
-    """Unless `declared_tags` is None, the last column is `DETAILS_COLUMN`."""
+    """Yield the table rows of the records in `lines`.
+
+    Unless `declared_tags` is None, the last column is `DETAILS_COLUMN`.
+    """
     execution_counts: Counter[str] = Counter()
     for record in map(decode_scored_fields, lines):
         worker = (

@@ -84,7 +84,7 @@ def build_arrow_table(table: ScoreTable) -> "Table":
 
 
 def _write_parquet(table: ScoreTable, stream: BinaryIO) -> None:
-    """The library streams only from a file, so the batches pass through a temporary one."""
+    """Write `table` as Parquet, through a temporary file, since arro3 streams only from a file."""
     from arro3.core import RecordBatchReader
     from arro3.io import read_ipc_stream, write_ipc_stream, write_parquet
 

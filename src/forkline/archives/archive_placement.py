@@ -125,7 +125,7 @@ def choose_new_replica(stream: Stream, membership: Membership) -> str | None:
 
 
 def _count_copies(stream: Stream, membership: Membership) -> int:
-    """A lower replication factor takes no copy from those that the stream was opened with."""
+    """Return how many copies the archive needs: never fewer than the stream was opened with."""
     return max(len(stream.epochs), membership.replication_factor)
 
 

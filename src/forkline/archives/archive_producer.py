@@ -84,7 +84,10 @@ class ArchiveProducer:
             logger.info("the next scrub will rewrite the archive of %s: %s", stream_id, error)
 
     async def salvage_lost_batches(self, run: Run, stream: Stream) -> None:
-        """A disk whose loss was accepted can return with the only copy of acknowledged records."""
+        """Save this log's batches of a stream whose loss an operator has accepted.
+
+        The disk has returned since, and may have the only copy of acknowledged records.
+        """
         replica = self._replica
         is_lost = stream.is_abandoned or replica.name in stream.accepted_losses
         if is_lost and stream.kind != "roster" and stream.stream_id in replica.store.streams:

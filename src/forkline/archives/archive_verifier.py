@@ -63,7 +63,11 @@ class ArchiveVerifier:
         await asyncio.shield(tasks[stream_id])
 
     async def reverify_archive(self, stream: Stream) -> None:
-        """A mark outlives its process, but a read error can end, and a file can be put back."""
+        """Verify an archive that is marked as damaged again, once in each process.
+
+        The mark is durable, but the read error may have been transient, or the file may have been
+        restored.
+        """
         stream_id, archives = stream.stream_id, self._archives
         if archives.has_intact_archive(stream_id):
             self._reverified_ids.discard(stream_id)

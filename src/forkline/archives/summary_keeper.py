@@ -70,7 +70,7 @@ class SummaryKeeper:
         self._needs_scan.set()
 
     async def fetch_summary(self, request: FetchSummary) -> bytes | None:
-        """A damaged object is deleted, so that the rebuilt summary replaces it."""
+        """Return a summary from the object store. Delete a damaged one, so that it is rebuilt."""
         if not (tier := self._tier):
             return None
         name = summary_format.format_summary_name(request.key)

@@ -70,7 +70,11 @@ def restore_archives(
 def _upload_archive(
     client: Client, store: BackupStore, entry: RunEntry, content: ArchiveContent, digest: str
 ) -> UploadedArchive:
-    """A node's file must not claim to show later gaps, so the copy gets a node's description."""
+    """Upload an archive of the backup to the cluster, and return its upload ID.
+
+    Its description is replaced by the one that a node writes. That of a backup also states what the
+    run lacked at the time, which a node's file could not keep current.
+    """
     run_id, upload_id = entry.run.run_id, secrets.token_hex(16)
     result = entry.result.encode() if entry.result and content == "records" else None
     description = msgspec.json.encode(describe_archive(entry.run, content, result))

@@ -126,7 +126,10 @@ def get_manifest_number(name: str) -> int:
 
 
 def format_archive_name(run_id: str, digest: str) -> str:
-    """The hash tells apart IDs that a file system would not, and the name has no ':'."""
+    """Return the archive's path in a backup, which is valid on any file system.
+
+    Special characters are replaced, so a hash distinguishes the run IDs that then look alike.
+    """
     name = re.sub(r"[^A-Za-z0-9._-]", "_", run_id)[:100]
     suffix = hashlib.sha256(f"{run_id} {digest}".encode()).hexdigest()[:32]
     return f"{ARCHIVE_DIRECTORY}/{name}-{suffix}.archive"

@@ -200,7 +200,10 @@ def _find_suspending_entry(
 
 
 def _require_same_description(target: RunInfo, entry: RunEntry) -> None:
-    """Nothing tells whether the manifest or a serving run has the later pin or labels."""
+    """Raise `ConflictError` unless the cluster's run matches its entry in the manifest.
+
+    A difference in the pin or the labels cannot be merged, because it is unknown which is later.
+    """
     run = entry.run
     if entry.state == "deleted":
         raise ConflictError(
@@ -271,7 +274,11 @@ def _add_content(
 
 
 def _require_loss_marks(target: RunInfo, saved: RunInfo) -> None:
-    """Nothing tells whether `target` precedes the loss, or its disks have returned since."""
+    """Raise `ConflictError` if the backup reports a lost disk that the cluster's run does not.
+
+    The cluster's run may predate the loss, or the disk may have returned since. A restore cannot
+    distinguish those cases.
+    """
     if set(saved.lost_disks) - set(target.lost_disks) or saved.may_lack_pin > target.may_lack_pin:
         raise ConflictError(
             f"the cluster has all its saved records, but lost_disks={target.lost_disks} and "

@@ -27,7 +27,7 @@ def main(arguments: list[str] | None = None) -> None:
 
 
 def _run_gate_command(name: str, arguments: list[str] | None) -> None:
-    """A release waits for this command, and loading all others takes longer than its gate."""
+    """Run `check` or `compare` alone: importing the other commands takes longer than a gate."""
     if arguments is None:  # The process is the command. Its imports create no garbage.
         gc.set_threshold(1_000_000)
     from forkline.cli.command_groups import build_group, run_group

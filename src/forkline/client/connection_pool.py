@@ -248,7 +248,7 @@ class ConnectionPool:
         return None
 
     def _start_identity_probe(self, url: str, seconds: float) -> asyncio.Task[ApiReply | None]:
-        """Concurrent first calls share one probe, and so one connection, for each URL."""
+        """Return the task that probes `url`. Concurrent calls share it, and so one connection."""
         probe = self._identity_probes.get(url)
         if probe is None or probe.done():
             probe = asyncio.create_task(self.probe(url, "/healthz", seconds))

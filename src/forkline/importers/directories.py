@@ -33,7 +33,11 @@ def _is_harness_result(path: Path) -> bool:
 
 
 def _iterate_data_files(directory: Path) -> Iterator[Path]:
-    """The other files in the directory of an agent harness's job are its trials and artifacts."""
+    """Yield the files below `directory` that an importer may read.
+
+    Of an agent harness's job directory, yield only the results. The rest are its trials and
+    artifacts.
+    """
     if any(_is_harness_result(directory / name) for name in _JOB_FILE_NAMES):
         yield from filter(_is_harness_result, sorted(directory.glob("[!.]*")))
         return

@@ -92,9 +92,11 @@ class EtcdStore:
         return (await self._reads.call(request)).entries
 
     async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
-        """etcd visits every key of a range, so each range is about twice as wide as the last page.
+        """Yield the keys with `prefix`, in pages.
 
-        Only the first, and one that reaches a dense group of keys after a gap, can hold many more.
+        etcd visits every key of a requested range, even beyond the limit. So each range is only
+        about twice as wide as the last page. Only the first, and one that reaches a dense group of
+        keys after a gap, can hold many more.
         """
         start, prefix_end = prefix.encode(), prefix.encode() + PREFIX_END
         end, width = prefix_end, 0
@@ -185,7 +187,10 @@ class EtcdStore:
         return [snapshots[request] for request in requests]
 
     async def _read_distinct_ranges(self, requests: list[RangeRequest]) -> list[Snapshot]:
-        """No request can limit the bytes of its reply, so one that is refused is halved."""
+        """Read the ranges in one txn, or in two halves if the reply is too large.
+
+        etcd has no option that limits the bytes of a reply.
+        """
         reads = [Operation(request_range=request) for request in requests]
         try:
             async with self._compact_on_quota_error():
@@ -227,7 +232,10 @@ class EtcdStore:
         return Snapshot(entries, request.revision)
 
     async def _send_txns(self, requests: Sequence[TxnRequest]) -> list[int | None]:
-        """Each of `requests` succeeds or fails by itself, and is safe to repeat."""
+        """Send independent txns in one request. Return each one's revision, or None if it failed.
+
+        Each must be safe to repeat.
+        """
         if len(requests) == 1:
             response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, requests[0])
             return [response.header.revision if response.succeeded else None]

@@ -141,9 +141,10 @@ class EtcdSpace:
         return abs(usage.used_bytes - self._defragmented_bytes) > usage.headroom_bytes // 4
 
     async def _release_pending_pages(self) -> None:
-        """etcd counts the pages that a compaction has freed as used until it flushes a later put.
+        """Make etcd count the pages that a compaction has freed.
 
-        An idle cluster makes none. A physical compaction forces the flush.
+        It does so only when it flushes a later put, and an idle cluster makes none. So this writes
+        a scratch key, and forces the flush with a physical compaction.
         """
         request = TxnRequest([], [SCRATCH_PUT])
         response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, request)

@@ -216,7 +216,11 @@ def _includes_all(run: Run, others: list[Run]) -> bool:
 def _list_possibly_confirmed_facts(
     copies: Mapping[str, Run], missing_names: Collection[str], layouts: Collection[Layout]
 ) -> set[Fact]:
-    """Only the witnesses count: replicas also store values that the home group refuses."""
+    """Return the facts that a quorum of the home group may have stored.
+
+    The copies of other replicas do not count, because those also store values that the home group
+    refuses.
+    """
     facts: set[Fact] = set()
     for group in (group for layout in layouts for group in _list_witnesses(copies, layout)):
         holder_counts: Counter[Fact] = Counter()

@@ -252,7 +252,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     has_foreign_objects: bool = False  # restored from another cluster, whose objects it still names
 
     def __post_init__(self) -> None:
-        """Releases before 0.3.0 stored no kinds: a stream's index gave its kind."""
+        """Derive the streams' kinds from their indexes, since releases before 0.3.0 stored none."""
         first, *others = self.streams
         if others and others[0].kind == "records" and not others[0].placement_version:
             others = [msgspec.structs.replace(stream, kind="late_records") for stream in others]

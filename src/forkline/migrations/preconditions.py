@@ -53,7 +53,10 @@ def _find_unclean_stop(disk: Disk) -> str | None:
 
 
 def _require_free_space(disk: Disk) -> None:
-    """The table of metadata gains checksums and indexes, which at most double its size."""
+    """Raise `ConfigurationError` unless the disk has space for the upgrade.
+
+    The upgrade adds checksums and indexes to the metadata table, which at most doubles its size.
+    """
     sizes = disk.list_files(".")
     table_bytes = sizes.get(WITNESS_FILE_NAME, 0) + sizes.get(WAL_FILE_NAME, 0)
     if not table_bytes and ARCHIVE_DIRECTORY in sizes:

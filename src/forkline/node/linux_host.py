@@ -143,7 +143,11 @@ def remove_memory_files_on_exit(root: Path) -> Iterator[None]:
 
 
 def _derive_memory_name(identity_path: Path) -> str:
-    """The name stays that of 0.4.0, or every upgrade of the directory would count as a reboot."""
+    """Return the name of the shared memory file of the directory with this identity file.
+
+    The format version is replaced by that of 0.4.0. An upgrade would otherwise change the name, and
+    the next start would find no memory, as after a reboot.
+    """
     content = re.sub(rb'"format_version":\d+', b'"format_version":4', identity_path.read_bytes())
     return MEMORY_NAME_PREFIX + xxh3_128_hexdigest(bytes(identity_path) + content)
 

@@ -58,7 +58,10 @@ def _enter_and_leave_idle_policy() -> None:
 
 
 def _set_policy(pids: Collection[int], policy: int) -> None:
-    """Only threads with an added niceness become idle, so no ping or progress count waits."""
+    """Set the scheduling policy of the processes' threads that have a raised niceness.
+
+    The other threads answer pings and progress counts, and must not be confined to idle time.
+    """
     own_niceness = os.getpriority(os.PRIO_PROCESS, 0)
     for pid in pids:
         for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):

@@ -288,7 +288,10 @@ class CatchUp:
         return page
 
     def _release_stream(self, stream_id: str, copy: MissingCopy) -> None:
-        """The disk has the records. A final stream's manifest is kept until its archive arrives."""
+        """Stop waiting for a stream whose records the disk now has.
+
+        A final stream stays tracked, without blocking readiness, until its archive arrives.
+        """
         self._forget_stream(stream_id)
         if copy.state != "open" and not self._replica.archives.has_intact_archive(stream_id):
             self._tolerated[stream_id] = msgspec.structs.replace(copy, is_required=False)
@@ -353,10 +356,10 @@ class CatchUp:
         self._set_verdict(stream_id, copy, is_blocking)
 
     async def _finish_catch_up(self) -> None:
-        """A new disk also waits while removals may have left any archive on only one node.
+        """End the catch-up. A new disk first waits until no archive is left on only one node.
 
-        An orchestrator that replaces nodes under new names waits only for the new node, which may
-        not be a replica of that archive.
+        An orchestrator that replaces nodes under new names waits only for the new node to be ready,
+        and that node need not be a replica of such an archive.
         """
         began_at = self._began_at
         if self._is_disk_replaced():

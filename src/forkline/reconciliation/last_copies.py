@@ -43,7 +43,10 @@ class LastCopies:
                     del self._uncounted_streams[run_id]
 
     def _is_at_risk(self, stream: Stream, removed_names: set[str]) -> bool:
-        """A removed node stays in `stream.replicas` until its successors have the archive."""
+        """Return whether removals may have left this node with the only archive of `stream`.
+
+        A removed node stays in `stream.replicas` until its successors have the archive.
+        """
         removed_count = len(removed_names.intersection(stream.replicas))
         if not (removed_count and self._replica.archives.has_intact_archive(stream.stream_id)):
             return False

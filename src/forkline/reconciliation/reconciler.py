@@ -213,7 +213,11 @@ class Reconciler:
         )
 
     def _may_hold_last_copy(self) -> bool:
-        """Until the sweep after a removal has filled `last_copies`, the counts by group tell."""
+        """Return whether this node may have the only copy of some archive.
+
+        After a removal, `last_copies` is incomplete until the next sweep. The counts of runs by
+        group answer meanwhile.
+        """
         return bool(self._run_reconciler.last_copies.run_ids) or (
             not self._sweeper.has_swept
             and self._witness.run_counts.is_last_replica(self._removed_names)

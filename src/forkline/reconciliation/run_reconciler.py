@@ -239,7 +239,10 @@ class RunReconciler:
         self._reconcile_events.setdefault(run_id, asyncio.Event())
 
     async def _read_pending_run(self, run_id: str) -> Run:
-        """A replica can use its copy, since it gets a notification of the next change."""
+        """Return the run's value: this node's copy if that is recent enough, or else the store's.
+
+        Only a replica of the run may use its copy, because it is notified of the next change.
+        """
         copy = self._witness.copies.get_cached_copy(run_id) if self._witness.has_all_runs else None
         is_replica = copy is not None and copy.run.has_replica(self._replica.name)
         if copy and is_replica and 0 < self.pending_versions[run_id] <= copy.run.version:

@@ -182,7 +182,10 @@ class LocalStorage:
         return StreamFiles(None, b"".join(tables), segment_paths)
 
     async def _wait_for_location(self, request: Locate) -> Location:
-        """A fetch from the object store continues after the timeout, so a retry can succeed."""
+        """Repeat `request` while the archive is being fetched from the object store.
+
+        The fetch continues after a timeout, so a retry can succeed.
+        """
         loop = asyncio.get_running_loop()
         deadline = loop.time() + self._context.settings.reduce_timeout_seconds
         while (location := await self.call_replica(request, Location)).is_fetching:
@@ -199,7 +202,11 @@ class LocalStorage:
         return UnavailableError(f"node {node!r} cannot read {stream.stream_id!r}: {error}")
 
     async def _require_digest(self, stream: Stream, archive_path: str) -> None:
-        """An intact archive can hold other records, if it is from another history of the run."""
+        """Report the archive as corrupt unless it has the digest of `stream`.
+
+        An intact file can hold other records, if it was written before a restore of the metadata
+        store.
+        """
         try:
             check_archive_digest(
                 stream, await asyncio.to_thread(self._read_archive_digest, archive_path)

@@ -386,7 +386,11 @@ class DeadlineExecutor(ThreadPoolExecutor):
                 lane.queued_at, lane.used_seconds = now, 0.0
 
     def _start_threads(self, jobs: list[_Job]) -> None:
-        """A new thread inherits the niceness of its creator, so those with more create none."""
+        """Run each job on a thread of its niceness.
+
+        A new thread inherits its creator's niceness, so a low-priority thread leaves this to the
+        event loop.
+        """
         with contextlib.suppress(RuntimeError):  # the process is stopping
             if jobs and hasattr(_THREAD_STATE, "has_low_priority"):
                 self._loop.call_soon_threadsafe(self._start_threads, jobs)

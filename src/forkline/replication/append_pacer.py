@@ -39,7 +39,7 @@ class AppendPacer:
         self._has_overlap = False
 
     def record_arrival(self, now: float, has_unanswered: bool) -> None:
-        """`has_unanswered`: another submission is waiting or in flight."""
+        """Note a new submission. `has_unanswered` says that another is waiting or in flight."""
         self._last_arrival_time = now
         if self._first_arrival_time is None:
             self._first_arrival_time = now

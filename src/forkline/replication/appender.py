@@ -181,7 +181,11 @@ class Appender:
     def append(
         self, writer: StreamWriter, submission: Submission, arrival_times: Sequence[float] = ()
     ) -> None:
-        """`arrival_times` are the first and the last of records that the caller collected."""
+        """Queue `submission` for the stream of `writer`.
+
+        If the caller has collected its records, `arrival_times` are those of the first and the
+        last.
+        """
         if submission.size >= PART_BYTES or submission.is_staged:
             _plan_parts(writer, submission)
         self._prepare_next_batch(writer, submission, arrival_times)

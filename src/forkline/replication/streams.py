@@ -63,7 +63,7 @@ class StreamTable:
         self.change_listeners: list[Callable[[], None]] = []
 
     def export_image(self) -> StreamTableImage:
-        """The image shares the table's containers, so encode it at once."""
+        """Return the table's state. It shares the table's containers, so encode it at once."""
         return StreamTableImage(
             self.states, self.applied_revision, self.history, self._retired_ids, self._recovered_ids
         )
@@ -116,7 +116,7 @@ class StreamTable:
         self.advance_applied_revision(revision)
 
     def advance_applied_revision(self, revision: int) -> None:
-        """Every change of this node's streams up to `revision` has been applied."""
+        """Record that all changes up to `revision` are applied, and forget the retired streams."""
         self._notify_listeners()
         self.applied_revision = max(self.applied_revision, revision)
         for stream_id in list(self._retired_ids):

@@ -74,7 +74,7 @@ class PeerConnection(asyncio.BufferedProtocol):
         """Called once, before the first frame."""
 
     def handle_frame(self, call_id: int, is_error: bool, body: memoryview) -> None:
-        """`body` is valid only during the call."""
+        """Handle one received frame. `body` is valid only during the call."""
         raise NotImplementedError
 
     def send_frame(self, call_id: int, body: bytes, *, is_error: bool = False) -> None:

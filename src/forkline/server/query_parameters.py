@@ -66,7 +66,10 @@ class _GateQuery(ComparisonQuery, frozen=True):
 def _add_fields(
     name: str, base: type[msgspec.Struct], options: type[msgspec.Struct]
 ) -> type[msgspec.Struct]:
-    """A struct has only one base with fields, so those of `options` are copied."""
+    """Return a subclass of `base` that also has the fields of `options`.
+
+    They are copied, because a msgspec struct can have only one base class with fields.
+    """
     fields = [(field.name, field.type, field.default) for field in msgspec.structs.fields(options)]
     return msgspec.defstruct(name, fields, bases=(base,), frozen=True, forbid_unknown_fields=True)
 

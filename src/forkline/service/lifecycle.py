@@ -508,7 +508,10 @@ class Lifecycle:
     async def plan_stream(
         self, run_id: str, index: int, nodes: dict[str, Node], *, is_new_run: bool = False
     ) -> Stream:
-        """With `is_new_run`, the run must be within `max_open_runs`."""
+        """Return a new stream on the least loaded group, without committing it.
+
+        With `is_new_run`, raise if the cluster already has `max_open_runs`.
+        """
         replicas = await request_replicas(self.context, run_id if is_new_run else None)
         if not nodes.keys() >= set(replicas):
             raise UnavailableError(f"one of the nodes {', '.join(replicas)} has only just joined")

@@ -106,7 +106,11 @@ async def find_changes(
 async def _read_with_anchor(
     registry: Registry, run_ids: Collection[str], replies: list[SearchReply]
 ) -> list[Run]:
-    """An old store can be in place for this read alone, and be replaced before the audit."""
+    """Read the runs together with the newest write that any of `replies` has witnessed.
+
+    That write shows that the same read came from a current store. A separate audit would not: an
+    old store could serve the read, and be replaced before the audit.
+    """
     anchors = (reply.anchor for reply in replies if reply.anchor)
     if (anchor := max(anchors, key=lambda run: run.revision, default=None)) is None:
         return await registry.find_runs(run_ids)

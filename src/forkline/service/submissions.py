@@ -461,7 +461,7 @@ def build_score_policy(run: Run) -> ScorePolicy:
 
 
 def _has_backlog(writer: StreamWriter, deadline: float) -> bool:
-    """`deadline` is that of a submission that arrives now."""
+    """Return whether the queue is too long and too old for a new submission with `deadline`."""
     return (
         writer.queued_bytes > MAX_BACKLOG_BYTES
         and deadline - writer.submissions[0].deadline > MAX_BACKLOG_SECONDS

@@ -32,6 +32,9 @@ async def release_ballast(disk: Disk, released_bytes: int) -> bool:
 
 
 async def truncate_sparse_ballast(disk: Disk) -> None:
-    """A sparse copy holds no space. Call it once: on a compressing disk, all ballast is sparse."""
+    """Empty the ballast file if a copy has made it sparse, so that it is allocated again.
+
+    Call it only once: on a file system that compresses, the file always looks sparse.
+    """
     if (size := get_ballast_bytes(disk)) and disk.get_allocated_bytes(BALLAST_PATH) < size:
         await resize_ballast(disk, 0)

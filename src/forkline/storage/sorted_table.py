@@ -157,7 +157,10 @@ class SqliteTable:
                 os.close(self._descriptor)
 
     def _verify_rows(self, rows: Iterable[_Row]) -> None:
-        """Under its exclusive lock, SQLite does not notice that the file was overwritten."""
+        """Raise `CorruptDataError` if a row fails its checksum, or the file was overwritten.
+
+        SQLite does not notice the latter, because it trusts its cache under an exclusive lock.
+        """
         expected = self._stored_digest.to_bytes(4, signed=True)
         if os.pread(self._descriptor, 4, _USER_VERSION_OFFSET) != expected:
             raise CorruptDataError(f"{self._path}: another program has overwritten the file")
@@ -243,7 +246,11 @@ class SqliteTable:
             )
 
     def _reserve_space(self, connection: sqlite3.Connection) -> None:
-        """SQLite reuses the pages of a deleted row, and never shrinks a persistent journal."""
+        """Preallocate free pages and journal space, so that small writes succeed on a full disk.
+
+        It inserts and deletes a large row. SQLite reuses those pages, and never shrinks a
+        persistent journal.
+        """
         [(free_bytes,)] = connection.execute(_COUNT_FREE_BYTES).fetchall()
         if free_bytes >= RESERVED_BYTES // 2:
             return
@@ -347,7 +354,10 @@ def _split_range(rows: list[_Row], last_key: str) -> list[KeyRange]:
 
 
 def _are_ranges_valid(ranges: list[Any], expected_digest: int) -> bool:
-    """A damaged key or count that keeps the order fails the first read of its range instead."""
+    """Return whether the ranges are well typed, ascending, and have `expected_digest`.
+
+    Damage to a key or a count that keeps the order is found at the first read of its range.
+    """
     previous_key, digest = "", 0
     for last_key, range_digest, row_count in ranges:
         is_typed = type(last_key) is str and type(range_digest) is type(row_count) is int

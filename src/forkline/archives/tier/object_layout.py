@@ -11,7 +11,7 @@ class ObjectLayout:
     """Every key is below a directory of the cluster's own, so clusters can share a prefix."""
 
     def __init__(self, cluster_id: bytes | str) -> None:
-        """A string is the ID as clients see it."""
+        """`cluster_id` is the stored ID as bytes, or the public one as a string."""
         directory = cluster_id if isinstance(cluster_id, str) else format_cluster_id(cluster_id)
         self._root = f"{directory}/v{LAYOUT_VERSION}"
         self.segment_directory = f"{self._root}/runs"

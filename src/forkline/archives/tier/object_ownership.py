@@ -133,7 +133,10 @@ class ObjectOwnership:
         return sorted({self._directory, *map(_identify_directory, filter(None, processes))})
 
     async def _read_published(self) -> Claim | None:
-        """A damaged claim counts as unchanged, or else as one that names no directory."""
+        """Return the bucket's claim, or None if it has none.
+
+        For a damaged claim, return the last one that was read, or else one that names no directory.
+        """
         try:
             return decode_value(await read_whole_object(self._store, self._key), Claim)
         except MissingObjectError:

@@ -123,7 +123,7 @@ def _escape_line(line: bytes) -> bytes:
 
 
 def _retry_download(download: Callable[[], T]) -> T:
-    """A broken stream restarts, on any node."""
+    """Call `download`, and repeat it from the start, on any node, if its stream breaks."""
     for _ in range(MAX_EXPORT_ATTEMPTS - 1):
         try:
             return download()

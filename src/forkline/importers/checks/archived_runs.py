@@ -36,7 +36,11 @@ class ArchivedRuns:
 
 
 def read_archived_runs(paths: Sequence[Path], allow_unknown_gaps: bool) -> ArchivedRuns:
-    """Unless `allow_unknown_gaps`, an archive that cannot show late records has a gap."""
+    """Return what the archives at `paths` say about their runs.
+
+    An archive that cannot show whether its run has late records counts as incomplete, unless
+    `allow_unknown_gaps` is set.
+    """
     runs = ArchivedRuns()
     parts_by_run: dict[tuple[str, float], list[ArchiveDescription]] = {}
     for path in paths:

@@ -100,7 +100,10 @@ def _remove_unfinished_epochs(imported: ImportedLog) -> None:
 
 
 def _encode_provisional_log(imported: ImportedLog, options: ImportOptions) -> list[bytes]:
-    """Only the whole log shows which other fields are tags, and what the task lacks."""
+    """Return the records of a task that is still running, with only the required tags.
+
+    Only the finished log shows which other fields are tags, and which samples are missing.
+    """
     assign_tags([imported])
     required_names = imported.tag_fields.required_names
     imported.tags = {name: x for name, x in imported.tags.items() if name in required_names}

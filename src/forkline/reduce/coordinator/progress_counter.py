@@ -93,7 +93,10 @@ class ProgressCounter:
         self._tasks = BackgroundTasks()
 
     async def count_progress(self, request: CountProgress) -> list[Progress | None]:
-        """Most runs of a list have not changed since the previous one, and need no task."""
+        """Return the progress of each selection, or None where counting takes too long.
+
+        Most runs of a list are unchanged since the previous list, and get their cached count.
+        """
         counts = list(map(self._find_last_count, request.selections))
         tasks = {
             index: self._tasks.start(self._count_stream(selection))

@@ -131,7 +131,11 @@ class Root:
             task.add_done_callback(discard_outcome)
 
     async def _reduce_in_advance(self, selection: Selection) -> None:
-        """The tailer's selection may not be durable, so it must never answer a poll."""
+        """Compute and cache the result of `selection`, so that a seal of those records is fast.
+
+        The selection is the tailer's and may not be durable, so its result must never answer a
+        poll.
+        """
         IS_CALLER_WAITING.set(lambda: True)
         try:
             await self._get_result(selection, selection.config.get_pooling_options(), "advance")
@@ -161,7 +165,10 @@ class Root:
         return await self._retry_worker_counts.get(selection.compute_key(), count)
 
     async def count_parts(self, request: CountParts) -> list[RecordCounts]:
-        """Every replica of every stream joins a long seal, and each of them sends this request."""
+        """Count each stream of the selection. Concurrent requests share one computation.
+
+        During a long seal, every replica of every stream sends this request.
+        """
         selection = request.selection
         read = functools.partial(self._cache.read_parts, read=_count_records)
         count = functools.partial(
@@ -356,7 +363,11 @@ class Root:
         return await self._counts.get(selection.compute_key(), count)
 
     async def _compute_counts(self, selection: Selection) -> RecordCounts:
-        """A stream whose index fits neither memory nor disk must close, to be exported or moved."""
+        """Count the selection's records from its index, or from the disk if no index fits.
+
+        A run that is too large to index must still be able to close, so that it can be exported or
+        moved.
+        """
         worker_ids: set[str] = set()
         if selection.stream.kind != "roster":  # An index omits a roster's ID records.
             with contextlib.suppress(StorageFullError):
@@ -452,7 +463,10 @@ def _add_worker_counts(result: Result, columns: RecordColumns, run: Selection) -
 
 
 def _omit_retry_workers(result: Result, run: Selection, retry_worker_count: int) -> Result:
-    """Without a roster, a worker that has only repeated others would replace a missing one."""
+    """Return `result` with a `missing_worker_count` that ignores workers which only retried.
+
+    Without a roster, such a worker would otherwise be counted in place of a missing one.
+    """
     if not (retry_worker_count and run.config.expected_workers) or run.roster:
         return result
     missing_count = max(0, run.config.expected_workers - result.worker_count + retry_worker_count)

@@ -114,5 +114,8 @@ class RunGates:
 
 
 def survey_run(selection: Selection, columns: RecordColumns) -> Rounds[RecordSurvey]:
-    """An archive has the order of one replica, so only an open run has an `order_z_score`."""
+    """Survey the records of a run. Only that of an open run has an `order_z_score`.
+
+    An archive keeps the order of one replica, and not the order of arrival.
+    """
     return compute_survey(columns, is_stored_run=True, has_order=not selection.stream.is_final)

@@ -613,7 +613,11 @@ class IndexCache:
         )
 
     def _is_usable(self, entry: StreamIndex) -> bool:
-        """An index that lacked disk space repeats its refusal, unbuilt, until the space is free."""
+        """Return whether to keep `entry` instead of building its index again.
+
+        An entry whose build ran out of disk space is kept, and repeats its refusal, until the space
+        is free.
+        """
         if entry.required_disk_bytes:
             return self._space.measure_available_bytes() < entry.required_disk_bytes
         return entry.index.is_consistent

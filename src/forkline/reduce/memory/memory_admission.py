@@ -35,7 +35,7 @@ class MemoryAdmission:
             raise AdmissionRequiredError(self, size_bytes)
 
     async def wait_for_admission(self, operation: Hashable, size_bytes: float) -> None:
-        """The caller must hold no lock that an admitted operation may need."""
+        """Wait until `size_bytes` fit. Hold no lock that an admitted operation may need."""
         self._waiting_count += 1
         try:
             async with self._queue:

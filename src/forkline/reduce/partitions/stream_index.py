@@ -314,7 +314,7 @@ class StreamIndex:
         return orders
 
     def _get_order(self, selection: Selection) -> RecordOrder:
-        """The steps of a seal, and the table and snapshot of a partition, share one order."""
+        """Return the selection's rows in record ID order. The last order is cached."""
         key = selection.compute_key(), [part.stream.record_set_digest for part in selection.parts]
         if self._last_order is None or self._last_order[0] != key:
             self._last_order = key, self._sort_selection(selection)
@@ -411,7 +411,7 @@ class StreamIndex:
             raise self._build_disk_error()
 
     def _build_overflow_error(self, copy_count: int) -> LimitExceededError:
-        """The root catches this error, and repeats the reduce with more partitions."""
+        """Return the error on which the root repeats the reduce with more partitions."""
         return LimitExceededError(
             f"{copy_count} records fill the {self._max_size_bytes} bytes that a partition may take",
             indexed_record_count=copy_count,

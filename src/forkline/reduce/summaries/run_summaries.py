@@ -196,7 +196,7 @@ class RunSummaries:
 
 
 def _compute_key(selection: Selection, options: PoolingOptions) -> bytes | None:
-    """Only the sealed records of a run have a summary that is kept."""
+    """Return the key of the stored summary, or None unless `selection` is a sealed run's."""
     streams = [part.stream for part in selection.parts]
     if not all(stream.is_final and stream.kind == "records" for stream in streams):
         return None

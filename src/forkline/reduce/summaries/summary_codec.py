@@ -35,7 +35,7 @@ class StoredSummary(msgspec.Struct, frozen=True):
 
 
 def compute_key(selection: Selection, digests: list[str], options: PoolingOptions) -> bytes:
-    """`digests` are the `record_set_digest` of each of `selection.parts`."""
+    """Return a hash of all that the summary depends on. `digests` are those of the parts."""
     parts = sorted(zip((part.stream.stream_id for part in selection.parts), digests, strict=True))
     config = selection.config
     roster = selection.has_placeholders and config.roster_digest
@@ -47,7 +47,7 @@ def compute_key(selection: Selection, digests: list[str], options: PoolingOption
 
 @functools.cache
 def hash_code() -> bytes:
-    """Any change to the package makes all summaries stale, so none relies on a version number."""
+    """Return a hash of the package's source, so that any change to it invalidates all summaries."""
     paths = sorted(Path(__file__).parents[2].rglob("*.py"))
     return xxh3_128_digest(b"".join(path.read_bytes() for path in paths))
 

@@ -73,7 +73,7 @@ class SummaryFiles:
             raise UnavailableError(f"cannot read a summary: {error}") from None
 
     async def write_summary(self, request: WriteSummary) -> None:
-        """It needs no fsync: a reader verifies the checksum."""
+        """Write a summary file if the disk has space. Readers verify it, so it needs no fsync."""
         settings, path = self._context.settings, self._directory / format_summary_name(request.key)
 
         def write_file() -> None:

@@ -302,9 +302,10 @@ class _Start:
     async def _require_free_name(
         self, holder: Node, last: Checkpoint, history: DiskHistory
     ) -> None:
-        """Only a new directory takes the name from a process that is known to be running.
+        """Raise `SupersededError` if a running process has taken this node's name.
 
-        This keeps two processes from taking it in turn. Safety does not depend on it.
+        Only a new directory may take the name from such a process, so that two processes do not
+        take it in turn. Safety does not depend on this check.
         """
         assert last.process is not None
         disk, name = self._log.disk, self._node.name

@@ -127,7 +127,7 @@ class Balancer:
         return min(silences, default=math.inf) > MAX_SILENCE_SECONDS
 
     async def _collect_reports(self, groups: list[Names]) -> None:
-        """A node that is slow to answer keeps its previous report, and delays no other's."""
+        """Ask one node of each group for its rates. A slow node's previous report stays in use."""
         for group in groups:
             if group not in self._calls:
                 endpoint = Endpoint(group[self._reporter_indexes[group] % len(group)])

@@ -27,7 +27,7 @@ SWITCH_INTERVAL_SECONDS = 0.0005
 
 
 def _open_object_store(url: str | None) -> ObjectStore | None:
-    """Only a replica process with an object store loads obstore."""
+    """Return the object store at `url`. The import of obstore is skipped if there is none."""
     if url is None:
         return None
     from forkline.archives.tier.remote_object_store import RemoteObjectStore

@@ -37,7 +37,7 @@ class RunEstimate:
     _record_counts: dict[str, int] = field(default_factory=dict)  # by stream ID
 
     def add_sample(self, items: Iterable[StreamRate]) -> None:
-        """`items` are the run's streams that have grown in one interval."""
+        """Update the estimate from `items`, the run's streams that have grown in one interval."""
         rates = {}
         for item in items:
             rates[item.stream_id] = item.rate

@@ -60,7 +60,10 @@ def choose_replicas(
     }
 
     def compute_load(group: list[Node]) -> float:
-        """The busiest node dominates, but the others still rank overlapping groups."""
+        """Return the 4-norm of the nodes' loads, less a discount for the run's home group.
+
+        The busiest node dominates that norm, and the others break ties between overlapping groups.
+        """
         load = math.sqrt(math.hypot(*(loads.get(node.name, 0) ** 2 for node in group)))
         is_home = all(node.name in home_names for node in group)
         return load - math.floor(HOME_DISCOUNT * load) if is_home else load
