@@ -5,7 +5,7 @@ import shlex
 
 import pytest
 
-from forkline.cli.options import MethodSelection, format_method_options
+from forkline.cli.method_selection import MethodSelection, format_method_options
 from forkline.client.async_client import MethodArguments
 from forkline.client.exchange import build_options_query
 from forkline.errors import InvalidRequestError

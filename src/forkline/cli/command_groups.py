@@ -6,7 +6,8 @@ from collections.abc import Callable
 import typer
 
 from forkline.cli.exit_codes import ExitCode
-from forkline.cli.options import expand_option_groups, join_range_arguments
+from forkline.cli.method_selection import join_range_arguments
+from forkline.cli.options import expand_option_groups
 
 
 def build_group(help_text: str, **commands: Callable[..., None]) -> typer.Typer:

@@ -5,12 +5,9 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from forkline.cli.exit_codes import ExitCode
-from forkline.cli.options import (
-    ConnectionOptions,
-    ImportSelection,
-    MethodSelection,
-    check_finite,
-)
+from forkline.cli.import_selection import ImportSelection
+from forkline.cli.method_selection import MethodSelection
+from forkline.cli.options import ConnectionOptions, check_finite
 from forkline.cli.sources.analysis_selection import AnalysisSelection, RunSelection, build_flag
 from forkline.cli.sources.roster_files import RosterPath
 

@@ -13,7 +13,8 @@ from typing import TYPE_CHECKING, Annotated, BinaryIO, TypeVar, cast
 
 import typer
 
-from forkline.cli.options import ConnectionOptions, Labels, format_method_options, parse_assignments
+from forkline.cli.method_selection import format_method_options
+from forkline.cli.options import ConnectionOptions, Labels, parse_assignments
 from forkline.cli.sources.roster_files import write_sidecar
 from forkline.cli.views.output import print_outcome
 from forkline.cli.views.text import format_count, print_diagnostic

@@ -8,16 +8,9 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from forkline.cli.exit_codes import ExitCode
-from forkline.cli.options import (
-    ConnectionOptions,
-    ImportSelection,
-    JsonFlag,
-    MarkdownFlag,
-    MethodSelection,
-    SideSelection,
-    Where,
-    check_finite,
-)
+from forkline.cli.import_selection import ImportSelection, SideSelection
+from forkline.cli.method_selection import MethodSelection
+from forkline.cli.options import ConnectionOptions, JsonFlag, MarkdownFlag, Where, check_finite
 from forkline.cli.sources.roster_files import RosterPath
 from forkline.cli.views.text import escape_text, print_diagnostic, print_json
 from forkline.errors import InvalidRequestError
@@ -249,8 +242,8 @@ def compare_runs(
     if options.as_json:
         print_json(build_gate_fields(report))
         raise typer.Exit(EXIT_CODES[report.decision])
+    from forkline.cli.views.comparison_views import render_comparison
     from forkline.cli.views.markdown import print_report
-    from forkline.cli.views.result_views import render_comparison
     from forkline.cli.views.terminal import print_sections
 
     assert report.comparison

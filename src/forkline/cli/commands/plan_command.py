@@ -4,13 +4,9 @@ from typing import Annotated
 
 import typer
 
-from forkline.cli.options import (
-    ConnectionOptions,
-    ImportSelection,
-    JsonFlag,
-    MethodSelection,
-    Where,
-)
+from forkline.cli.import_selection import ImportSelection
+from forkline.cli.method_selection import MethodSelection
+from forkline.cli.options import ConnectionOptions, JsonFlag, Where
 from forkline.cli.views.text import print_json
 
 

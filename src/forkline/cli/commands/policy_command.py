@@ -7,13 +7,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from forkline.cli.commands.gate_commands import EXIT_CODES, SOURCE_HELP
-from forkline.cli.options import (
-    ConnectionOptions,
-    ImportSelection,
-    JsonFlag,
-    MarkdownFlag,
-    SideSelection,
-)
+from forkline.cli.import_selection import ImportSelection, SideSelection
+from forkline.cli.options import ConnectionOptions, JsonFlag, MarkdownFlag
 from forkline.cli.sources.roster_files import RosterPath
 from forkline.cli.views.text import print_json
 from forkline.errors import InvalidRequestError

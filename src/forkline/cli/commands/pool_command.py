@@ -4,14 +4,9 @@ from typing import Annotated
 
 import typer
 
-from forkline.cli.options import (
-    AllowIncompleteFlag,
-    Files,
-    ImportSelection,
-    JsonFlag,
-    MethodSelection,
-    Where,
-)
+from forkline.cli.import_selection import ImportSelection
+from forkline.cli.method_selection import MethodSelection
+from forkline.cli.options import AllowIncompleteFlag, Files, JsonFlag, Where
 from forkline.cli.sources.roster_files import RosterPath, read_roster_file
 from forkline.cli.views.output import print_explanation, print_result
 from forkline.cli.views.text import print_diagnostic

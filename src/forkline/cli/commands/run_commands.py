@@ -9,12 +9,12 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from forkline.cli.method_selection import MethodSelection
 from forkline.cli.options import (
     AllowIncompleteFlag,
     ConnectionOptions,
     JsonFlag,
     Labels,
-    MethodSelection,
     RunId,
     Where,
     YesFlag,

@@ -7,15 +7,14 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from forkline.cli.import_selection import ImportSelection
+from forkline.cli.method_selection import MethodSelection, format_method_options
 from forkline.cli.options import (
     AllowIncompleteFlag,
     ConnectionOptions,
     Files,
-    ImportSelection,
     JsonFlag,
-    MethodSelection,
     RunId,
-    format_method_options,
     parse_assignments,
 )
 from forkline.cli.sources.roster_files import RosterPath, read_roster_file, read_sidecar

@@ -20,12 +20,9 @@ from forkline.analysis.run_selection import (
     select_runs,
     sort_by_step,
 )
-from forkline.cli.options import (
-    ConnectionOptions,
-    ImportSelection,
-    MethodSelection,
-    parse_assignments,
-)
+from forkline.cli.import_selection import ImportSelection
+from forkline.cli.method_selection import MethodSelection
+from forkline.cli.options import ConnectionOptions, parse_assignments
 from forkline.cli.sources.analysis_selection import AnalysisSelection, RunSelection
 from forkline.cli.sources.file_source import FileSource
 from forkline.cli.sources.run_source import RunSource, download_ndjson

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from forkline.cli.options import format_method_options
+from forkline.cli.method_selection import format_method_options
 from forkline.cli.sources.roster_files import read_sidecar
 from forkline.cli.views.progress_bar import show_progress
 from forkline.cli.views.text import print_diagnostic

@@ -11,7 +11,8 @@ from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from forkline.cli.options import ConnectionOptions, ImportSelection
+from forkline.cli.import_selection import ImportSelection
+from forkline.cli.options import ConnectionOptions
 from forkline.cli.sources.file_source import FileSource
 from forkline.cli.sources.roster_files import read_roster_file
 from forkline.cli.sources.run_source import RunSource

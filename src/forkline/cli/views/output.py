@@ -24,7 +24,7 @@ def print_explanation(explanation: "Explanation", as_json: bool) -> None:
     if as_json:
         print_json(explanation)
     else:
-        from forkline.cli.views.result_views import render_explanation
+        from forkline.cli.views.explanation_views import render_explanation
         from forkline.cli.views.terminal import print_sections
 
         print_sections(*render_explanation(explanation))

@@ -1,4 +1,4 @@
-"""Results, explanations and comparisons as tables."""
+"""A result as tables and sentences."""
 
 import math
 from collections.abc import Mapping, Sequence
@@ -15,17 +15,13 @@ from forkline.pooling.numerics.reference_intervals import compute_reference_inte
 from forkline.results import (
     METHOD_VERSION,
     SCORE_METHOD_VERSION,
-    Branch,
-    ChangedTest,
     Comparison,
-    Explanation,
     Interval,
     Result,
     ScoreDifference,
     ScoreSummary,
 )
 
-PLOT_WIDTH = 29
 MAX_ROWS = 10
 MAX_ID_WIDTH = 48  # so that a row fits 80 columns; --json has whole IDs
 VERDICTS = {"a_higher": "A is higher", "b_higher": "B is higher", "inconclusive": "inconclusive"}
@@ -160,7 +156,7 @@ def describe_estimand(result: Result, comparison: Comparison | None = None) -> s
     return f"the expected {quantity} on a new {unit} in a new branch{scope}"
 
 
-def _list_interval_rows(item: Result | Comparison, result: Result) -> list[tuple[Cell, Cell]]:
+def list_interval_rows(item: Result | Comparison, result: Result) -> list[tuple[Cell, Cell]]:
     """Return what the interval of `item` is for, and its intervals for other assumptions."""
     comparison = item if isinstance(item, Comparison) else None
     alternatives = {
@@ -191,9 +187,9 @@ def render_summary(result: Result) -> list[Table]:
     if result.estimate_range and result.interval:
         bounds = " to ".join(map(NumberFormat(result.interval).format_value, result.estimate_range))
         rows.append(("Without retries", f"the estimate would be {bounds}"))
-    rows += _list_interval_rows(result, result) if result.interval else []
+    rows += list_interval_rows(result, result) if result.interval else []
     if result.score_model is not None:
-        rows.append(("Metric" if result.metric else "Score model", _describe_metric(result)))
+        rows.append(("Metric" if result.metric else "Score model", describe_metric(result)))
     rows.append(("Records", _describe_records(result)))
     if result.distinct_evidence is not None:
         noun = "distinct test" if result.metric else "distinct ID"
@@ -224,8 +220,8 @@ def render_summary(result: Result) -> list[Table]:
         for pair in ((f"pass@{rate.k}", rate.pass_at_k), (f"pass^{rate.k}", rate.pass_hat_k))
     ]
     tables = [
-        _render_summaries("Metrics", metrics),
-        _render_summaries("Any (pass@k) and all (pass^k) of k attempts", rates),
+        render_summaries("Metrics", metrics),
+        render_summaries("Any (pass@k) and all (pass^k) of k attempts", rates),
     ]
     return [build_table(["", ""], rows), *(table for table in tables if table.row_count)]
 
@@ -240,7 +236,7 @@ def render_result(result: Result, true_value: float | None = None) -> list[Rende
     return sections
 
 
-def _describe_metric(result: Result) -> str:
+def describe_metric(result: Result) -> str:
     model = str(result.score_model).replace("_", "/")
     if result.score_model == "bounded" and result.score_range:
         model = "from {:g} to {:g}".format(*result.score_range)
@@ -261,7 +257,7 @@ def _describe_records(result: Result) -> str:
     return description
 
 
-def _render_summaries(title: str, summaries: Sequence[tuple[str, ScoreSummary]]) -> Table:
+def render_summaries(title: str, summaries: Sequence[tuple[str, ScoreSummary]]) -> Table:
     rows = []
     for name, item in summaries:
         numbers = NumberFormat(item.interval)
@@ -270,6 +266,16 @@ def _render_summaries(title: str, summaries: Sequence[tuple[str, ScoreSummary]])
             (name, f"{item.test_count:,}", estimate, numbers.format_interval(item.interval))
         )
     return build_table(["", "Tests>", "Estimate>", "Interval"], rows, title)
+
+
+def shorten_id(evidence_id: str) -> str:
+    """Cut the middle, because the names of tests often differ only at one end."""
+    if len(evidence_id) <= MAX_ID_WIDTH:
+        return evidence_id
+    return f"{evidence_id[: MAX_ID_WIDTH // 2]}...{evidence_id[-MAX_ID_WIDTH // 2 :]}"
+
+
+PLOT_WIDTH = 29
 
 
 def _render_intervals(result: Result, true_value: float | None) -> RenderableType:
@@ -282,7 +288,7 @@ def _render_intervals(result: Result, true_value: float | None) -> RenderableTyp
         "Naive": references.naive.interval,
     }
     marks = [] if true_value is None else [true_value]
-    plot = _Plot(
+    plot = IntervalPlot(
         marks + [bound for item in intervals.values() for bound in (item.lower, item.upper)]
     )
     numbers = NumberFormat(min(intervals.values(), key=lambda item: item.upper - item.lower))
@@ -299,7 +305,7 @@ def _render_intervals(result: Result, true_value: float | None) -> RenderableTyp
     return build_table(["Method", f"{format_confidence(interval)} interval", "", ""], rows)
 
 
-class _Plot:
+class IntervalPlot:
     """A horizontal axis, in ASCII, that spans `values`."""
 
     def __init__(self, values: list[float]) -> None:
@@ -316,179 +322,3 @@ class _Plot:
 
     def _get_column(self, value: float) -> int:
         return round((value - self._minimum) / self._span * (PLOT_WIDTH - 1))
-
-
-def render_explanation(explanation: Explanation) -> list[RenderableType]:
-    """Return the result, the causes of its width, and what would narrow it."""
-    sections = render_result(explanation.result)
-    if sealed := explanation.sealed_result:
-        notice = (
-            f"The sealed result is {summarize_result(sealed)}, by {sealed.method}. "
-            f"The figures below are pooled again by {explanation.result.method}."
-        )
-        sections.insert(0, build_text(notice))
-    shares, interval = explanation.variance_shares, explanation.result.interval
-    if shares is None or interval is None:
-        return sections
-    share_rows = [
-        (name.replace("_", " ").capitalize(), f"{getattr(shares, name):.1%}")
-        for name in shares.__struct_fields__
-    ]
-    evidence_rows = [
-        (_shorten_id(item.id), ", ".join(item.kinds) or "-", f"{item.record_count:,}")
-        for item in explanation.most_shared_evidence[:MAX_ROWS]
-    ]
-    action_rows = [
-        (f"{item.variance_share:.0%}", item.message) for item in explanation.recommendations
-    ]
-    groups = {"Shared": explanation.shared_tests, "Private": explanation.private_tests}
-    summaries = [(name, item) for name, item in groups.items() if item is not None]
-    # A tag that every test has, such as the task of one log, repeats the estimate.
-    test_count = max((item.test_count for item in explanation.result.metrics.values()), default=0)
-    slices = [
-        (f"{item.tag}={item.value}", item)
-        for item in explanation.slices
-        if item.test_count < test_count
-    ]
-    numbers = NumberFormat(interval)
-    branches = explanation.branches[:MAX_ROWS] if explanation.branch_count > 1 else []
-    has_hidden_branches = explanation.branch_count > MAX_ROWS
-    tables = [
-        _render_summaries(
-            "Tests of several workers and of one", summaries if len(summaries) > 1 else []
-        ),
-        _render_summaries(f"Slices ({len(slices)} of {explanation.slice_count:,})", slices),
-        build_table(["", ">"], share_rows, "Sources of variance"),
-        build_table(["ID", "Kind", "Records>"], evidence_rows, "Most shared evidence"),
-        _render_branches(
-            f"Branches ({len(branches)} of {explanation.branch_count:,})", branches, numbers
-        ),
-        _render_branches(
-            "Branches that deviate most",
-            explanation.deviating_branches if has_hidden_branches else [],
-            numbers,
-        ),
-        _render_influential_records(explanation, numbers),
-        build_table(["Variance>", "Change"], action_rows, "To narrow the interval"),
-    ]
-    return sections + [table for table in tables if table.row_count]
-
-
-def _shorten_id(evidence_id: str) -> str:
-    """Cut the middle, because the names of tests often differ only at one end."""
-    if len(evidence_id) <= MAX_ID_WIDTH:
-        return evidence_id
-    return f"{evidence_id[: MAX_ID_WIDTH // 2]}...{evidence_id[-MAX_ID_WIDTH // 2 :]}"
-
-
-def _render_branches(title: str, branches: Sequence[Branch], numbers: NumberFormat) -> Table:
-    plot = _Plot(
-        [b for item in branches for b in (item.interval.lower, item.interval.upper)] or [0]
-    )
-    rows = [
-        (
-            "/".join(branch.path),
-            f"{branch.record_count:,}",
-            numbers.format_value(branch.estimate),
-            f"{branch.weight:.1%}",
-            plot.draw_interval(branch.interval),
-        )
-        for branch in branches
-    ]
-    return build_table(["Path", "Records>", "Estimate>", "Weight>", ""], rows, title)
-
-
-def _render_influential_records(explanation: Explanation, numbers: NumberFormat) -> Table:
-    rows = [
-        (
-            record.worker_id,
-            numbers.format_value(record.estimate),
-            f"{record.weight:.2%}",
-            f"{record.influence:+.3g}",
-        )
-        for record in explanation.influential_records[:MAX_ROWS]
-    ]
-    headers = ["Worker", "Estimate>", "Weight>", "Influence>"]
-    return build_table(headers, rows, "Most influential records")
-
-
-def _format_difference(item: Comparison | ScoreDifference) -> str:
-    numbers = NumberFormat(item.interval)
-    return (
-        f"{numbers.format_value(item.difference, '+')} ({format_confidence(item.interval)} "
-        f"interval {numbers.format_interval(item.interval, '+')})"
-    )
-
-
-def _render_differences(
-    title: str, header: str, differences: Sequence[tuple[str, ScoreDifference]]
-) -> Table:
-    rows = []
-    for name, item in differences:
-        numbers = NumberFormat(item.interval)
-        difference = numbers.format_value(item.difference, "+")
-        interval = numbers.format_interval(item.interval, "+")
-        rows.append((name, f"{item.test_count:,}", difference, interval, describe_verdict(item)))
-    return build_table([header, "Tests>", "A - B>", "Interval", "Verdict"], rows, title)
-
-
-def _render_changed_tests(
-    title: str, tests: Sequence[ChangedTest], count: int, test_names: Mapping[str, str]
-) -> Table:
-    rows = [
-        (_shorten_id(test_names.get(test.id, test.id)), f"{test.a:.4g}", f"{test.b:.4g}")
-        for test in tests[:MAX_ROWS]
-    ]
-    return build_table(["Test", "A>", "B>"], rows, f"{title} ({len(rows)} of {count:,})")
-
-
-def _excludes_zero(item: ScoreDifference) -> bool:
-    return not item.interval.lower <= 0 <= item.interval.upper
-
-
-def render_comparison(
-    comparison: Comparison, name_a: str, name_b: str, test_names: Mapping[str, str]
-) -> list[Table]:
-    """Return both results and their difference, then the metrics, slices and changed tests."""
-    rows: list[tuple[Cell, ...]] = [
-        ("A", summarize_result(comparison.a), name_a),
-        ("B", summarize_result(comparison.b), name_b),
-        ("A - B", build_text(_format_difference(comparison), "bold")),
-        *_list_interval_rows(comparison, comparison.a),
-    ]
-    if comparison.a.metric is not None:
-        rows.append(("Metric", _describe_metric(comparison.a)))
-    counts = comparison.test_counts
-    assert counts is not None
-    shared = format_count(counts.common, "test")
-    rows.append(("Shared", f"{shared}, correlation {comparison.correlation:.2f}"))
-    if counts.only_a or counts.only_b:
-        rows.append(("Unpaired", f"{counts.only_a:,} only in A, {counts.only_b:,} only in B"))
-        if counts.common and comparison.all_tests:
-            item = comparison.all_tests
-            rows.append(("All tests", f"{_format_difference(item)}; {describe_verdict(item)}"))
-    rows.append(("Verdict", describe_verdict(comparison)))
-    for side, result in (("A", comparison.a), ("B", comparison.b)):
-        rows += [("Warning", f"{side}: {text}") for text in list_warnings(result)]
-    metrics = list(comparison.metrics.items()) if len(comparison.metrics) > 1 else []
-    slices = [
-        (f"{item.tag}={item.value}", item)
-        for item in comparison.slices
-        if item.test_count < counts.common
-    ]
-    # A slice with a significant difference is never cut off, and the largest changes come first.
-    slices.sort(key=lambda pair: (not _excludes_zero(pair[1]), -abs(pair[1].difference)))
-    shown_count = max(MAX_ROWS, sum(_excludes_zero(item) for _, item in slices))
-    slices = slices[:shown_count]
-    slice_title = f"Slices ({len(slices)} of {comparison.slice_count:,}; simultaneous intervals)"
-    tables = [
-        _render_differences("Metrics", "Metric", metrics),
-        _render_differences(slice_title, "Slice", slices),
-        _render_changed_tests(
-            "Lower in A", comparison.b_higher_tests, comparison.b_higher_count, test_names
-        ),
-        _render_changed_tests(
-            "Higher in A", comparison.a_higher_tests, comparison.a_higher_count, test_names
-        ),
-    ]
-    return [build_table(["", "", ""], rows), *(table for table in tables if table.row_count)]
