@@ -105,7 +105,7 @@ class MissingScores(msgspec.Struct, frozen=True, kw_only=True):
     missing score equal to x, the estimate would be (1 - share) * present_mean + share * x.
     """
 
-    count: int
+    count: int  # rounded up: executions that are averaged share one attempt
     # Means have no `test_count`. The last two need known weights, and for means a range.
     test_count: int | None = None  # distinct tests that have no score at all
     share: float | None = None  # of the estimate's weight, if all repeats counted

@@ -3,8 +3,9 @@
 import hashlib
 import json
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from fractions import Fraction
 from statistics import NormalDist
 from typing import Any, NamedTuple
 
@@ -66,9 +67,8 @@ def find_field_errors(result: dict[str, Any], records: list[SentRecord]) -> Iter
         ),
     }
     if records and "scores" in records[0].fields:
-        null_count = sum(attempts.count(None) for _, attempts in _list_attempts(records))
         missing_count = result.get("missing_scores", {"count": 0})["count"]
-        comparisons["missing_scores.count"] = (missing_count, null_count)
+        comparisons["missing_scores.count"] = (missing_count, count_nulls(records))
     elif records:
         precision = math.fsum(sent.fields["precision"] for sent in records)
         total = math.fsum(sent.fields["precision"] * sent.fields["estimate"] for sent in records)
@@ -121,6 +121,17 @@ def _list_attempts(records: list[SentRecord]) -> Iterator[tuple[str, list[float 
     for _, fields in records:
         for test_case, value in fields["scores"].items():
             yield test_case, value if isinstance(value, list) else [value]
+
+
+def count_nulls(records: list[SentRecord]) -> int:
+    """Records of one worker and lineage are averaged, so their nulls count as a fraction."""
+    flags_by_attempt = defaultdict(list)
+    for sent in records:
+        worker = sent.fields["worker_id"], *sent.fields["lineage"]
+        for test_case, attempts in _list_attempts([sent]):
+            for index, score in enumerate(attempts):
+                flags_by_attempt[worker, test_case, index].append(score is None)
+    return math.ceil(sum(Fraction(sum(flags), len(flags)) for flags in flags_by_attempt.values()))
 
 
 def _find_scored_evidence_errors(
