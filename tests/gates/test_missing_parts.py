@@ -29,6 +29,22 @@ def test_workers_that_omit_the_same_failures_gain_nothing():
     assert not gate_records(records, expected_tests=400, repeats="planned").parts
 
 
+def test_planned_repeats_waive_no_attempt_of_an_open_run():
+    passes = [
+        {
+            "worker_id": f"w{w}",
+            "trial": str(w),
+            "scores": {f"t{n}": 1 for n in range(w, 400, 1 + w)},
+        }
+        for w in range(4)
+    ]
+    arguments = {"expected_tests": 400, "repeats": "planned"}
+    evidence, gate = build_gate([passes], state="provisional", **arguments)
+    [part] = list_missing_parts(evidence, gate)
+    assert (part.option, part.share > 0.4) == ("--assume-random-order", True)
+    assert not gate_records(passes, **arguments).parts
+
+
 def test_omitted_failures_do_not_beat_a_baseline_of_one_worker():
     records = build_seeds(5, None)
     for index, record in enumerate(records):

@@ -250,7 +250,9 @@ class _RunCounts:
         if self._result.has_planned_tests or self._options.expected_worker_tests:
             return None
         is_expected_suite = self._test_count <= (self._options.expected_tests or 0)
-        if self._has_planned_repeats:
+        # A worker of an open run may still send the attempts that it lacks.
+        is_pending = self._has_planned_repeats and not (self._is_closed or self._is_paired)
+        if self._has_planned_repeats and not is_pending:
             count = 0
         elif self._is_scored and self._input.survey.has_trials:
             count = self._count_absent_trials(other, is_expected_suite)
@@ -266,7 +268,7 @@ class _RunCounts:
             expected_count = min(other._overlap, round(other._overlap)) * self._gated_test_count
             count = max(count, round(expected_count - self._design.pair_count * planned_ratio))
         option = "--allow-different-tests" if self._is_compared else "--repeats planned"
-        return self._build_attempt_part(count, option)
+        return self._build_attempt_part(count, "--assume-random-order" if is_pending else option)
 
     def _count_absent_trials(self, other: "_RunCounts", is_expected_suite: bool) -> int:
         """Return the declared trials that tests lack, beyond the share that `other` lacks too."""
