@@ -61,6 +61,19 @@ def test_harbor_job_counts_an_error_as_zero(tmp_path):
     assert (result.metric, result.estimate, result.missing_scores.count) == ("reward", 0.625, 1)
 
 
+@pytest.mark.parametrize("has_error", [False, True])
+def test_stored_errors_refuse_another_missing_score(tmp_path, has_error):
+    write_harbor_job(tmp_path, {"agent": [[1, 1], [1, None if has_error else 0], [0, 0]]})
+    with FileSet([tmp_path], on_notice=lambda _: None) as files:
+        stored = list(files.iterate_records())
+    assert forkline.evaluate_gate(stored, at_least=0, missing_score=0).decision == "pass"
+    if has_error:
+        with pytest.raises(ConflictError, match="has its errors stored as 0"):
+            forkline.evaluate_gate(stored, stored, at_least=0, missing_score="random")
+    else:
+        assert forkline.evaluate_gate(stored, at_least=0, missing_score="random").decision == "pass"
+
+
 def test_harbor_jobs_are_replicates_and_a_copy_adds_nothing(tmp_path):
     write_harbor_job(tmp_path / "a", HARBOR_REWARDS)
     write_harbor_job(tmp_path / "b", {"agent": [[1, 1]] * 4}, "other")

@@ -15,6 +15,7 @@ from forkline.cli.sources.source_options import (
 )
 from forkline.cli.views.text import print_diagnostic
 from forkline.errors import InvalidRecordError, InvalidRequestError
+from forkline.gates.bounds import get_metric
 from forkline.gates.decision import evaluate_gate
 from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.gate_schema import GateOptions, GateReport
@@ -83,6 +84,7 @@ def _pool_records(
     sources: Sequence[Source], records: Sequence[Iterable[bytes]], options: PoolingOptions
 ) -> GateEvidence:
     from forkline.pooling.comparison import pool_and_survey
+    from forkline.pooling.surveys.record_survey import check_missing_score
 
     expects_workers = any(source.completeness.expected_workers for source in sources)
     rosters = [source.roster for source in sources]
@@ -96,4 +98,10 @@ def _pool_records(
     for source, survey in zip(sources, surveys, strict=True):
         metric = next(filter(None, (x.get("metric") for x in source.list_declarations())), None)
         inputs.append(GateInput(source.name, source.completeness, survey.summary, metric))
-    return GateEvidence(document, options, inputs)
+    evidence = GateEvidence(document, options, inputs)
+    for source, survey in zip(sources, surveys, strict=True):
+        if survey.imports:
+            check_missing_score(
+                survey.imports.list_scores(source.name, get_metric(evidence)), evidence
+            )
+    return evidence

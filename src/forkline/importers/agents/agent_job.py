@@ -141,6 +141,9 @@ def _convert_job(job: AgentJob, options: ImportOptions) -> ImportedLog:
         scoring=job.scoring,
         offered_metrics=sorted(names),
         has_planned_repeats=job.has_planned_repeats,
+        zeroed_metrics=[
+            name for name in error_scores if any(x.get_score(name) is None for x in job.episodes)
+        ],
         gaps=list(job.gaps),
     )
     if (count := len(job.episodes)) < job.planned_count:

@@ -123,6 +123,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         score_scales={log.metric: log.score_scale} if log.score_scale else {},
         omitted_tags=_limit_names(log.omitted_tags),
         partial_tags=_limit_names(log.partial_tags),
+        zeroed_metrics=_limit_names(log.zeroed_metrics),
         test_id=options.test_id,
     )
     identities = log.content_hashes.items() if options.test_id else log.test_ids_by_key.items()

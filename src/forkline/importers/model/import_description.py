@@ -40,6 +40,7 @@ class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     score_scales: dict[str, ScoreScale] = {}  # by stored name, of a table's selected metric
     omitted_tags: list[str] = []  # fields that the file has, and its records do not
     partial_tags: list[str] = []  # tags that a test without a score lacks
+    zeroed_metrics: list[str] = []  # by name in the file: those with an error that is stored as 0
     test_id: Literal["content", "name"] | None = None
 
 

@@ -91,6 +91,7 @@ class ImportedLog:
     score_scale: ScoreScale | None = None  # of `metric` in a table
     omitted_tags: Collection[str] = ()  # fields of the tests that are not in `tags`
     partial_tags: Collection[str] = ()  # tags that a test without a score lacks
+    zeroed_metrics: Collection[str] = ()  # by name in the file: those with an error that became 0
     scorer_options: dict[str, object] = field(default_factory=dict)  # by metric
     epoch_count: int | None = None  # if the expected score under `reducer` depends on it
     read_identities: Callable[[], TableIdentities] | None = None  # of the whole table

@@ -12,8 +12,11 @@ from forkline.errors import ConflictError, InvalidRecordError
 from forkline.gates.bounds import get_metric
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
-from forkline.importers.checks.definition_checks import check_compared_scores, check_pooled_scores
-from forkline.importers.checks.score_definition import ImportSummary
+from forkline.importers.checks.definition_checks import (
+    check_compared_scores,
+    check_pooled_scores,
+)
+from forkline.importers.checks.score_definition import DefinedScores, ImportSummary
 from forkline.importers.model.import_options import ImportOptions
 from forkline.pooling.index import copy_table
 from forkline.pooling.index.arrays import Array
@@ -203,6 +206,30 @@ def add_import_checks(
             check_pooled_scores(scores, replace(options, has_planned_repeats=is_planned))
             all_scores += scores
         check_compared_scores(all_scores, options)
+        check_missing_score(all_scores, evidence)
     except (ConflictError, InvalidRecordError) as error:
         return replace(evidence, conflict=str(error))
     return replace(evidence, inputs=inputs)
+
+
+def check_missing_score(parts: Sequence[DefinedScores], evidence: GateEvidence) -> None:
+    """Raise `ConflictError` if a declared `missing_score` cannot reach the errors of `parts`.
+
+    If only one side of a comparison omitted its errors, the difference would be biased.
+    """
+    zeroed = (
+        x
+        for x in parts
+        if (names := x.definition.zeroed_metrics) and x.source_metric in (None, *names)
+    )
+    if not (part := next(zeroed, None)):
+        return
+    for side in range(len(evidence.inputs)):
+        declared = evidence.options.select_side(side).missing_score
+        score = declared.get(get_metric(evidence)) if isinstance(declared, dict) else declared
+        if score not in (None, 0):
+            raise ConflictError(
+                f"{part.name} has its errors stored as 0, as its harness counts them, so "
+                f"missing_score={score!r} cannot apply to them; pass --missing-score 0, or submit "
+                "the files to a new run with --missing-score"
+            )
