@@ -612,7 +612,7 @@ def test_harbor_jobs_are_compared(run_on_cluster, run_id, tmp_path):
     ]
     assert reports[0]["gate_interval"] == reports[1]["gate_interval"]
     gate = "compare", better, run_id, "--at-least", -0.1, "--missing-score", "random"
-    assert "errors stored as 0" in run_on_cluster(*gate, exit_code=2).stderr
+    assert "errors stored as 0" in run_on_cluster(*gate, exit_code=4).stderr
 
 
 def test_one_model_of_metr_runs_is_submitted(run_on_cluster, run_id, tmp_path):
