@@ -18,12 +18,12 @@ from forkline.service.background import maintenance
 from forkline.service.background.run_mover import RunMover
 from forkline.service.cluster_service import ClusterService
 from forkline.storage.archive_store import ArchiveStore
-from tests.replication.recovery.test_damage import empty_disks, read_problems
 from tests.service.test_roster import CONFIG, ROSTER_RECORDS
 from tests.simulator import progress
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Machine
 from tests.simulator.disk import File
+from tests.simulator.disk_steps import empty_disks, read_problems
 from tests.simulator.reducers import Document, count_records, create_record
 from tests.simulator.script import OTHER_RECORD, RECORD, Script, run_script, wait_one_step
 from tests.simulator.steps import call_ingress

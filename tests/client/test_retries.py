@@ -105,7 +105,7 @@ def test_change_of_state_is_not_hedged_for_being_slower_than_usual(start_node, m
     assert sum(request.method == "PUT" for node in nodes for request in node.requests) == 1
 
 
-def test_node_that_answers_only_probes_is_hedged_eventually(start_node, monkeypatch):
+def test_node_that_answers_only_probes_is_hedged_after_a_delay(start_node, monkeypatch):
     monkeypatch.setattr(delivery, "HEDGE_DELAY_SECONDS", 0.1)
     release = threading.Event()
     isolated = start_node(lambda request: release.wait() and b"")

@@ -134,7 +134,7 @@ def start_and_seal(cluster):
 
 
 def test_node_at_another_path_reaches_its_peers_before_it_votes(start_cluster):
-    """The memory of the first path still vouches for the original directory."""
+    """The memory of the first path still marks the original directory as current."""
     cluster = start_cluster(node_arguments=["--request-timeout-seconds", "2"])
     moved, other, stopped = cluster.nodes
     for node in moved, stopped:

@@ -333,7 +333,7 @@ class Injector:
             node.wait_for_exit()
 
     def _end_for_damage(self, node: LocalProcess) -> None:
-        """A clean stop writes a final checkpoint, which must not vouch for the damaged disk."""
+        """A clean stop writes a final checkpoint, which must not make the damaged disk trusted."""
         self.damaged_nodes.append(node)
         self._rng.choice([node.kill, node.stop])()
 

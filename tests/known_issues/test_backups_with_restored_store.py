@@ -4,9 +4,9 @@ import asyncio
 
 from tests.known_issues.expected_failures import xfail_with_trigger
 from tests.known_issues.test_replaced_disks import assert_seal_is_complete_or_refused
-from tests.replication.witness.test_forced_recovery import create_open_run
-from tests.replication.witness.test_old_disks import copy_volume
+from tests.simulator.disk_steps import copy_volume
 from tests.simulator.steps import start_machines, submit_records
+from tests.simulator.store_steps import create_open_run
 from tests.simulator.unchecked_steps import simulate, stop_cleanly
 
 

@@ -3,8 +3,12 @@
 import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.replication.witness.test_confirmation import edit_labels, submit_late_record
-from tests.replication.witness.test_forced_recovery import recover_without_others, replace_disks
+from tests.simulator.store_steps import (
+    edit_labels,
+    recover_without_others,
+    replace_disks,
+    submit_late_record,
+)
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,

@@ -6,10 +6,9 @@ import pytest
 
 from forkline.errors import UnavailableError
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.replication.recovery.test_rolled_back_disks import roll_back_majority
-from tests.replication.witness.test_confirmation import edit_labels
-from tests.replication.witness.test_old_disks import copy_volume
+from tests.simulator.disk_steps import copy_volume, roll_back_majority
 from tests.simulator.steps import create_run, delete_files, seal_run, start_machines, submit_records
+from tests.simulator.store_steps import edit_labels
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,

@@ -5,9 +5,7 @@ import asyncio
 import pytest
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.replication.witness.test_forced_recovery import create_open_run
-from tests.replication.witness.test_lost_homes import accept_losses
-from tests.replication.witness.test_old_disks import copy_volume
+from tests.simulator.disk_steps import copy_volume
 from tests.simulator.steps import (
     create_run,
     delete_files,
@@ -17,6 +15,7 @@ from tests.simulator.steps import (
     start_machines,
     submit_records,
 )
+from tests.simulator.store_steps import accept_losses, create_open_run
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,

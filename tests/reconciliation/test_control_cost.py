@@ -22,11 +22,11 @@ from forkline.replication.witness.token_chain import TOKENS_PREFIX
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig, RunFilter
 from forkline.service.scaling.load_forecast import LoadForecast
-from tests.replication.witness.test_homes import build_client, list_groups
 from tests.simulator import progress, simulation
 from tests.simulator.client import RunClient, start_request
 from tests.simulator.cluster import Cluster, Ingress
 from tests.simulator.cluster_client import ClusterClient
+from tests.simulator.home_steps import build_client, list_groups
 from tests.simulator.reducers import create_record
 from tests.simulator.script import RECORD, Script, run_script
 from tests.simulator.store_faults import list_holders

@@ -10,11 +10,11 @@ from forkline.service import roster
 from forkline.service.cluster_service import ClusterService
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.log import LOG_DIRECTORY
-from tests.replication.recovery.test_damage import read_problems
 from tests.service.test_roster import CONFIG, ROSTER_RECORDS
 from tests.simulator import progress
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
+from tests.simulator.disk_steps import read_problems
 from tests.simulator.reducers import create_record
 from tests.simulator.script import RECORD, Script, run_script
 

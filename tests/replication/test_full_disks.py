@@ -11,9 +11,9 @@ import pytest
 from forkline.archives import archive_mover
 from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.reconciliation import run_reconciler
-from tests.replication.witness.test_homes import drain_node
 from tests.simulator import cluster as simulated_cluster
 from tests.simulator.disk import FileSystem, InjectedDiskError, SimulatedDisk
+from tests.simulator.home_steps import drain_node
 from tests.simulator.reducers import SimulatedReducer
 from tests.simulator.steps import RUN_ID, create_run, list_paths, seal_run, submit_records
 from tests.simulator.unchecked_steps import (

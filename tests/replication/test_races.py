@@ -243,7 +243,7 @@ def test_wiped_replica_is_silent_until_it_has_heard_from_both_peers(bug_name):
     check_race(steps, bug_name)
 
 
-def test_final_checkpoint_does_not_vouch_for_an_older_disk():
+def test_final_checkpoint_does_not_validate_an_older_disk():
     async def steps(script):
         a, b, c = script.list_replicas()
         snapshot = a.file_system.take_snapshot()

@@ -8,8 +8,8 @@ import pytest
 from forkline.cluster_schema import LossAcceptance
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.schema import RunFilter
-from tests.replication.witness.test_old_disks import copy_volume
 from tests.simulator.checker import PromiseViolationError
+from tests.simulator.disk_steps import copy_volume
 from tests.simulator.faults import list_process_names
 from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.simulation import run_seed

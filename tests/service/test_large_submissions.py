@@ -12,8 +12,8 @@ from forkline.storage.batch_sets import (
     build_transaction_origin,
     omit_unfinished_transactions,
 )
-from tests.replication.recovery.test_damage import CONVERGENCE_SECONDS, swap_volumes
 from tests.simulator.cluster_client import read_export
+from tests.simulator.disk_steps import CONVERGENCE_SECONDS, swap_volumes
 from tests.simulator.reducers import create_record
 from tests.simulator.script import RECORD, RUN_ID, run_script, wait_one_step
 from tests.simulator.steps import call_ingress

@@ -7,8 +7,8 @@ import pytest
 from forkline.replication import appender
 from forkline.service import transactions
 from forkline.service.background.maintenance import LATE_STREAM_SECONDS
-from tests.replication.recovery.test_damage import CONVERGENCE_SECONDS
 from tests.service.scaling.test_several_groups import route_run, split_groups, spread_run
+from tests.simulator.disk_steps import CONVERGENCE_SECONDS
 from tests.simulator.faults import list_process_names
 from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.network import Blockage

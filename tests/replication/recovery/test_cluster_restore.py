@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.replication.witness.test_old_disks import copy_volume
+from tests.simulator.disk_steps import copy_volume
 from tests.simulator.steps import create_run, seal_run, start_machines, submit_records
 from tests.simulator.unchecked_steps import simulate, stop_cleanly
 

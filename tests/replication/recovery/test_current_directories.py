@@ -5,14 +5,9 @@ import asyncio
 import pytest
 
 from forkline.replication.disks.local_checkpoint import declare_current
-from tests.replication.witness.test_forced_recovery import (
-    create_open_run,
-    recover_without_others,
-    replace_disks,
-)
-from tests.replication.witness.test_old_disks import copy_volume
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.disk import SimulatedDisk
+from tests.simulator.disk_steps import copy_volume
 from tests.simulator.steps import (
     EMPTY_STORE,
     recover_store,
@@ -20,6 +15,7 @@ from tests.simulator.steps import (
     start_machines,
     submit_records,
 )
+from tests.simulator.store_steps import create_open_run, recover_without_others, replace_disks
 from tests.simulator.unchecked_steps import get_outcome, get_run, simulate, stop_cleanly
 
 

@@ -13,13 +13,21 @@ from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
 from forkline.schema import RunConfig
 from forkline.service import losses
-from forkline.service.cluster_service import ClusterService
 from forkline.storage.log import LOG_DIRECTORY
 from tests.simulator import progress
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Machine
-from tests.simulator.disk import Volume
+from tests.simulator.disk_steps import (
+    CONVERGENCE_SECONDS,
+    EMPTY_VOLUME,
+    empty_disks,
+    flip_record,
+    isolate_machines,
+    read_problems,
+    start_successor,
+    swap_volumes,
+)
 from tests.simulator.reducers import create_record
 from tests.simulator.script import (
     FIRST_RECORD,
@@ -32,8 +40,6 @@ from tests.simulator.script import (
 )
 
 CHECKPOINT_SECONDS = 0.3  # longer than the checkpoint interval of five simulated nodes
-CONVERGENCE_SECONDS = 1.5
-EMPTY_VOLUME = Volume({}, "empty", "empty")
 
 
 async def acknowledge_on_majority(script: Script) -> list[Machine]:
@@ -53,28 +59,6 @@ async def fill_segment(script: Script) -> None:
         assert await script.client.submit(script.list_replicas()[0], [record]) == "ok"
 
 
-async def swap_volumes(
-    machines: list[Machine], volumes: list[Volume], *, is_clean: bool = False
-) -> list[Volume]:
-    """Stop all `machines`, start them on `volumes`, and return the volumes that they had."""
-    if is_clean:
-        for machine in machines:
-            machine.stop_replica()
-        await wait_one_step()
-    for machine in machines:
-        machine.lose_power()
-    previous_volumes = [machine.file_system.export_volume() for machine in machines]
-    for machine, volume in zip(machines, volumes, strict=True):
-        machine.file_system.mount_volume(volume)
-        machine.start()
-    await asyncio.sleep(CONVERGENCE_SECONDS)
-    return previous_volumes
-
-
-async def empty_disks(machines: list[Machine]) -> list[Volume]:
-    return await swap_volumes(machines, [EMPTY_VOLUME] * len(machines))
-
-
 async def require_refusals(script: Script) -> None:
     client, machine = script.client, script.list_replicas()[-1]
     outcomes = await asyncio.gather(
@@ -83,37 +67,12 @@ async def require_refusals(script: Script) -> None:
     require(outcomes == ["unavailable"] * 3, f"a damaged run answered {outcomes}")
 
 
-async def read_problems(script: Script) -> list[str]:
-    async def read_status(service: ClusterService) -> None:
-        problems.extend((await service.get_status()).problems)
-
-    problems: list[str] = []
-    await progress.run_operation(script.cluster, read_status)
-    return problems
-
-
 async def accept_home_loss(script: Script) -> None:
     """Give up the votes of a home group's earlier disks, but no record."""
     with mock.patch.object(losses, "_find_damage", return_value={}):
         assert await script.client.accept_loss(script.list_replicas()[-1]) == "ok"
     assert not script.checker.accepted_losses
     await asyncio.sleep(CONVERGENCE_SECONDS)
-
-
-def start_successor(script: Script, machine: Machine, volume: Volume) -> Machine:
-    successor = script.cluster.add_machine(machine.node_name)
-    successor.file_system.mount_volume(volume)
-    successor.start()
-    return successor
-
-
-def isolate_machines(script: Script, side: list[Machine]) -> None:
-    """Cut `side` off from the other machines and from the metadata store."""
-    others = [machine for machine in script.cluster.machines if machine not in side]
-    script.block(None, sources=side, targets=others)
-    script.block(None, sources=others, targets=side)
-    for kind in ("get", "list", "commit"):
-        script.block(kind, sources=side)
 
 
 @pytest.mark.parametrize("replication_factor", [3, 5])
@@ -233,13 +192,6 @@ def test_log_with_a_missing_segment_keeps_its_other_segments():
         await swap_volumes([a, b], volumes)
 
     check_race(steps, "compact_a_damaged_log")
-
-
-def flip_record(machine: Machine, record: bytes) -> Volume:
-    machine.may_be_corrupt = True
-    volume = machine.file_system.export_volume()
-    files = {path: data.replace(record, bytes(len(record))) for path, data in volume.files.items()}
-    return volume._replace(files=files)
 
 
 def test_batch_that_is_corrupt_on_all_its_holders_is_not_forgotten():
@@ -467,7 +419,7 @@ def test_restarted_replica_process_serves_reads_while_a_peer_is_down():
     run_script(steps)
 
 
-def test_supervisor_does_not_vouch_for_a_disk_that_changed_between_two_processes():
+def test_supervisor_does_not_trust_a_disk_that_changed_between_two_processes():
     async def steps(script):
         a, b, _ = script.list_replicas()
         snapshot = a.file_system.take_snapshot()

@@ -10,6 +10,7 @@ from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.replication.witness import metadata_recovery
 from forkline.storage.archive_store import ArchiveStore
+from tests.simulator.disk_steps import has_record, return_volume
 from tests.simulator.network import Blockage
 from tests.simulator.reducers import create_record
 from tests.simulator.steps import (
@@ -38,23 +39,11 @@ def get_stored_run(cluster):
     return decode_value(cluster.metadata.entries[RUNS_PREFIX + RUN_ID].value, Run)
 
 
-def has_record(machine, number, directory):
-    files = machine.file_system.files.items()
-    record = create_record(RUN_ID, number)
-    return any(path.startswith(directory) and record in file.durable for path, file in files)
-
-
 async def archive_run(cluster):
     await create_run(cluster.machines[0])
     await submit_records(cluster.machines[0], range(5))
     await seal_run(cluster.machines[0])
     await asyncio.sleep(4)
-
-
-async def return_volume(machine, volume):
-    machine.lose_power()
-    machine.file_system.mount_volume(volume)
-    await start_machines([machine])
 
 
 async def assert_archive_is_replicated(cluster):

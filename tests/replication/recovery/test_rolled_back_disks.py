@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from forkline.metadata.registry import CLUSTER_ID_KEY
 from forkline.metadata.store import Entry
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
-from tests.replication.witness.test_homes import take_offline
-from tests.replication.witness.test_old_disks import copy_volume
+from tests.simulator.disk_steps import copy_volume, crash_machine, roll_back_majority
+from tests.simulator.home_steps import take_offline
 from tests.simulator.metadata import StoreImage
 from tests.simulator.missing_nodes import force_recovery
 from tests.simulator.steps import (
@@ -75,10 +75,6 @@ def test_recovery_waits_for_the_only_node_that_can_show_a_disk_to_be_old(is_give
     simulate(steps)
 
 
-def crash_machine(machine, is_reboot):
-    (machine.lose_power if is_reboot else machine.kill_node)()
-
-
 @pytest.mark.parametrize("is_reboot", [False, True])
 @pytest.mark.parametrize("has_missed_epoch", [False, True])
 def test_recovery_counts_an_old_witness_table_as_missing(has_missed_epoch, is_reboot):
@@ -121,29 +117,6 @@ def test_disk_that_was_full_at_its_start_does_not_count_as_old():
         assert (await get_run(second)).is_pinned
 
     simulate(steps)
-
-
-async def roll_back_majority(cluster, *, is_block_copy, is_reboot, is_rolled_back=True):
-    """Two nodes acknowledge 5 of 10 records after their checkpoints, crash, and get old disks.
-
-    Returns the volumes that have all records.
-    """
-    *majority, third = cluster.machines
-    await create_run(third)
-    await submit_records(majority[0], range(5))
-    await asyncio.sleep(1)
-    await stop_cleanly([third])
-    outage = disconnect_store(cluster, majority)
-    old_volumes = [copy_volume(machine, is_block_copy=is_block_copy) for machine in majority]
-    await submit_records(majority[0], range(5, 10))
-    volumes = [machine.file_system.export_volume() for machine in majority]
-    for machine, volume in zip(majority, old_volumes, strict=True):
-        crash_machine(machine, is_reboot)
-        if is_rolled_back:
-            machine.file_system.mount_volume(volume)
-    cluster.network.unblock(outage)
-    await start_machines(cluster.machines)
-    return volumes
 
 
 @pytest.mark.parametrize(

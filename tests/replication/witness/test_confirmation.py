@@ -2,16 +2,19 @@
 
 import pytest
 
-from forkline.schema import RunFilter
 from forkline.service.request_guard import MAX_LOGGED_KEYS
 from tests.simulator.steps import (
-    RUN_ID,
     call_ingress,
     delete_files,
     recover_store,
     remove_node,
     start_machines,
-    submit_records,
+)
+from tests.simulator.store_steps import (
+    READS,
+    edit_labels,
+    restore_before_change,
+    submit_late_record,
 )
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
@@ -25,21 +28,6 @@ from tests.simulator.unchecked_steps import (
     simulate,
     stop_cleanly,
 )
-
-READS = (
-    lambda ingress: ingress.runs.get_run(RUN_ID),
-    lambda ingress: ingress.runs.get_result(RUN_ID, False),
-    lambda ingress: ingress.runs.get_explanation(RUN_ID),
-    lambda ingress: ingress.runs.seal(RUN_ID, True),
-    lambda ingress: ingress.runs.compare_runs(RUN_ID, RUN_ID, {}),
-    lambda ingress: ingress.runs.select_export(RUN_ID, False),
-    lambda ingress: ingress.runs.select_export(RUN_ID, True),
-    lambda ingress: ingress.runs.list_runs(RunFilter(), 10, None),
-)
-
-
-async def edit_labels(machine, name="stage"):
-    await call_ingress(machine, lambda ingress: ingress.runs.edit_labels(RUN_ID, {name: "final"}))
 
 
 @pytest.mark.parametrize("change_run", [delete_run, pin_run, edit_labels])
@@ -82,18 +70,6 @@ def test_sealed_run_is_served_by_disks_that_are_too_full_to_store_its_last_value
     simulate(steps)
 
 
-async def restore_before_change(cluster, outdated, change_run):
-    """Undo a change in the store. Only the returned machines have it, and all nodes are stopped."""
-    majority = [machine for machine in cluster.machines if machine is not outdated]
-    await create_sealed_run(outdated)
-    await stop_cleanly([outdated])
-    image = cluster.metadata.take_image()
-    await change_run(majority[0])
-    await stop_cleanly(majority)
-    cluster.replace_store(image)
-    return majority
-
-
 @pytest.mark.parametrize("refused_count", [1, 2, MAX_LOGGED_KEYS + 1])
 @pytest.mark.parametrize("outdated_index", [0, 2])
 def test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one(
@@ -110,10 +86,6 @@ def test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one(
             assert (await get_run(machine)).labels.get("stage") == "final"
 
     simulate(steps)
-
-
-async def submit_late_record(machine):
-    assert (await get_outcome(submit_records(machine, [1]))).startswith("run_sealed")
 
 
 @pytest.mark.parametrize("lost_count", [1, 2])

@@ -8,8 +8,7 @@ from msgspec.structs import replace
 
 from forkline.errors import ConfigurationError, RunSealedError, UnavailableError
 from forkline.replication.witness.handoff import Handoffs
-from tests.replication.recovery.test_returning_disks import has_record, return_volume
-from tests.replication.recovery.test_rolled_back_disks import copy_volume, crash_machine
+from tests.simulator.disk_steps import copy_volume, crash_machine, has_record, return_volume
 from tests.simulator.steps import (
     EMPTY_STORE,
     RUN_ID,
@@ -24,6 +23,12 @@ from tests.simulator.steps import (
     submit_records,
 )
 from tests.simulator.store_faults import restart_to_recover
+from tests.simulator.store_steps import (
+    assert_seal,
+    create_open_run,
+    recover_without_others,
+    replace_disks,
+)
 from tests.simulator.unchecked_steps import (
     block_messages,
     create_sealed_run,
@@ -39,44 +44,8 @@ from tests.simulator.unchecked_steps import (
 )
 
 
-async def recover_without_others(cluster, machines, image=EMPTY_STORE):
-    """Replace the store, and recover it from `machines` with `allow_missing_nodes`."""
-    for machine in cluster.machines:
-        machine.kill_node()
-    cluster.replace_store(image)
-    for machine in machines:
-        machine.settings = replace(machine.settings, allow_missing_nodes=True)
-        restart_to_recover(machine)
-    await asyncio.sleep(10)
-    await start_machines(machines)
-    assert cluster.metadata.is_in_order()
-    for machine in machines:
-        machine.settings = replace(
-            machine.settings, allow_missing_nodes=False, recover_metadata=False
-        )
-
-
-async def replace_disks(cluster, machines):
-    """Start `machines` on empty disks, and all others. Returns their earlier volumes."""
-    volumes = [delete_files(machine, "") for machine in machines]
-    await start_machines(cluster.machines)
-    return volumes
-
-
-async def create_open_run(machine):
-    await create_run(machine)
-    await submit_records(machine, range(5))
-    await asyncio.sleep(2)
-
-
 async def unpin_run(machine):
     await call_ingress(machine, lambda ingress: ingress.runs.set_pinned(RUN_ID, False))
-
-
-async def assert_seal(machine, record_count, lost_disks):
-    document = await seal_run(machine)
-    assert (document.record_count, document.lost_disks) == (record_count, lost_disks)
-    assert (await get_run(machine)).lost_disks == lost_disks
 
 
 @pytest.mark.parametrize("is_reboot", [False, True])

@@ -6,10 +6,8 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from forkline.cluster_schema import LossAcceptance
 from forkline.errors import ConflictError, RunDeletedError
 from forkline.replication.witness import confirmation
-from tests.replication.witness.test_confirmation import READS, edit_labels, restore_before_change
 from tests.service.test_deletions import assert_is_deleted, create_run_outside_home, list_run_ids
 from tests.simulator.steps import (
     RUN_ID,
@@ -22,6 +20,7 @@ from tests.simulator.steps import (
     start_machines,
     submit_records,
 )
+from tests.simulator.store_steps import READS, accept_losses, edit_labels, restore_before_change
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
@@ -42,11 +41,6 @@ from tests.simulator.unchecked_steps import (
 def skip_check_before_commit(monkeypatch):
     """An outdated directory passes that check, so safety must not depend on it."""
     monkeypatch.setattr(confirmation, "require_no_lost_home", AsyncMock())
-
-
-async def accept_losses(machine, *run_ids):
-    acceptance = LossAcceptance(run_ids=list(run_ids), all_runs=not run_ids)
-    await call_ingress(machine, lambda ingress: ingress.runs.accept_losses(acceptance))
 
 
 async def replace_behind_partition(cluster, originals):

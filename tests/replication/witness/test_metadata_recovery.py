@@ -20,7 +20,7 @@ from forkline.replication.witness.handoff import Handoffs
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.schema import RunFilter
 from forkline.service import cluster_service
-from tests.replication.recovery.test_damage import flip_record
+from tests.simulator.disk_steps import flip_record
 from tests.simulator.metadata import METADATA_NAME, StoreImage
 from tests.simulator.network import Blockage
 from tests.simulator.progress import stop_machines, wait_until_resolved
@@ -95,7 +95,7 @@ def test_disks_that_return_after_a_forced_recovery_restore_their_tombstone():
     run_steps(steps)
 
 
-def test_empty_disks_do_not_vouch_for_a_run_that_returns_after_a_forced_recovery():
+def test_empty_disks_are_not_trusted_with_a_run_that_returns_after_a_forced_recovery():
     async def steps(cluster):
         first, second, third = cluster.machines
         await create_run(first)
@@ -202,7 +202,7 @@ def test_recovery_detects_logs_lost_after_an_epoch_that_no_node_witnessed():
     run_steps(steps)
 
 
-def test_store_that_is_briefly_empty_during_a_start_condemns_no_disk(monkeypatch):
+def test_store_that_is_briefly_empty_during_a_start_marks_no_disk_as_damaged(monkeypatch):
     async def steps(cluster):
         def read_once_from_empty_store(key):
             if not key.startswith(HISTORIES_PREFIX) or key in hidden_keys:
@@ -626,7 +626,7 @@ def test_recovery_needs_permission_while_the_slots_of_a_removed_group_have_not_m
     run_steps(steps, node_count=6)
 
 
-def test_second_interrupted_start_of_a_damaged_disk_does_not_condemn_later_epochs():
+def test_second_interrupted_start_of_a_damaged_disk_does_not_distrust_later_epochs():
     async def steps(cluster):
         first, second, third = cluster.machines
         await store_records_without_third_node(cluster)

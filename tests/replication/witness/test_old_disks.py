@@ -17,13 +17,14 @@ from forkline.metadata.model import NotificationCursor, decode_value, encode_val
 from forkline.metadata.registry import CURSORS_PREFIX
 from forkline.replication.witness.handoff import Handoffs
 from forkline.schema import RunConfig
-from tests.replication.witness.test_homes import take_offline
 from tests.replication.witness.test_store_loss import hide_changes, restore_and_catch_up
 from tests.simulator import progress
 from tests.simulator.checker import PromiseViolationError, require
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, ClusterOptions, Machine
 from tests.simulator.disk import Volume
+from tests.simulator.disk_steps import copy_volume
+from tests.simulator.home_steps import take_offline
 from tests.simulator.missing_nodes import MissingNodesOperator, force_recovery
 from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.reducers import Document, create_record
@@ -37,11 +38,6 @@ from tests.simulator.store_faults import (
 from tests.simulator.workload import Workload
 
 EMPTY_VOLUME = Volume({}, "empty", "empty")
-
-
-def copy_volume(machine: Machine, *, is_block_copy: bool) -> Volume:
-    volume = machine.file_system.export_volume()._replace(label="copy")
-    return volume if is_block_copy else volume._replace(inode="copy")
 
 
 async def take_provably_old_copy(machine: Machine, *, has_missed_epoch: bool) -> Volume:

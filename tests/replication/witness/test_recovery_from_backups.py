@@ -7,14 +7,10 @@ from unittest.mock import Mock
 import pytest
 
 from forkline.cluster_schema import LossAcceptance
-from tests.replication.witness.test_forced_recovery import (
-    assert_seal,
-    create_open_run,
-    recover_without_others,
-)
-from tests.replication.witness.test_old_disks import copy_volume
+from tests.simulator.disk_steps import copy_volume
 from tests.simulator.steps import EMPTY_STORE, RUN_ID, call_ingress, start_machines, submit_records
 from tests.simulator.store_faults import restart_to_recover
+from tests.simulator.store_steps import assert_seal, create_open_run, recover_without_others
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     get_run,

@@ -287,7 +287,7 @@ def test_recovery_waits_for_a_node_that_has_the_seal(bug_name):
     check_race(steps, bug_name)
 
 
-def test_snapshot_with_an_old_checkpoint_does_not_condemn_the_disks():
+def test_snapshot_with_an_old_checkpoint_marks_no_disk_as_damaged():
     async def steps(script):
         a, _, _ = machines = script.list_replicas()
         client = RunClient(script.cluster, "open", RunConfig())

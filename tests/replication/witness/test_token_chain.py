@@ -8,8 +8,8 @@ import pytest
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.replication.witness import token_chain
 from forkline.replication.witness.token_chain import TOKENS_PREFIX
-from tests.replication.witness.test_homes import get_layout, wait_for_group_count
 from tests.service.test_deletions import list_run_ids
+from tests.simulator.home_steps import get_layout, wait_for_group_count
 from tests.simulator.steps import create_run, recover_store, start_machines
 from tests.simulator.unchecked_steps import (
     get_outcome,

@@ -15,7 +15,11 @@ from forkline.metadata.registry import LAYOUT_KEY, RUNS_PREFIX, _decode_run
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig
 from forkline.service.cluster_service import ClusterService
-from tests.replication.recovery.test_damage import (
+from tests.simulator import progress
+from tests.simulator.checker import require
+from tests.simulator.client import RunClient, start_request
+from tests.simulator.cluster import Machine
+from tests.simulator.disk_steps import (
     CONVERGENCE_SECONDS,
     EMPTY_VOLUME,
     empty_disks,
@@ -23,10 +27,6 @@ from tests.replication.recovery.test_damage import (
     start_successor,
     swap_volumes,
 )
-from tests.simulator import progress
-from tests.simulator.checker import require
-from tests.simulator.client import RunClient, start_request
-from tests.simulator.cluster import Machine
 from tests.simulator.reducers import create_record
 from tests.simulator.script import (
     FIRST_RECORD,
