@@ -13,7 +13,7 @@ UnixTime = Annotated[float, Meta(ge=0, le=10**11)]
 class RestoredRunRequest(RunRequest, frozen=True, kw_only=True):
     """The body of `PUT /v1/runs/{run_id}/restore`. Its names are not normalized."""
 
-    # These are as in `RunConfig`, and apply if `roster` was given up.
+    # These are as in `RunConfig`, and apply if `roster` was declared lost.
     roster_digest: Annotated[str, Meta(max_length=64)] | None = None
     planned_entry_count: Annotated[int, Meta(ge=0, le=10**9)] = 0
     planned_cell_count: Annotated[int, Meta(ge=0, le=10**9)] = 0

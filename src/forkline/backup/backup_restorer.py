@@ -215,7 +215,7 @@ def _require_same_description(target: RunInfo, entry: RunEntry) -> None:
             f"the cluster has another run {run.run_id!r}; restore into a new cluster"
         )
     actual, expected = _get_description(target), _get_description(run)
-    if not entry.roster:  # an operator may have given it up
+    if not entry.roster:  # an operator may have declared it lost
         del expected["roster_digest"]
     if target.state == "open":  # an interrupted restore of 0.3.0 has left it off
         del expected["auto_seal"]

@@ -67,7 +67,7 @@ def _describe_regression(
         return "it exists, although {manifest} has its deletion"
     if earlier.result not in (None, entry.result):
         return "it lacks the sealed result that {manifest} has"
-    if set(entry.run.lost_disks) - set(earlier.run.lost_disks):  # an operator gave up records
+    if set(entry.run.lost_disks) - set(earlier.run.lost_disks):  # an operator accepted a loss
         return None
     run_id = entry.run.run_id
     for digest, earlier_digest in (

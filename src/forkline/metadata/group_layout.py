@@ -27,7 +27,7 @@ class HomeGroup(msgspec.Struct, frozen=True, array_like=True):
     quorum_size: int
 
     def exclude_nodes(self, removed_names: Collection[str]) -> "HomeGroup":
-        """Removing a quorum's worth of nodes gives up what only they have witnessed."""
+        """Removing a quorum's worth of nodes loses what only they have witnessed."""
         names = tuple(name for name in self.names if name not in removed_names)
         return HomeGroup(names, min(self.quorum_size, len(names)))
 

@@ -79,7 +79,7 @@ class Generation(msgspec.Struct, frozen=True, kw_only=True):
         """
         return self.base_epoch or self.last_forced_number * EPOCHS_PER_FORCED_RECOVERY
 
-    def has_given_up(self, node_name: str, epoch: int) -> bool:
+    def has_omitted_disk(self, node_name: str, epoch: int) -> bool:
         """Whether the last forced recovery went on without the disk that ran the node's `epoch`."""
         return epoch <= self.forgotten_epoch and node_name not in self.complete_names
 
@@ -137,7 +137,7 @@ class ClusterRequests(msgspec.Struct, frozen=True):
 
 
 class MissingDisks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """Disks that an operator has given up. See `forkline.replication.witness.missing_disks`."""
+    """Disks that were declared lost. See `forkline.replication.witness.missing_disks`."""
 
     # Above the `last_forced_number` of those disks, and of no later one. 0: they are not awaited.
     generation_number: int
@@ -171,7 +171,7 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     record_set_digest: str | None = None
     # The digest of no set with which 0.3.0 closed it, once `record_set_digest` is corrected.
     incorrect_digest: str | None = None
-    # The nodes whose earlier disks an operator gave up, with their epochs at that time.
+    # The nodes whose earlier disks an operator declared lost, with their epochs at that time.
     accepted_losses: dict[str, int] = {}
     missing_disks: MissingDisks | None = None  # closing the stream moves them to `accepted_losses`
     # The same in all record streams of a run. It increases whenever one is added, rerouted or
@@ -240,7 +240,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_restoring: bool = False  # it has only a part of its backup, and serves no other client
     is_suspended: bool = False  # it served clients before it became `is_restoring`
     restore_owner: RestoreOwner | None = None  # only its restore ends `is_restoring`
-    is_restored_without_roster: bool = False  # an operator had given it up before the backup
+    is_restored_without_roster: bool = False  # an operator had declared it lost before the backup
     # False if a release before 0.4.0 committed this version. Only its witnesses can then show
     # that it is intact. `Registry` sets it at every commit.
     has_checksum: bool = False
@@ -270,14 +270,14 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def may_lack_pin(self) -> bool:
-        """Whether its last pin or unpin may be known to given-up disks alone."""
+        """Whether its last pin or unpin may be known to lost disks alone."""
         return self.is_restored_with_uncertain_pin or (
             self.missing_witnesses is not None and self.pin_version <= self.uncertain_pin_version
         )
 
     @property
     def lost_disks(self) -> list[str]:
-        """The nodes whose given-up disks may have further records or late records."""
+        """The nodes whose lost disks may have further records or late records."""
         witnesses = self.missing_witnesses
         names = set(witnesses.epochs if witnesses and self.may_lack_late_streams else ())
         return sorted(names.union(*(stream.losses for stream in self.streams)))
@@ -370,7 +370,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def awaits_roster(self) -> bool:
-        """Whether the roster is neither stored nor given up. The run then accepts no record."""
+        """Whether the roster is neither stored nor lost. The run then accepts no record."""
         return not (
             self.config.roster_digest is None
             or self.has_stored_roster

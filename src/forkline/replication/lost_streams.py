@@ -41,7 +41,7 @@ def finish_roster(run: Run, stream_id: str) -> Run:
     stream = run.get_stream(stream_id)
     if stream.record_count < count_roster_records(run.config):
         return abandon_stream(run, stream_id, {})
-    # Cached values of the run have no roster if an earlier one was given up.
+    # Cached values of the run have no roster if an earlier one was declared lost.
     return run if run.result or stream is run.streams[1] else run.advance_placement()
 
 

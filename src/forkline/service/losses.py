@@ -83,7 +83,7 @@ def _require_earlier_acceptance(context: NodeContext, run: Run) -> None:
 async def _find_lost_nodes(
     context: NodeContext, nodes: dict[str, Node], run_ids: list[str], all_runs: bool
 ) -> tuple[set[str], set[str]]:
-    """Return the nodes to give up, and those of `run_ids` that wait for them.
+    """Return the nodes to declare lost, and those of `run_ids` that wait for them.
 
     They are lost quorums of home groups, or the replicas of a deletion that is not confirmed.
     """
@@ -104,7 +104,7 @@ async def _find_lost_nodes(
 async def _accept_node_losses(
     context: NodeContext, node_names: set[str], nodes: dict[str, Node], guard: ClusterRequestGuard
 ) -> None:
-    """Give up the nodes' earlier disks. Raises `UnavailableError` until the runs are marked."""
+    """Declare the nodes' earlier disks lost. Raises `UnavailableError` until runs are marked."""
     registry = context.registry
     for name in list_unaccepted_names(sorted(node_names), nodes):
         node, revision = await registry.read_node(name)
@@ -134,7 +134,7 @@ async def _list_accepted_runs(context: NodeContext, nodes: dict[str, Node]) -> s
 
 
 async def _find_lost_streams(context: NodeContext, run_ids: list[str]) -> dict[str, list[Stream]]:
-    """Return the final streams to give up, by run ID."""
+    """Return the final streams to declare lost, by run ID."""
 
     async def inspect_run(run: Run) -> list[Stream]:
         streams = [

@@ -2,7 +2,7 @@
 
 A replacement has two steps. The node is first drained: its streams and home slots move to other
 nodes, while every quorum still counts on its disk. It is removed only once no stream and no home
-group names it. A removal gives up a disk, but by then nothing depends on that one. So a node that
+group names it. A removal discards a disk, but by then nothing depends on that one. So a node that
 is wrongly taken for dead costs copying, and no guarantee depends on a timeout.
 journal/node-replacement.md has the alternatives.
 """

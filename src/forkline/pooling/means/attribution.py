@@ -42,15 +42,15 @@ def compute_variance_shares(fit: Fit, confidence: float) -> tuple[VarianceShares
 
 def compute_attempt_share(fit: Fit, confidence: float) -> float:
     """Return the share of the squared width that allows for retries and carried passes."""
-    if not any(any(each.attempt_shifts) for each in (fit, *fit.readings)):
+    if not any(any(each.attempt_shifts) for each in (fit, *fit.hypotheses)):
         return 0.0
     return compute_cause_share(fit, confidence, attempt_shifts=[0.0, 0.0])
 
 
 def compute_cause_share(fit: Fit, confidence: float, **changes: Any) -> float:
     """Return the share of the squared width that `changes` to the fields of each fit remove."""
-    first, *readings = (replace(each, **changes) for each in (fit, *fit.readings))
-    inner = compute_margins(replace(first, readings=tuple(readings)), confidence).half_width
+    first, *hypotheses = (replace(each, **changes) for each in (fit, *fit.hypotheses))
+    inner = compute_margins(replace(first, hypotheses=tuple(hypotheses)), confidence).half_width
     outer = compute_margins(fit, confidence).half_width
     return 1 - (inner / outer) * (inner / outer) if outer else 0.0
 

@@ -1,7 +1,7 @@
 """Step 1: find the records that may be copies, and list the runs that may have been copied.
 
-A mean does not show which of two overlapping records came first. Each *reading* is therefore one
-choice of originals, and no margin of a run is smaller than that of any of its readings.
+A mean does not show which of two overlapping records came first. Each *hypothesis* is therefore one
+choice of originals, and no margin of a run is smaller than that of any of its hypotheses.
 """
 
 import math
@@ -49,10 +49,10 @@ _MAX_OMITTED_FRACTION, _MAX_OMITTED_SHIFT = 0.002, 0.15
 _MAX_LAYER_COUNT, _MAX_STEP_COUNT, _MAX_READ_COUNT = 4, 64, 2**24
 
 
-def list_readings(
+def list_hypotheses(
     columns: RecordColumns, branch_depth: int | None, ranks: Integers | None = None
 ) -> Rounds[list[Units]]:
-    """Return the units of the estimate, then those of each reading that differs from them.
+    """Return the units of the estimate, then those of each hypothesis that differs from them.
 
     `ranks` order tied records. The default is the ranking of `columns` alone.
     """
@@ -77,7 +77,7 @@ def list_readings(
     is_cloned = clone_counts > 1
     is_tied = np.any([np.bincount(each)[each] > 1 for each, _ in groupings], axis=0)
 
-    readings = [rows]
+    hypotheses = [rows]
     if covers or is_tied.any():
         orders = yield from _list_orders(ties, np.flatnonzero(is_tied), branch_depth)
         # In the estimate, a clone beside workers that are no clones is kept, so that none adds a
@@ -85,18 +85,20 @@ def list_readings(
         forks, order = columns.node_parents[nodes], orders[0][~may_be_chance[orders[0]]]
         order = order[np.argsort(~np.isin(forks[order], forks[~is_cloned]), kind="stable")]
         choices = [(outcomes, order), *((each, x) for each, _ in groupings for x in orders)]
-        readings = [rows[_drop_clones(*choice)[rows]] for choice in choices]
-        readings += [rows[cover[rows]] for cover in covers for rows in readings[1:]]
-        # Readings that differ only in the names of workers have the same interval.
+        hypotheses = [rows[_drop_clones(*choice)[rows]] for choice in choices]
+        hypotheses += [rows[cover[rows]] for cover in covers for rows in hypotheses[1:]]
+        # Hypotheses that differ only in the names of workers have the same interval.
         workers = columns.worker_indexes
         is_named = np.isin(nodes, columns.node_parents) | (np.bincount(workers)[workers] > 1)
         labels = np.where(is_named, -nodes, forks) * len(nodes) + outcomes
         distinct: dict[bytes, Integers] = {}
-        for rows in filter(len, readings):
+        for rows in filter(len, hypotheses):
             distinct.setdefault(np.sort(labels[rows]).tobytes(), rows)
-        readings = [*distinct.values()]
+        hypotheses = [*distinct.values()]
     clone_counts[may_be_chance] = 1
-    return (yield from gather_rounds(build_units(columns, r, clone_counts, ties) for r in readings))
+    return (
+        yield from gather_rounds(build_units(columns, r, clone_counts, ties) for r in hypotheses)
+    )
 
 
 def _list_flat_covers(

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from forkline.pooling.means.cloned_branches import find_mixed_forks, omit_cloned_branches
-from forkline.pooling.means.copies import list_readings
+from forkline.pooling.means.copies import list_hypotheses
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.discount import compute_discounts
 from forkline.pooling.means.effects import (
@@ -92,11 +92,11 @@ class Fit:
     equal_workers: EqualWorkers | None  # if the workers' sample counts may predict their scores
     attempt_shifts: list[float]  # by which the mean may be lower and higher, given its attempts
     count_weighted: "Fit | None" = None  # if the weights are by precision, and so may be biased
-    readings: tuple["Fit", ...] = ()  # with other originals, workers or branches
+    hypotheses: tuple["Fit", ...] = ()  # with other originals, workers or branches
     # If some scores are imputed: the fit of the others, and their share of the weight. It has the
     # forks and settings of the records that a placeholder replaces, so its margins are a minimum.
     present_part: tuple["Fit", float] | None = None
-    # By confidence, without the readings. A result needs them several times.
+    # By confidence, without the hypotheses. A result needs them several times.
     cached_margins: dict[float, tuple[float, ...]] = field(default_factory=dict, init=False)
 
     @functools.cached_property
@@ -135,9 +135,9 @@ class _Setup(NamedTuple):
 
 def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     """Fit the method to at least one record."""
-    tasks = [_fit_readings(columns, each, options) for each in list_worker_identities(columns)]
+    tasks = [_fit_hypotheses(columns, each, options) for each in list_worker_identities(columns)]
     fits = yield from gather_rounds([*tasks, _fit_batches(columns, options)])
-    fit, *readings = itertools.chain(*fits)
+    fit, *hypotheses = itertools.chain(*fits)
     # A clone that the estimate leaves out may have IDs of its own.
     sets, distinct_evidence = columns.test_set_indexes, fit.distinct_evidence
     if len(rows := np.flatnonzero(np.isin(sets, sets[fit.units.records]))) > len(fit.units.records):
@@ -145,14 +145,14 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
         distinct_evidence = yield from _count_distinct_evidence(measured, rows)
     if subset := (yield from omit_cloned_branches(columns, fit.units, fit.design.branches)):
         original = yield from subset.route_queries(fit_records(subset.columns, options))
-        readings += [replace(original, readings=()), *original.readings]
-    return replace(fit, readings=tuple(readings), distinct_evidence=distinct_evidence)
+        hypotheses += [replace(original, hypotheses=()), *original.hypotheses]
+    return replace(fit, hypotheses=tuple(hypotheses), distinct_evidence=distinct_evidence)
 
 
 def fit_estimate(columns: RecordColumns, options: MethodOptions, ranks: Integers) -> Rounds[Fit]:
-    """Return `fit_records` without its readings, and with tied records ordered by `ranks`."""
+    """Return `fit_records` without its hypotheses, and with tied records ordered by `ranks`."""
     workers, depth = list_worker_identities(columns)[0], options.branch_depth
-    units, *_ = yield from list_readings(replace(columns, worker_indexes=workers), depth, ranks)
+    units, *_ = yield from list_hypotheses(replace(columns, worker_indexes=workers), depth, ranks)
     nodes = columns.node_indexes[units.rows]
     nodes = list_branchings(nodes, columns.node_parents, depth, units.sample_counts)[0]
     return (yield from _fit_units(columns, units, nodes, options))
@@ -160,25 +160,25 @@ def fit_estimate(columns: RecordColumns, options: MethodOptions, ranks: Integers
 
 def _fit_batches(columns: RecordColumns, options: MethodOptions) -> Rounds[list[Fit]]:
     batches = yield from find_batches(columns)
-    return [] if batches is None else (yield from _fit_readings(columns, batches, options))
+    return [] if batches is None else (yield from _fit_hypotheses(columns, batches, options))
 
 
-def _fit_readings(
+def _fit_hypotheses(
     columns: RecordColumns, workers: Integers, options: MethodOptions
 ) -> Rounds[list[Fit]]:
     """Fit each choice of originals and branches, with a unit for each of `workers`."""
     depth, parents = options.branch_depth, columns.node_parents
-    readings = yield from list_readings(replace(columns, worker_indexes=workers), depth)
+    hypotheses = yield from list_hypotheses(replace(columns, worker_indexes=workers), depth)
     tasks = [
         _fit_units(columns, units, nodes, options)
-        for units in readings
+        for units in hypotheses
         for nodes in list_branchings(
             columns.node_indexes[units.rows], parents, depth, units.sample_counts
         )
     ]
     if depth is None:
-        forks, units = find_mixed_forks(columns), readings[0]
-        if not len(forks) and len(readings) > 1:
+        forks, units = find_mixed_forks(columns), hypotheses[0]
+        if not len(forks) and len(hypotheses) > 1:
             forks = find_cloned_forks(columns, columns.estimates)
         if len(forks) and np.ptp(units.estimates):
             nodes = forks[assign_ranges(units.estimates, len(forks))]

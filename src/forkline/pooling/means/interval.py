@@ -81,7 +81,7 @@ def compute_estimate(fit: Fit, confidence: float) -> MeanEstimate:
     """Return the mean of `fit` with its margins. The distribution-free ones need a range."""
     margins = [compute_margins(fit, confidence)]
     if fit.scale.bounds:
-        free = _cover_readings(fit, lambda each: _compute_group_margins(each, confidence))
+        free = _cover_hypotheses(fit, lambda each: _compute_group_margins(each, confidence))
         margins.append(_cover_shifted([(0.0, margins[0]), (0.0, free)]))
     return MeanEstimate(fit.moments.mean, confidence, margins)
 
@@ -98,10 +98,10 @@ def compute_margins(fit: Fit, confidence: float, variance: float | None = None) 
     """
     # The evidence margins alone may leave the range.
     margins = [compute_evidence_margins(fit, confidence)]
-    margins.append(_cover_readings(fit, lambda each: _get_effect_margins(each, confidence)))
+    margins.append(_cover_hypotheses(fit, lambda each: _get_effect_margins(each, confidence)))
     if variance:
         own = _compute_effect_margins(fit, confidence, variance)
-        margins.append(_cover_readings(replace(fit, readings=()), lambda _: own))
+        margins.append(_cover_hypotheses(replace(fit, hypotheses=()), lambda _: own))
     return _cover_shifted([(0.0, each) for each in margins])
 
 
@@ -113,15 +113,15 @@ def _cover_shifted(intervals: list[tuple[float, Margins]]) -> Margins:
     )
 
 
-def _cover_readings(fit: Fit, compute_own_margins: Callable[[Fit], Margins]) -> Margins:
-    """Return margins within the range that contain each reading's interval and exceed its own."""
+def _cover_hypotheses(fit: Fit, compute_own_margins: Callable[[Fit], Margins]) -> Margins:
+    """Return margins within the range that cover each hypothesis's interval and its margins."""
     mean, intervals = fit.moments.mean, []
-    for reading in fit, *fit.readings:
-        own = compute_own_margins(reading)
-        intervals += [(0.0, own), (reading.moments.mean - mean, own)]
+    for hypothesis in fit, *fit.hypotheses:
+        own = compute_own_margins(hypothesis)
+        intervals += [(0.0, own), (hypothesis.moments.mean - mean, own)]
     if fit.present_part:
         present, share = fit.present_part
-        own = _cover_readings(present, compute_own_margins)
+        own = _cover_hypotheses(present, compute_own_margins)
         factor = math.sqrt(share)  # as if the missing scores were further samples
         intervals.append((0.0, Margins(factor * own.below, factor * own.above)))
     hull, (lowest, highest) = _cover_shifted(intervals), fit.scale.bounds or (-math.inf, math.inf)

@@ -138,11 +138,11 @@ def _build_width_advice(fit: Fit) -> str | None:
 
 
 def has_informative_sizes(fit: Fit) -> bool:
-    """Return whether the sizes of the branches predict their means, in `fit` or a reading."""
+    """Return whether the sizes of the branches predict their means, in `fit` or a hypothesis."""
     sizes = np.bincount(fit.design.branches).astype(np.float64)
     margin = compute_margins(fit, 0.95).half_width
     is_informative = is_size_informative(sizes, fit.moments.branch_residuals, margin)
-    return is_informative or any(map(has_informative_sizes, fit.readings))
+    return is_informative or any(map(has_informative_sizes, fit.hypotheses))
 
 
 def _has_outlying_branch(fit: Fit) -> bool:

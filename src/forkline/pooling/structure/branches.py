@@ -16,7 +16,7 @@ _REPLICATE_SAMPLE_COUNT = 30
 def list_branchings(
     nodes: Integers, parents: Integers, branch_depth: int | None, sample_counts: Floats
 ) -> list[Integers]:
-    """Return the result of `find_branch_nodes`, and each other reading of the branches."""
+    """Return the result of `find_branch_nodes`, and each other hypothesis of the branches."""
     # The forks within a dominant subtree count too, so that a small fork cannot hide them.
     outer, inner = (
         find_branch_nodes(nodes, parents, branch_depth, sample_counts, passes_small_forks)

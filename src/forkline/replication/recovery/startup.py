@@ -203,7 +203,7 @@ class _Start:
         if (
             header.is_complete
             or self._witness.is_admitted
-            or self._context.registry.generation.has_given_up(previous.name, epoch)
+            or self._context.registry.generation.has_omitted_disk(previous.name, epoch)
         ):
             return 0
         local = self._local_checkpoint

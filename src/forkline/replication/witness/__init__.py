@@ -18,6 +18,6 @@ copies. docs/protocol.md has the argument. The modules use these terms:
     stale       a store that lacks a write which some node has witnessed. Every commit then fails
     generation  one history of the store. A *recovery* rebuilds a stale store from the nodes'
                 copies, and begins the next generation (`metadata_recovery`)
-    given up    a lost disk that an operator has decided to continue without. The runs of which it
+    lost disk   a disk that an operator has decided to continue without. The runs of which it
                 may have known more are *marked*, and report it in `lost_disks` (`missing_disks`)
 """

@@ -367,7 +367,7 @@ class ConfirmedRuns:
             for name, reply in sorted(replies.items())
             if reply.is_damaged
             and not (name in stream.losses or nodes[name].is_loss_accepted)
-            and not generation.has_given_up(name, stream.epochs[name])
+            and not generation.has_omitted_disk(name, stream.epochs[name])
         ]
         removed_count = len(stream.replicas) - len(names)
         if replaced_names and len(replaced_names) + removed_count >= stream.majority:

@@ -26,7 +26,7 @@ MAX_CLOCK_NUMBER = 2**32 - 2**16  # an edit version has 32 bits for the number o
 def force_generation(
     generation: Generation, complete_names: Collection[str], unix_time: float, rng: random.Random
 ) -> Generation:
-    """Return `generation` as that of a recovery which has given up disks.
+    """Return `generation` as that of a recovery which has declared disks lost.
 
     Those may have had recoveries that no other disk knows of. The clock and `rng` keep the stream
     IDs, edit versions and epochs of the two histories apart.
@@ -116,7 +116,7 @@ def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | 
 
 
 def _is_continued(own: Stream, stored: Stream, was_replaced: bool) -> bool:
-    """Whether `stored` may have acknowledged records since the disk with `own` was given up."""
+    """Whether `stored` may have acknowledged records since the disk with `own` was lost."""
     losses = stored.accepted_losses
     if any(epoch > own.accepted_losses.get(name, 0) for name, epoch in losses.items()):
         return True

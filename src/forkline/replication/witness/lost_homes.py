@@ -2,8 +2,8 @@
 
 No node can show that the store has every value that such a group has confirmed, or that the old
 processes have stopped. So it confirms no change, tombstone or absence until the disks return, or
-until an operator has given them up and its runs are marked. It serves reads of the store's live
-runs meanwhile, whose descriptions name those nodes in `lost_disks`.
+until an operator has declared them lost and its runs are marked. It serves reads of the store's
+live runs meanwhile, whose descriptions name those nodes in `lost_disks`.
 journal/bugs/lost-home-majority.md has the argument.
 """
 
@@ -35,7 +35,7 @@ def list_lost_disks(run: Run, layout: Layout, lost_homes: Mapping[HomeGroup, Nam
 
 
 def list_unaccepted_names(lost_names: Collection[str], nodes: Mapping[str, Node]) -> list[str]:
-    """Return those that no operator has given up, by `accept-loss` or by their removal."""
+    """Return those that no operator has declared lost, by `accept-loss` or by their removal."""
     return [
         name
         for name in lost_names

@@ -83,7 +83,7 @@ Serve: TypeAlias = Callable[[Handlers], AbstractAsyncContextManager[object]]
 
 POLL_INTERVAL_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 1.0
-# A recovery waits this long for all nodes before it names the others, or gives them up.
+# A recovery waits this long for all nodes before it names the others, or declares them lost.
 JOIN_SECONDS = 5.0
 PAGE_SIZE = 500
 # etcd allows 128 operations and 1.5 MiB in a transaction, and a run takes up to two keys.
@@ -396,7 +396,7 @@ class _Recovery:
         generations = (page.generation for page in pages.values())
         self._last_forced = _select_last_forced(self._registry.generation, *generations)
         number = self._last_forced.last_forced_number
-        # A disk that an earlier recovery gave up has another history. It joins in step 4.
+        # A disk that an earlier recovery declared lost has another history. It joins in step 4.
         pages = {n: p for n, p in pages.items() if p.generation.last_forced_number == number}
         missing = names - {n for n, page in pages.items() if page.completeness == "complete"}
         removed = nodes.keys() - names
@@ -541,27 +541,27 @@ class _Recovery:
         if own_node := self._copies.nodes.get(self._node.name):
             await self._registry.merge_node(own_node)
         last_forced_number = self._registry.generation.last_forced_number
-        is_given_up = self._copies.header.generation.last_forced_number < last_forced_number
+        was_omitted = self._copies.header.generation.last_forced_number < last_forced_number
         layout, _ = await self._registry.read_layout()
         disk = await self._inspect_disk()
         conflicts: list[Run] = []
         marked_runs: dict[str, Run | None] = {}  # the disk's copies, by run ID
         has_data = bool(self._archives.sizes or self._batches.streams)
-        if await self._copies.list_runs("", 1) or (is_given_up and (has_data or disk.is_intact)):
+        if await self._copies.list_runs("", 1) or (was_omitted and (has_data or disk.is_intact)):
             own_runs = _iterate_pages(lambda after: self._copies.list_runs(after, PAGE_SIZE))
             sources = {self._node.name: own_runs, STORE_SOURCE: self._registry.iterate_runs()}
             async for values in _join_runs(sources):
                 stored, own = values.get(STORE_SOURCE), values.get(self._node.name)
-                if is_given_up and stored and self._has_abandoned_records(own, stored, disk):
+                if was_omitted and stored and self._has_abandoned_records(own, stored, disk):
                     conflicts.append(own or stored)
                 elif own and not includes_run(stored, own):
-                    if not await self._reconcile_copy(own, stored, disk, is_given_up=is_given_up):
+                    if not await self._reconcile_copy(own, stored, disk, was_omitted=was_omitted):
                         conflicts.append(own)
-                    elif is_given_up:
+                    elif was_omitted:
                         marked_runs[own.run_id] = replace(own, result=None)
-                elif is_given_up and stored and self._has_archive_of_open_stream(stored):
+                elif was_omitted and stored and self._has_archive_of_open_stream(stored):
                     conflicts.append(stored)  # the disk has lost its copy of the seal
-                elif is_given_up and stored and unmark_disk(stored, own, disk) != stored:
+                elif was_omitted and stored and unmark_disk(stored, own, disk) != stored:
                     marked_runs[stored.run_id] = own and replace(own, result=None)
         if conflicts:
             raise ConfigurationError(self._describe_conflicts(conflicts))
@@ -614,12 +614,12 @@ class _Recovery:
             await asyncio.gather(*map(unmark_run, run_ids[start : start + MAX_TRANSACTION_RUNS]))
 
     async def _reconcile_copy(
-        self, own: Run, stored: Run | None, disk: JoiningDisk, *, is_given_up: bool
+        self, own: Run, stored: Run | None, disk: JoiningDisk, *, was_omitted: bool
     ) -> bool:
         """Make the store and the disk agree on a run. Returns False if that could lose records."""
         await self._register_unknown_nodes({name for s in own.streams for name in s.replicas})
         if stored is None:
-            restored = mark_other_disks(own, disk) if is_given_up else own
+            restored = mark_other_disks(own, disk) if was_omitted else own
             await self._restore_runs([(restored, None)])
             return True
         has_other_seal = not own.is_unconfirmed and own.hash_result() not in (
@@ -627,7 +627,7 @@ class _Recovery:
             stored.hash_result(),
         )
         has_other_seal &= not list_facts(stored) >= list_facts(own)  # else `own` is damaged
-        if (is_given_up or has_other_seal) and not stored.is_deleted:
+        if (was_omitted or has_other_seal) and not stored.is_deleted:
             # A stream does not wait for a missing witness that is none of its replicas.
             was_replaced = disk.was_replaced or any(
                 s.missing_disks and disk.node_name in s.missing_disks.epochs.keys() - s.replicas

@@ -1,4 +1,4 @@
-"""Marking the runs whose disks a recovery has given up, and unmarking them as disks return. No I/O.
+"""Marks the runs whose disks were declared lost, and unmarks them when the disks return. No I/O.
 
 After a recovery, no replica serves a stream before all its peers have answered or were removed.
 So a disk whose node has been neither replaced nor removed contributes its batches to every read.
@@ -83,7 +83,7 @@ def mark_other_disks(run: Run, disk: JoiningDisk) -> Run:
 
 
 def mark_lost_home(run: Run, missing: MissingDisks, home: HomeGroup) -> Run:
-    """Mark a run after a quorum of `home` was given up without a recovery.
+    """Mark a run after a quorum of `home` was declared lost without a recovery.
 
     Its streams need no mark: their own replicas have witnessed each fence, or are lost too.
     No remaining disk can show that the store was not restored to before a pin, a label edit, a
@@ -201,7 +201,7 @@ def _add_disks(
 
 
 def _is_awaited(missing: MissingDisks, disk: JoiningDisk) -> bool:
-    """Whether `disk` is neither older than the one that was given up, nor its replacement."""
+    """Whether `disk` is neither older than the one that was declared lost, nor its replacement."""
     return disk.last_forced_number < missing.generation_number and disk.has_reached_epoch(
         missing.epochs.get(disk.node_name, 0)
     )
