@@ -224,7 +224,7 @@ class ScoreIndex:
             (arrays, lengths, lists, key_columns, scratch, scratch[_LIST].view(np.uint8)),
             texts,
             self._summaries.reserve(sizes[_SEGMENTS]),
-            np.empty(sizes[_MAX_VALUE_COUNT], np.float64),
+            np.zeros(sizes[_MAX_VALUE_COUNT] + 1),  # branch-free loops read one more
             np.sqrt(np.arange(1, sizes[_MAX_KEY_COUNT] + 1) + np.pi),
         )
         for array, length in zip(self._arrays, lengths.tolist(), strict=True):
@@ -367,11 +367,14 @@ def _append_records(
             summary[LIST_FINGERPRINT] = (
                 _hash_lists(counts, values[:value_count]) if is_listed else 0
             )
-            is_plain = not is_listed and value_count == segment[TOTAL_COUNT]
-            summary[PATTERN] = 1 if is_plain else _hash_pattern(counts, values[:value_count])
+            # With one attempt for each test, the loops below need no unpredictable branch.
+            is_single = summary[MAX_REPEAT_COUNT] == 1 and value_count == segment[TOTAL_COUNT]
+            summary[PATTERN] = _hash_pattern(
+                counts[: len(counts) * (not is_single)], values[: value_count * has_null]
+            )
             _append_scores(log, segment, counts, values, summary)
             if has_null:
-                _drop_nulls(counts, values)
+                _drop_nulls(counts, values, is_single)
             _summarize_scores(log[4][_STARTS], counts, values, summary, roots)
             if 0 < summary[SCORED_TEST_COUNT] < segment[TOTAL_COUNT]:
                 _fingerprint_partial_metric(values, counts, masks, roots, summary)
@@ -422,6 +425,8 @@ def _count_attempts(counts: Any, values: Any, has_null: bool, summary: Any) -> N
         for count in counts:
             if 0 < count < min_count and not np.isnan(values[start]):
                 min_count = count
+                if count == 1:
+                    break
             start += count
     summary[ATTEMPTED_TEST_COUNT], summary[MAX_REPEAT_COUNT] = test_count, max_count
     summary[MIN_REPEAT_COUNT] = min_count
@@ -466,10 +471,14 @@ def _hash_pattern(counts: Any, values: Any) -> float:
 
 
 @compile_inline_helper
-def _drop_nulls(counts: Any, values: Any) -> None:
+def _drop_nulls(counts: Any, values: Any, is_single: bool) -> None:
     """Remove the null scores of an expanded column."""
     start = present_count = 0
-    for i in range(len(counts)):
+    for i in range(len(counts) * is_single):
+        value = values[np.uint64(present_count)] = values[np.uint64(start)]
+        start, counts[i] = start + counts[i], counts[i] * (not np.isnan(value))
+        present_count += counts[i]
+    for i in range(len(counts) * (not is_single)):
         repeats, first = values[start : start + counts[i]], present_count
         for value in repeats:
             if not np.isnan(value):
@@ -531,7 +540,7 @@ def _append_scores(log: Any, segment: Any, counts: Any, values: Any, summary: An
     for i in range(len(counts)):
         starts[i], value_count = value_count, value_count + counts[i]
     segment[PASSES_START] = segment[VALUES_START] = segment[REPEATS_START] = -1
-    source = values, order, starts, counts
+    source = values, order, starts, counts, summary[MAX_REPEAT_COUNT] <= 1
     if summary[IS_PASS_FAIL]:
         segment[PASSES_START] = start = lengths[_PASSES]
         lengths[_PASSES] += _copy_scores(source, float(NULL_PASS), arrays[_PASSES][start:])
@@ -575,7 +584,12 @@ def _summarize_scores(starts: Any, counts: Any, values: Any, summary: Any, roots
 @compile_inline_helper
 def _copy_scores(source: Any, null: float, stored: Any) -> int:
     """Copy the attempts at each key, or one `null` if it has none. Return their number."""
-    values, order, starts, counts = source
+    values, order, starts, counts, is_single = source
+    if is_single:
+        for i in range(len(order)):
+            value = values[np.uint32(starts[np.uint32(order[i])])]
+            stored[i] = null if np.isnan(value) | (counts[np.uint32(order[i])] == 0) else value
+        return len(order)
     stored_count = 0
     for i in range(len(order)):
         start, count = starts[np.uint32(order[i])], counts[np.uint32(order[i])]
@@ -625,9 +639,10 @@ def _fingerprint_partial_metric(
     missing_value = -np.pi * (max(-summary[LOWEST], summary[HIGHEST]) or 1.0)
     fingerprint, test_index, mean_index = 0.0, 0, 0
     for i in range(len(masks)):
-        if masks[i] & TEST_CASE_MASK:
-            fingerprint += (means[mean_index] if counts[i] else missing_value) * roots[test_index]
-            test_index, mean_index = test_index + 1, mean_index + (counts[i] > 0)
+        is_test, mean = masks[i] & TEST_CASE_MASK != 0, means[np.uint64(mean_index)]
+        term = (mean if counts[i] else missing_value) * roots[np.uint64(test_index)]
+        fingerprint += term if is_test else 0.0
+        test_index, mean_index = test_index + is_test, mean_index + (is_test & (counts[i] > 0))
     summary[FINGERPRINT] = fingerprint
 
 
