@@ -15,7 +15,7 @@ from forkline.pooling.index.selected_scores import SelectedScores, identify_entr
 from forkline.pooling.index.slots import number_slots
 from forkline.pooling.scores.moment_queries import PassRatesQuery
 from forkline.pooling.scores.score_queries import Grouping
-from forkline.pooling.structure.key_groups import find_first_rows, number_labels
+from forkline.pooling.structure.key_groups import find_first_rows, number_keys, number_labels
 
 # The *outcome* of a slot counts its failures, passes and nulls in so many bits each.
 _COUNT_BITS = 21
@@ -70,7 +70,7 @@ class TiedSlotTable(KeptTable):
             slots = np.zeros((numbers.slot_count, _KEY + 1), np.int64)
             _sum_ties(entries.get_reader(), rows, numbers, slots)
             slots = slots[slots[:, 0] > 0]
-            outcomes, inverse = np.unique(slots[:, _OUTCOME], return_inverse=True)
+            outcomes, inverse = number_keys(slots[:, _OUTCOME])
             outcomes[:] = [indexes.setdefault(x, len(indexes)) for x in outcomes.tolist()]
             all_keys.append(slots[:, _KEY] << 32 | outcomes[inverse])
             all_sums.append(sign * slots[:, :_OUTCOME])

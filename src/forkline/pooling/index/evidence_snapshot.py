@@ -15,6 +15,7 @@ from forkline.pooling.index.evidence_index import (
 )
 from forkline.pooling.index.holder_lists import MAX_ENTRY_COUNT, HolderLists
 from forkline.pooling.index.replay import LogReplay
+from forkline.pooling.index.table_cache import cache_attribute
 from forkline.pooling.queries import (
     DistinctQuery,
     Integers,
@@ -52,10 +53,13 @@ class EvidenceSnapshot:
         self._segments = index.segments.values
         log = self._segments, index.held_classes.values, index.class_parents.values
         self._replay = LogReplay(log, index.classes.values[:, SIZE].copy())
-        self._positions = np.full(len(self._segments), -1, np.int32)
-        self._positions[1:] = row_positions[self._segments[1:, ROW]]
-        self._positions_by_view = {ALL_KINDS_MASK: self._positions}
+        self._row_positions, self._positions_by_view = row_positions, dict[int, Array]()
         self._layouts: dict[int, _Layout] = {}  # by view
+
+    @cache_attribute
+    def _positions(self) -> Array:
+        """The record position of each segment. Most reads of scores need none."""
+        return np.append(np.int32(-1), self._row_positions[self._segments[1:, ROW]])
 
     def answer_query(self, query: Query) -> Integers:
         """Return this partition's part of the answer to `query`. Thread-safe."""
@@ -169,6 +173,8 @@ class EvidenceSnapshot:
 
     def _get_view_positions(self, view: int) -> Array:
         """Return the record position of each segment, or -1 if the segment is not in `view`."""
+        if view == ALL_KINDS_MASK:
+            return self._positions
         if view not in self._positions_by_view:
             kinds, record_kinds = self._segments[:, KINDS], self._segments[:, RECORD_KINDS]
             is_in_view = (kinds & view != 0) | (record_kinds & view == 0)

@@ -66,7 +66,7 @@ def sum_parts(subsets: Sequence[SampleCells], query: PartSumsQuery) -> list[Arra
         # Fits that differ only in their cluster tags or their detail have the same sums.
         key = query.samples[0].metric, grouping.cache_key, name, *map(hash_array, columns)
         sums = scores.sample_cache.get_or_build(
-            key, partial(_sum_entries, table, sole, records, columns)
+            key, partial(_sum_entries, table, sole, records, starts[-1], columns)
         )
         _transpose_sums(sums, np.array(indexes), answer)
     return np.split(answer, starts[1:-1], 2)
@@ -77,33 +77,35 @@ def sum_influences(subset: SampleCells, query: InfluenceQuery) -> Array:
     scores, table, centering = subset.scores, subset.table, query.centering
     values, test_weights = subset.weigh_tests(query.sample, centering)
     totals, slot_counts = subset.take_rows(table.key_sums[access.TOTAL]), subset.slot_counts
-    worker_counts = subset.worker_counts
-    shares, shifts, private_shares, offsets = np.zeros((4, scores.key_count))
+    worker_counts, rows = subset.worker_counts, table.groups.rows
+    factors, private_shares, offsets = np.zeros((3, scores.key_count))
     weights, is_shared = test_weights * centering.scale / slot_counts, worker_counts > 1
-    subset.put_rows(shares, weights)
-    subset.put_rows(shifts, weights * worker_counts / np.maximum(1, worker_counts - 1))
-    subset.put_rows(private_shares, test_weights * centering.scale * ~is_shared)
+    if query.positions is None:
+        weights = weights * worker_counts / np.maximum(1, worker_counts - 1)
+    else:
+        rows = rows[np.isin(scores.row_positions[rows], query.positions)]
+    subset.put_rows(factors, weights)
     origins = np.where(is_shared, totals / slot_counts, subset.means - values + centering.mean)
     subset.put_rows(offsets, origins)
-    rows, answer = table.groups.rows, np.zeros((3, scores.record_count), np.int64)
     records = np.array([rows, np.full_like(rows, -1), scores.row_positions[rows]], np.int32)
     labels, inverse_units = np.zeros(scores.key_count, np.uint32), np.array([1 / centering.unit])
-    for row, factors in enumerate((shares, shifts)):
-        sums = _sum_entries(table, None, records, (factors, offsets, labels, inverse_units))
-        answer[row, : len(sums)] = sums[:, row]
-    answer[2] = table.sum_by_record(private_shares)
-    return answer
+    columns = factors, offsets, labels, inverse_units
+    sums = _sum_entries(table, None, records, scores.record_count, columns)
+    if query.positions is not None:
+        return np.asarray(sums[query.positions, 0])
+    subset.put_rows(private_shares, test_weights * centering.scale * ~is_shared)
+    return np.array([sums[:, 1], table.sum_by_record(private_shares)])
 
 
 def _sum_entries(
-    table: GroupedScores, subset: SampleCells | None, records: Array, columns: Any
+    table: GroupedScores, subset: SampleCells | None, records: Array, part_count: int, columns: Any
 ) -> Array:
     """Return, for each part, the weight and the residual sum of each label. See `_sum_records`.
 
     If only the keys of `subset` have weights, only its cells are read.
     """
     size, width = table.entries.log.max_key_count, 2 * len(columns[3])
-    output = np.zeros(width, np.int64), allocate_zeros((records[2:].max() + 1, width), np.int64)
+    output = np.zeros(width, np.int64), allocate_zeros((part_count, width), np.int64)
     scratch = np.zeros_like(columns[0]), np.empty((3, size)), np.zeros((4, size), np.int64)
     keys = subset.key_slice.keys if subset and subset.key_slice else ()
     with subset.open_cells(table) if subset else table.open_cells() as cells:

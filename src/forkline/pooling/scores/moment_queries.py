@@ -269,12 +269,13 @@ class PartSumsQuery(MergedQuery, frozen=True):
 
 
 class InfluenceQuery(SampleQuery, frozen=True):
-    """For each record: its weight, its shift and the weight of its private tests.
+    """Each record's shift and weight of private tests, or the weights of those at `positions`.
 
     They are those of `GroupMoments.sums` if all slots of a test count equally.
     """
 
     centering: Centering
+    positions: Integers | None = None
 
 
 class JointWeightsQuery(SampleQuery, frozen=True):

@@ -106,16 +106,19 @@ def _list_influential_records(
     """Delete each record from an estimate in which all slots of a test count equally."""
     columns, centering = columns.with_placeholders or columns, fit.details.sums.centerings[0]
     unit = max(centering.unit, compute_unit(fit.totals.lowest_entry, fit.totals.highest_entry))
-    [sums] = yield [InfluenceQuery(fit.sample, replace(centering, unit=unit))]
-    weights, shifts, private_weights = fit.details.terms.convert_sums(sums)
+    query = InfluenceQuery(fit.sample, replace(centering, unit=unit))
+    convert_sums = fit.details.terms.convert_sums
+    shifts, private_weights = convert_sums(*(yield [query]))
     influences = shifts * unit / np.maximum(1 - private_weights, _MIN_REMAINING_WEIGHT)
+    # One further record is a candidate, because one that has all the weight has no influence.
+    sizes, weights = np.abs(influences), np.zeros(len(influences))
+    rows = np.flatnonzero(sizes >= np.sort(sizes)[-_MAX_RECORD_COUNT - 1 :][0])
+    weights[rows] = convert_sums(*(yield [replace(query, positions=rows)]))
     influences *= weights < 1 - _MIN_REMAINING_WEIGHT
     column = yield from design.scores.load_column()
     estimates = np.zeros(len(columns.estimates))
     estimates[column.positions] = column.compute_estimates()
-    sizes = np.abs(influences)
-    rows = np.flatnonzero(sizes >= np.sort(sizes)[-_MAX_RECORD_COUNT:][0])
-    ranks = rows[np.lexsort((-weights[rows], -sizes[rows]))[:_MAX_RECORD_COUNT]]
+    ranks = rows[np.lexsort((-weights[rows], -np.abs(influences[rows])))[:_MAX_RECORD_COUNT]]
     return [
         InfluentialRecord(
             record_id=columns.record_ids[position].tobytes().hex(),
