@@ -117,7 +117,9 @@ def _compute_z(confidence: float) -> float:
 
 
 class _RegressionSearch:
-    """Each regression splits the checkpoints at its first one, and both parts are searched again.
+    """A recursive search for the regressions in a series of checkpoints.
+
+    Each regression splits the checkpoints at its first one, and both parts are searched again.
 
     `_levels` and the values that derive from them are higher if better.
     """

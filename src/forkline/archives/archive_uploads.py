@@ -29,6 +29,8 @@ class InstallUpload(PeerRequest, frozen=True):
 
 
 class ArchiveUploads:
+    """Writes the parts of each upload to a temporary file, and installs it once it is verified."""
+
     def __init__(self, replica: Replica, verifier: ArchiveVerifier) -> None:
         self._replica = replica
         self._archives = replica.archives

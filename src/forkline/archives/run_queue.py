@@ -24,7 +24,9 @@ class _QueuedRun(msgspec.Struct, gc=False):
 
 
 class RunQueue:
-    """It is separate from the reconciler's, so that a failing object store delays no archive.
+    """Runs by the time of their next attempt, and the workers that process them.
+
+    Each kind of work has its own queue, so that a failing object store delays no archive.
 
     Invariants: at most one worker has a run, and a run stays queued until an attempt that began
     after its last `add_run` has succeeded.

@@ -39,6 +39,8 @@ class ManifestHeader(msgspec.Struct, frozen=True):
 
 
 class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a manifest says about one run."""
+
     run: RunInfo
     result: str | None = None  # the sealed reply
     roster: list[Any] | Roster | None = None  # packed if it lists tests

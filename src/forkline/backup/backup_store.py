@@ -18,7 +18,10 @@ TEMPORARY_SUFFIX = ".incomplete"
 
 
 class BackupStore(Protocol):
-    """A name is a relative path."""
+    """The storage of a backup's files.
+
+    A name is a relative path.
+    """
 
     is_local: bool
 
@@ -58,6 +61,8 @@ def open_backup_store(location: str | Path) -> BackupStore:
 
 
 class DirectoryStore:
+    """`BackupStore` on a local directory."""
+
     is_local = True
 
     def __init__(self, directory: Path) -> None:

@@ -58,7 +58,9 @@ class PendingConnection:
 
 
 class HandshakeBudget:
-    """Every TLS connection costs 1. Replies, prompt handshakes and long requests earn credit.
+    """A token bucket for the optional TLS connections of one client.
+
+    Every TLS connection costs 1. Replies, prompt handshakes and long requests earn credit.
 
     A connection that TCP refuses, resets or leaves unanswered is free, so no dead node uses the
     budget. A request without an attempt in flight may always connect, and does not ask.

@@ -15,7 +15,10 @@ MAX_AGE_SECONDS = 1.0
 
 
 class CachedRead(Generic[T]):
-    """Runs at most one `read` at a time, and only on demand."""
+    """Caches the result of `read`, and refreshes it in the background.
+
+    Runs at most one `read` at a time, and only on demand.
+    """
 
     def __init__(self, read: Callable[[], Awaitable[T | None]]) -> None:
         self._read = read

@@ -18,6 +18,8 @@ REFRESH_WAIT_SECONDS = 0.05
 
 
 class NodeDirectory:
+    """The nodes' entries by name, as this process has last read or received them."""
+
     def __init__(self, registry: Registry) -> None:
         self.nodes: dict[str, Node] = {}
         self.revision = 0  # of the newest entry at the last refresh; 0: unknown

@@ -206,7 +206,9 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """A run's records are the union of its record streams, which can overlap.
+    """The value of one run in the metadata store.
+
+    A run's records are the union of its record streams, which can overlap.
 
     Its late streams hold disjoint sets of the records that missed the seal.
 

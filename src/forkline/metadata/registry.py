@@ -116,7 +116,10 @@ def _mark_stale_on_damage(
 
 
 class Registry:
-    """Every method raises `UnavailableError` if the store does; repeating the call is safe."""
+    """Reads and changes the runs, the nodes and the layout in a `KeyValueStore`.
+
+    Every method raises `UnavailableError` if the store does; repeating the call is safe.
+    """
 
     def __init__(self, store: KeyValueStore) -> None:
         self.store = store

@@ -18,7 +18,9 @@ class Snapshot(NamedTuple):
 
 
 class KeyValueStore(Protocol):
-    """Every call has a deadline, and raises `UnavailableError` if its outcome is unknown.
+    """A key-value store with revisions and compare-and-swap.
+
+    Every call has a deadline, and raises `UnavailableError` if its outcome is unknown.
 
     Concurrent calls of `get` are cheap, and so are those of `commit`, which may share a revision.
     """

@@ -20,6 +20,8 @@ VERSIONS_PER_EPOCH = 2**40
 
 
 class ChangeFeed:
+    """Answers the polls with which peers and reducers find the streams that have new batches."""
+
     def __init__(self, replica: Replica, poller: MetadataPoller) -> None:
         self._replica = replica
         self._poller = poller

@@ -122,7 +122,10 @@ class RecordCounts(msgspec.Struct, frozen=True):
 
 
 class Reducers(Protocol):
-    """Each method tries the stream's replicas in turn, and then raises `UnavailableError`."""
+    """The computations on a stream's records that a replica or an ingress can request.
+
+    Each method tries the stream's replicas in turn, and then raises `UnavailableError`.
+    """
 
     async def count_records(self, selection: Selection) -> RecordCounts: ...
 

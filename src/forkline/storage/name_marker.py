@@ -24,7 +24,10 @@ logger = logging.getLogger(__name__)
 
 
 class NameMarker:
-    """Every method blocks. After `write`, the original file has that value or does not exist."""
+    """Reads and writes one marker file.
+
+    Every method blocks. After `write`, the original file has that value or does not exist.
+    """
 
     def __init__(self, disk: Disk, kind: str) -> None:
         self.loaded_value: bytes | None = None  # of the original file

@@ -45,7 +45,9 @@ _Row = tuple[str, bytes, bytes]  # key, value and checksum
 
 
 class SortedTable(Protocol):
-    """Every method blocks: call it through `Disk.run`.
+    """A durable, ordered map from text keys to bytes.
+
+    Every method blocks: call it through `Disk.run`.
 
     Raises:
         CorruptDataError: the table is damaged. Call `discard`.

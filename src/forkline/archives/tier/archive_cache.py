@@ -31,7 +31,9 @@ class _CacheEntry(NamedTuple):
 
 
 class ArchiveCache:
-    """Invariant: a file is removed only after this node has just read its object back intact.
+    """Fetches archives from the object store, and evicts the least recently used files.
+
+    Invariant: a file is removed only after this node has just read its object back intact.
 
     Args:
         report_change: Receives the ID of a run after one of its files was installed or removed.

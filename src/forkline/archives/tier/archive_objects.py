@@ -21,7 +21,9 @@ logger = logging.getLogger(__name__)
 
 
 class ArchiveObjects:
-    """Changes no metadata.
+    """Transfers archives between this node's disk and the object store.
+
+    Changes no metadata.
 
     Invariants: no key is written twice, so a delayed write cannot replace a verified object. A
     `StoredObject` describes bytes that were read back, and that have the stream's digest.

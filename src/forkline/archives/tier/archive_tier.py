@@ -35,7 +35,10 @@ INTERVAL_SECONDS = 0.5
 
 
 class ArchiveTier:
-    """Exists only on a node with `--object-store-url`."""
+    """Creates and runs the parts of the archive tier.
+
+    Exists only on a node with `--object-store-url`.
+    """
 
     def __init__(
         self,

@@ -49,7 +49,10 @@ class _Tail(NamedTuple):
 
 
 class MetadataBackup:
-    """Invariant: the position advances only over values that are confirmed, and were read back."""
+    """Writes changed runs to the bucket, and commits how far that has come as a `BackupPosition`.
+
+    Invariant: the position advances only over values that are confirmed, and were read back.
+    """
 
     def __init__(
         self,

@@ -8,7 +8,10 @@ LAYOUT_VERSION = 1
 
 
 class ObjectLayout:
-    """Every key is below a directory of the cluster's own, so clusters can share a prefix."""
+    """Formats the keys of one cluster's objects.
+
+    Every key is below a directory of the cluster's own, so clusters can share a prefix.
+    """
 
     def __init__(self, cluster_id: bytes | str) -> None:
         """`cluster_id` is the stored ID as bytes, or the public one as a string."""

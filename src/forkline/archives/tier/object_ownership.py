@@ -51,6 +51,8 @@ class Claim(msgspec.Struct, frozen=True):
 
 
 class ObjectOwnership:
+    """Checks and renews this cluster's claim to its directory in the bucket."""
+
     def __init__(
         self,
         context: NodeContext,

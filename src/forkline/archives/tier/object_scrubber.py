@@ -18,7 +18,9 @@ MAX_CONCURRENT_READS = 4
 
 
 class ObjectScrubber:
-    """Each stream's first replica by rank reads its object.
+    """Verifies every uploaded archive in the background.
+
+    Each stream's first replica by rank reads its object.
 
     That can take days, so it is no part of the reconciler's sweeps, which a drain waits for.
     """

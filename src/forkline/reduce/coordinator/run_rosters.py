@@ -37,7 +37,10 @@ T = TypeVar("T")
 
 
 class RunRosters:
-    """Every method needs a selection that has a `roster`."""
+    """Reads rosters, and compares a selection's records with them.
+
+    Every method needs a selection that has a `roster`.
+    """
 
     def __init__(
         self, reader: StreamReader, cache: IndexCache, queues: ReduceQueues, reductions: Reductions

@@ -97,7 +97,9 @@ _Sources = Sequence[tuple[IndexKey, Sequence[Selection]]]
 
 
 class IndexCache:
-    """No index's memory exceeds the budget, and `evict_indexes` brings their sum under it.
+    """Builds, keeps and evicts the indexes of one reducer.
+
+    No index's memory exceeds the budget, and `evict_indexes` brings their sum under it.
 
     An index in use cannot be evicted, so builds and loads are admitted by their projected size.
     `budget_bytes` is that of the node. A reducer can use what the others leave, and at least an

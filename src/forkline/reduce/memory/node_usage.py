@@ -24,7 +24,10 @@ def has_decisions(memory: mmap.mmap, slot: int) -> bool:
 
 
 class NodeUsage:
-    """Each reducer writes only the 64-bit counters of its own `slot`, so they need no lock."""
+    """Counters in memory that the reducers of one node share.
+
+    Each reducer writes only the 64-bit counters of its own `slot`, so they need no lock.
+    """
 
     def __init__(self, memory: mmap.mmap | None = None, slot: int = 0) -> None:
         self._counters = memoryview(memory or create_usage_memory(1)).cast("q")

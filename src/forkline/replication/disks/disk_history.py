@@ -63,6 +63,8 @@ class EpochSpan(msgspec.Struct, frozen=True):
 
 
 class DiskHistory(msgspec.Struct, frozen=True, kw_only=True):
+    """Which disk ran each of a node's epochs, and how far the present disk is trusted with it."""
+
     spans: list[EpochSpan] = []  # ascending; an epoch that is in none counts as DAMAGED
     recovery_epochs: dict[int, int] = {}  # by `hash_stream_id`
     lost_batches: dict[str, BatchSet] = {}  # by stream ID: their data failed its checksum

@@ -53,7 +53,10 @@ class ReplicaImage(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class ImageSaver:
-    """Invariant: an image in `host.image_memory` has every fence and epoch that the replica has."""
+    """Keeps a `ReplicaImage` in the supervisor's memory while the metadata store is down.
+
+    Invariant: an image in `host.image_memory` has every fence and epoch that the replica has.
+    """
 
     def __init__(
         self, replica: Replica, witness: Witness, poller: MetadataPoller, host: Host

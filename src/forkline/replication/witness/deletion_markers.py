@@ -10,7 +10,10 @@ SUFFIX = ".deleted"
 
 
 class DeletionMarkers:
-    """Each is GENERATION-RUN_ID.deleted in the data directory, and needs an inode but no block."""
+    """The marker files of the deletions that this node could not store in its table.
+
+    Each is GENERATION-RUN_ID.deleted in the data directory, and needs an inode but no block.
+    """
 
     def __init__(self, disk: Disk, generation_number: int) -> None:
         self._disk = disk

@@ -59,7 +59,9 @@ class Voters(NamedTuple):
 
 
 class HomeGroups:
-    """A reply counts only if its sender still had the request's layout after its fsync.
+    """Sends requests to home groups, and waits for a quorum of each.
+
+    A reply counts only if its sender still had the request's layout after its fsync.
 
     A handoff ends only after a quorum of the source has stored the handoff's layout. So a request
     under an earlier layout either precedes the copy to the target, or fails.

@@ -30,7 +30,9 @@ PAUSE_SECONDS = 5.0
 
 
 class TokenChain:
-    """A token is an empty entry with a random key, `TOKENS_PREFIX` + NAME/EPOCH/NONCE.
+    """Commits this node's tokens, and tracks which of its copies they cover.
+
+    A token is an empty entry with a random key, `TOKENS_PREFIX` + NAME/EPOCH/NONCE.
 
     Invariants:
         A token's commit compares the previous token and the entries of further runs. So a store

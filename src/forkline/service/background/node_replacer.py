@@ -50,7 +50,9 @@ class RejoinError(NodeRestartError):
 
 
 class NodeReplacer:
-    """Every replica counts its peers' missed pings, and a few of them act on the counts.
+    """Drains and then removes a node that answers no ping for `replace_after_seconds`.
+
+    Every replica counts its peers' missed pings, and a few of them act on the counts.
 
     Silence is measured in pings, so a pause of this process or a jump of a clock adds at most one.
     Each step is a compare-and-swap on the entries from which it was planned.

@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 
 
 class Retention:
+    """Deletes this replica's expired runs, and votes on those that its peers want to delete."""
+
     def __init__(self, lifecycle: Lifecycle, replica: Replica, witness: Witness) -> None:
         self._lifecycle = lifecycle
         self._replica = replica

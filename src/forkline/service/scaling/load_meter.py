@@ -37,6 +37,8 @@ class NodeRates(msgspec.Struct, frozen=True):
 
 
 class LoadMeter:
+    """Answers the balancer's requests for this node's record rates and CPU use."""
+
     def __init__(self, replica: Replica, poller: MetadataPoller, host: Host) -> None:
         self._store = store = replica.store
         self._poller = poller

@@ -76,6 +76,8 @@ async def request_replicas(context: NodeContext, new_run_id: str | None) -> Name
 
 
 class Placer:
+    """Chooses the group of each new stream. All nodes ask the first one that answers."""
+
     def __init__(self, context: NodeContext, homes: HomeGroups) -> None:
         self._context = context
         self._homes = homes
