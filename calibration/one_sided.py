@@ -10,7 +10,7 @@ import math
 import sys
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
@@ -43,6 +43,7 @@ class ProbitDesign:
     cluster_exponent: float = 0.0  # cluster i has a size in proportion to i ** -cluster_exponent
     is_graded: bool = False
     baseline_fork_stddev: float | None = None  # None: one run, and no comparison
+    common_prompt_stddev: float = field(default=0.0, repr=False)  # of effects on both runs
 
     @property
     def true_value(self) -> float:
@@ -53,12 +54,15 @@ class ProbitDesign:
         test_count = self.shared_count + sum(self.fork_sizes) * self.private_count
         test_effects = rng.normal(0, math.sqrt(_TEST_VARIANCE_SHARE), test_count)
         cluster_by = "repo" if self.cluster_count else None
-        records = self._draw_records(rng, test_effects)
+        common = np.zeros(max(1, self.prompt_count))
+        if self.common_prompt_stddev:
+            common = rng.normal(0, self.common_prompt_stddev, self.prompt_count)
+        records = self._draw_records(rng, test_effects, common)
         if self.baseline_fork_stddev is None:
             interval = forkline.pool(records, score_range=(0, 1), cluster_by=cluster_by).interval
         else:
             design = replace(self, fork_stddev=self.baseline_fork_stddev)
-            runs = records, design._draw_records(rng, test_effects)
+            runs = records, design._draw_records(rng, test_effects, common)
             interval = forkline.compare(*runs, score_range=(0, 1), cluster_by=cluster_by).interval
         assert interval
         return interval.lower, interval.upper
@@ -68,7 +72,9 @@ class ProbitDesign:
         positions = np.random.default_rng(0).permutation(test_count) / test_count
         return np.searchsorted(ends / ends[-1], positions, side="right")
 
-    def _draw_records(self, rng: np.random.Generator, test_effects: Floats) -> list[dict[str, Any]]:
+    def _draw_records(
+        self, rng: np.random.Generator, test_effects: Floats, common_effects: Floats
+    ) -> list[dict[str, Any]]:
         stddevs = self.fork_stddev, self.prompt_stddev, self.cluster_stddev
         counts = len(self.fork_sizes), self.prompt_count, self.cluster_count
         forks, prompts, repos = (
@@ -76,7 +82,11 @@ class ProbitDesign:
             for stddev, count in zip(stddevs, counts, strict=True)
         )
         clusters, records = self._assign_clusters(len(test_effects)), []
-        means = special.ndtri(self.rate) * math.hypot(1, *stddevs) + test_effects + repos[clusters]
+        scale, prompts = (
+            math.hypot(1, *stddevs, self.common_prompt_stddev),
+            prompts + common_effects,
+        )
+        means = special.ndtri(self.rate) * scale + test_effects + repos[clusters]
         for worker, fork in enumerate(np.repeat(range(len(forks)), self.fork_sizes)):
             start, prompt = self.shared_count + worker * self.private_count, worker % len(prompts)
             tests = np.r_[: self.shared_count, start : start + self.private_count]
@@ -173,6 +183,20 @@ def list_suites(seed: int) -> dict[str, Sequence[Design]]:
             )
             for rate, stddev in itertools.product((0.6, 0.9), (0.15, 0.4))
             for prompt_count, baseline in ((7, None), (9, None), (7, stddev))
+        ],
+        "common_prompts": [
+            ProbitDesign(
+                rate,
+                (1,) * (prompt_count * worker_count),
+                shared_count=shared_count,
+                private_count=20 * (not shared_count),
+                prompt_count=prompt_count,
+                prompt_stddev=stddev,
+                baseline_fork_stddev=0,
+                common_prompt_stddev=0.5,
+            )
+            for rate, stddev, prompt_count in itertools.product((0.5, 0.9), (0, 0.4), (4, 10))
+            for worker_count, shared_count in ((1, 80), (3, 30), (2, 0))
         ],
         "informative_sizes": [
             SizedClusterDesign(*values)

@@ -88,6 +88,7 @@ class RecordColumns:
     test_set_indexes: Integers  # the same for test cases; a record without any has all its IDs
     test_set_hashes: Integers  # of those sets, in 32 bits; independent of the workers' names
     evidence_set_hashes: Integers  # the same for the sets of evidence IDs
+    setting_hashes: Integers  # the sum of the hashes of the prompts and base models, modulo 2**64
     view_sizes: dict[int, Integers]  # IDs in the view, without the fallback: all kinds, each kind
     node_indexes: Integers  # the tree node of each record's path
     node_parents: Integers  # -1 for node 0

@@ -24,6 +24,7 @@ from forkline.pooling.index.record_chunk import (
 from forkline.pooling.index.roster_cells import RosterCells
 from forkline.pooling.queries import RecordColumns
 from forkline.pooling.scores.metric_columns import MetricColumns
+from forkline.pooling.structure.holder_queries import SETTING_KINDS
 from forkline.records.record_layout import (
     ALL_KINDS_MASK,
     ESTIMATE_OFFSET,
@@ -66,12 +67,13 @@ class RecordTable:
         self._trials = TextTable()
         self._trial_indexes = GrowingArray(np.int32, is_append_only=True)
         self._retries = GrowingArray(np.int64, is_append_only=True)
+        self._setting_hashes = GrowingArray(np.int64, is_append_only=True)
 
     @property
     def size_bytes(self) -> int:
         tables = self._tree.size_bytes + self._evidence_sets.size_bytes + self._trials.size_bytes
         tables += self._cells.size_bytes if self._cells else 0
-        arrays = self._rows, self._trial_indexes, self._retries
+        arrays = self._rows, self._trial_indexes, self._retries, self._setting_hashes
         return tables + sum(array.size_bytes for array in arrays)
 
     def add_records(self, chunk: RecordChunk, entry_hashes: Array) -> None:
@@ -79,7 +81,9 @@ class RecordTable:
         rows = np.zeros((len(chunk.records), _ROW_FIELD_COUNT), np.int32)
         set_hashes = np.zeros((2 * len(rows), KEY_WORDS), np.uint64)
         source = chunk.data, chunk.records, chunk.references, chunk.masks, entry_hashes
-        _fill_rows(source, self._fixed_mask, rows, rows.view(np.uint64), set_hashes)
+        setting_hashes = np.zeros(len(rows), np.uint64)
+        _fill_rows(source, self._fixed_mask, rows, rows.view(np.uint64), set_hashes, setting_hashes)
+        self._setting_hashes.extend(setting_hashes.view(np.int64))
         set_indexes = self._evidence_sets.intern(set_hashes).reshape(-1, 2)
         rows[:, _NODE + _EVIDENCE_SET], rows[:, _NODE + _TEST_SET] = set_indexes.T
         rows[:, _NODE + _NODE], rows[:, _NODE + _WORKER] = self._tree.add_paths(chunk)
@@ -210,6 +214,7 @@ class RecordTable:
             test_set_indexes=columns[_TEST_SET],
             test_set_hashes=test_set_words >> 32,
             evidence_set_hashes=evidence_set_words >> 32,
+            setting_hashes=self._setting_hashes.values.take(rows),
             view_sizes=dict(zip(_VIEWS, columns[_FIRST_VIEW:], strict=True)),
             node_indexes=columns[_NODE],
             node_parents=node_parents,
@@ -224,8 +229,10 @@ class RecordTable:
 
 
 @compile_kernel
-def _fill_rows(source: Any, fixed_mask: int, rows: Any, row_words: Any, set_hashes: Any) -> None:
-    """Copy the scalars, count the IDs of each view and hash all IDs and the test cases."""
+def _fill_rows(
+    source: Any, fixed_mask: int, rows: Any, row_words: Any, set_hashes: Any, setting_hashes: Any
+) -> None:
+    """Copy the scalars, count the IDs of each view, and hash all IDs, tests and settings."""
     data, records, all_references, all_masks, entry_hashes = source
     for row in range(len(records)):
         record = records[row]
@@ -242,13 +249,15 @@ def _fill_rows(source: Any, fixed_mask: int, rows: Any, row_words: Any, set_hash
                     id_count = np.int32(id_count + (masks[i] == np.uint8(mask)))
                 for view in range(len(_VIEWS)):
                     rows[row, _NODE + _FIRST_VIEW + view] += id_count * (mask & _VIEWS[view] != 0)
-        low = high = test_low = test_high = np.uint64(0)
+        low = high = test_low = test_high = settings = np.uint64(0)
         for i in range(len(masks)):
             entry_hash = entry_hashes[references[i]]
             key_hash = entry_hash * np.uint64(masks[i] & counted_kinds != 0)
             test_hash = entry_hash * np.uint64(masks[i] & TEST_CASE_MASK != 0)
             low, high = low + key_hash, high + key_hash * key_hash
             test_low, test_high = test_low + test_hash, test_high + test_hash * test_hash
+            settings += entry_hash * np.uint64(masks[i] & SETTING_KINDS != 0)
+        setting_hashes[row] = settings
         if test_low == 0 and test_high == 0:
             test_low, test_high = low, high
         set_hashes[2 * row, 0], set_hashes[2 * row, 1] = low, high

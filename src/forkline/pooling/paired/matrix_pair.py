@@ -22,8 +22,9 @@ from forkline.pooling.paired import paired_queries as queries
 from forkline.pooling.paired import score_matrix
 from forkline.pooling.paired.cost_tails import COST_SUM_COUNT, sum_cost_powers
 from forkline.pooling.paired.score_matrix import MatrixBuilder, MatrixRows, RunMatrices, ScoreMatrix
+from forkline.pooling.paired.shared_settings import sum_paired_cells
 from forkline.pooling.queries import KeyedSums, Query
-from forkline.pooling.scores.moment_queries import GroupMoments
+from forkline.pooling.scores.moment_queries import TAG_SUM_COUNT, GroupMoments
 from forkline.pooling.scores.score_queries import Sample
 from forkline.pooling.structure.key_groups import find_first_rows, number_labels
 from forkline.pooling.undeclared.bound_queries import RetrySumsQuery
@@ -117,6 +118,8 @@ class MatrixPair:
                 return _compute_totals(tests, query.sample)
             case queries.CellSumsQuery():
                 return _sum_groups(tests, side, query)
+            case queries.PairedCellsQuery():
+                return _sum_paired_groups(tests, query)
             case queries.CellJointWeightsQuery():
                 return _sum_joint_weights(tests, side, query)
             case queries.PairedRatesQuery():
@@ -204,6 +207,23 @@ def _sum_groups(tests: _PairedTests, side: int, query: queries.CellSumsQuery) ->
     arrays, sign = (cells.starts, cells.groups, shares, cells.distances), 1.0 - 2 * side
     noise = _sum_cells(arrays, tests.rows[side], columns, (*map(float, scales), sign), sums.ravel())
     return GroupMoments(sums.T.copy(), *noise)
+
+
+def _sum_paired_groups(
+    tests: _PairedTests, query: queries.PairedCellsQuery
+) -> queries.PairedMoments:
+    centering, runs, count = query.centering, [], len(query.columns)
+    for matrix, rows, index in zip(tests.matrices, tests.rows, query.factor_indexes, strict=True):
+        cells = matrix.factors[index]
+        arrays = cells.starts, cells.groups, cells.shares, cells.distances
+        runs.append((arrays, rows, float(matrix.unit / centering.unit)))
+    columns = *tests.weigh_tests(query.sample, centering), tests.means, np.array(query.columns)
+    scales = tuple(
+        map(float, (centering.mean, centering.own_mean, 1 / centering.unit, centering.scale))
+    )
+    sums = np.zeros((count, TAG_SUM_COUNT), np.int64)
+    fields = sum_paired_cells(runs[0], runs[1], columns, scales, np.zeros((count, 2)), sums)
+    return queries.PairedMoments(sums.T.copy(), *fields)
 
 
 def _sum_joint_weights(

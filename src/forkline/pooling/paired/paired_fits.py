@@ -13,6 +13,7 @@ from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_ord
 from forkline.pooling.paired import paired_queries as paired
 from forkline.pooling.paired.cost_tails import estimate_excess_tails
 from forkline.pooling.paired.run_summary import FactorSummary, HypothesisSummary, IndexRequiredError
+from forkline.pooling.paired.shared_settings import MIN_COMMON_CELL_SHARE, pair_factors
 from forkline.pooling.paired.sibling_summary import SiblingSummary
 from forkline.pooling.queries import Floats, Query, Rounds, T, map_queries
 from forkline.pooling.scores import moment_queries as queries
@@ -35,6 +36,7 @@ from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
 from forkline.pooling.scores.strata import weigh_strata
 
 _NO_CELL_COUNTS = np.zeros(0, np.int64)
+_MIN_NESTED_SHARE = 0.999
 _MIN_COST_SHARE = 2.0**-100  # of the highest cost; a lower mean is a rounding error
 
 
@@ -78,14 +80,14 @@ class HypothesisPair:
             centering = strata.centering
         requests = RoundRequests(self.build_query)
         tags = add_test_queries(requests, sample, totals[0], centering, strata)
-        self._add_factor_queries(requests, sample, centering, answer.test_count)
+        self._add_sibling_queries(requests, sample, centering, answer.test_count)
         mirrored = structs.replace(centering, own_mean=centering.own_mean - centering.mean)
         costs = _list_costs(self.scales, [centering, mirrored], totals)
         for side, cost in enumerate(costs):
             requests.add_query(
                 "costs", side, paired.CostPowersQuery(sample, centering, *cost), side
             )
-        answers = yield from requests.send_queries()
+        answers, pairs = yield from self._sum_factors(requests, sample, centering)
         for (side, index), moments in answers["groups"].items():
             for tag in tags:
                 if strata or not are_crossed(moments, answers["tags"][tag.name], centering.scale):
@@ -99,7 +101,7 @@ class HypothesisPair:
                 totals[side] = structs.replace(totals[side], cell_counts=counts)
         sums_by_kind = answers["tests"][None], answers["tags"], answers["groups"], answers["joint"]
         sums = SampleSums(sample, runs, totals, [centering, mirrored], strata, *sums_by_kind)
-        builder, tails = PairedTermBuilder(sums, self.sides, answers), [0.0, 0.0]
+        builder, tails = PairedTermBuilder(sums, self.sides, answers, pairs), [0.0, 0.0]
         if costs:
             powers = [answers["costs"][side].tolist() for side in range(2)]
             margin = compute_critical_value(confidence, math.inf) * centering.unit
@@ -107,14 +109,48 @@ class HypothesisPair:
             tails = estimate_excess_tails(powers, costs, builder.test_term.effective_count, margin)
         return build_fit(sums, builder, confidence, detail, tails)
 
-    def _add_factor_queries(
+    def _sum_factors(
+        self, requests: RoundRequests, sample: Sample, centering: Centering
+    ) -> Rounds[tuple[dict[str, Any], dict[int, int]]]:
+        """Return all answers, and the second run's factor for each paired one of the first.
+
+        The sums of a pair replace those of its factors, but the branches also need their own.
+        """
+
+        def add_query(side: int, index: int) -> None:
+            count = len(self.sides[side].factors[index].labels)
+            query = paired.CellSumsQuery(sample, centering, index, count)
+            requests.add_query("groups", (side, index), query, side)
+
+        keys = [[factor.setting_keys for factor in item.factors] for item in self.sides]
+        for side, hypothesis in enumerate(self.sides):
+            if hypothesis.has_branch_term:
+                add_query(side, 0)
+            else:
+                keys[side][0] = keys[side][0][:0]
+        candidates, pairs = pair_factors(*keys), {}
+        for indexes, columns in candidates:
+            query = paired.PairedCellsQuery(sample, centering, list(indexes), columns)
+            requests.add_query("paired", indexes[0], query)
+        for side, row in enumerate(keys):
+            for index in sorted({*range(1, len(row))} - {x.indexes[side] for x in candidates}):
+                add_query(side, index)
+        answers = yield from requests.send_queries()
+        for (index, other), _ in candidates:
+            moments = answers["paired"][index]
+            if moments.common_weight >= MIN_COMMON_CELL_SHARE * moments.union_weight:
+                pairs[index] = other
+                answers["groups"].setdefault((0, index), moments)
+                continue
+            for side, unpaired in enumerate((index, other)):
+                if unpaired:
+                    add_query(side, unpaired)
+        return (yield from requests.send_queries()), pairs
+
+    def _add_sibling_queries(
         self, requests: RoundRequests, sample: Sample, centering: Centering, test_count: int
     ) -> None:
         for side, hypothesis in enumerate(self.sides):
-            for index, factor in enumerate(hypothesis.factors):
-                query = paired.CellSumsQuery(sample, centering, index, len(factor.labels))
-                if index or hypothesis.has_branch_term:
-                    requests.add_query("groups", (side, index), query, side)
             if not (siblings := hypothesis.siblings):
                 continue
             if siblings.lineages:
@@ -181,10 +217,23 @@ class PairedTermBuilder(TermBuilder):
     """Takes the factors from summaries."""
 
     def __init__(
-        self, sums: SampleSums, sides: Sequence[HypothesisSummary], answers: dict[Any, Any]
+        self,
+        sums: SampleSums,
+        sides: Sequence[HypothesisSummary],
+        answers: dict[Any, Any],
+        pairs: dict[int, int],
     ) -> None:
-        self.sides, self._answers = sides, answers
-        super().__init__(sums)
+        """`pairs` has the second run's factor for each paired one of the first."""
+        self.sides, self._answers, self._pairs = sides, answers, pairs
+        groups = sums.groups | {(0, index): answers["paired"][index] for index in pairs}
+        # The term of a pair contains the factors that are nested in it. Their own terms would
+        # count the effects that the pair cancels.
+        for side, indexes in enumerate(([*pairs], [*pairs.values()])):
+            for index, factor in enumerate(sides[side].factors):
+                is_nested = any(factor.nested_shares[x] > _MIN_NESTED_SHARE for x in indexes)
+                if is_nested and (side or index not in pairs):
+                    groups.pop((side, index), None)
+        super().__init__(structs.replace(sums, groups=dict(sorted(groups.items()))))
 
     def list_weightings(self) -> list[Weighting]:
         weightings = [Weighting(list(self.factor_terms.values()))]
@@ -193,7 +242,10 @@ class PairedTermBuilder(TermBuilder):
             if siblings and (sums := self._sum_equal_siblings(side, siblings)) is not None:
                 sums /= sum_ordered(sums[WEIGHT])
                 shift = sum_ordered(sums[RESIDUAL_SUM])
-                weightings.append(self._reweigh_branches(side, sums, shift, 1.0))
+                if self._is_in_both_runs((side, 0)):  # One run's sums are not those of the pair.
+                    weightings.append(weightings[0]._replace(shift=shift))
+                else:
+                    weightings.append(self._reweigh_branches(side, sums, shift, 1.0))
         return weightings
 
     def _sum_equal_siblings(self, side: int, siblings: SiblingSummary) -> Floats | None:
@@ -214,9 +266,16 @@ class PairedTermBuilder(TermBuilder):
     def get_factor(self, key: tuple[int, int]) -> FactorSummary:
         return self.sides[key[0]].factors[key[1]]
 
+    def _is_in_both_runs(self, key: FactorKey) -> bool:
+        return isinstance(key, str) or (not key[0] and key[1] in self._pairs)
+
     def _compute_nested_share(
         self, key: FactorKey, term: FactorTerm, coarse_key: FactorKey, coarse: FactorTerm
     ) -> float:
+        if not (isinstance(key, str) or isinstance(coarse_key, str)) and key[0] != coarse_key[0]:
+            key, coarse_key = (
+                (1, self._pairs[x[1]]) if self._is_in_both_runs(x) else x for x in (key, coarse_key)
+            )
         if isinstance(key, str) or isinstance(coarse_key, str) or key[0] != coarse_key[0]:
             return super()._compute_nested_share(key, term, coarse_key, coarse)
         return self.get_factor(key).nested_shares[coarse_key[1]]

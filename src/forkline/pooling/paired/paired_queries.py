@@ -20,6 +20,7 @@ from forkline.pooling.scores.moment_queries import (
     TAG_SUM_COUNT,
     Centering,
     FieldsQuery,
+    GroupMoments,
     JointWeightsQuery,
     PassRatesQuery,
     SampleQuery,
@@ -134,6 +135,24 @@ class CellSumsQuery(FieldsQuery, frozen=True):
 
     def bound_answer_bytes(self) -> int:
         return 8 * (CELL_COUNT + 1) * self.group_count
+
+
+class PairedMoments(GroupMoments, frozen=True):
+    """The answer to `PairedCellsQuery`; see `sum_paired_cells`."""
+
+    common_weight: int
+    union_weight: int
+
+
+class PairedCellsQuery(FieldsQuery, frozen=True):
+    """The first three rows of `GroupMoments` for the differences of two factors' groups."""
+
+    centering: Centering
+    factor_indexes: list[int]  # in each run
+    columns: Integers  # the first run's group for each of the second run's
+
+    def bound_answer_bytes(self) -> int:
+        return 8 * TAG_SUM_COUNT * len(self.columns)
 
 
 class CellJointWeightsQuery(JointWeightsQuery, frozen=True):

@@ -7,9 +7,10 @@ from itertools import zip_longest
 import numpy as np
 from msgspec import Struct, structs
 
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.arrays import Array, hash_array
 from forkline.pooling.numerics.arithmetic import normalize_weights, sum_by_group, sum_ordered
 from forkline.pooling.paired.paired_queries import FactorSource, MatrixName, MatrixSource
+from forkline.pooling.paired.shared_settings import hash_group_settings
 from forkline.pooling.paired.sibling_summary import SiblingSummary, summarize_siblings
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores.branch_effects import has_informative_branch_size
@@ -43,6 +44,7 @@ class FactorSummary(Struct, frozen=True):
     relevance: float
     labels: Array  # 0 for the group of the records in no fork or set, and else 1
     nested_shares: list[float]  # in each factor of the run: 1 if nested, and 0 if they cross
+    setting_keys: Array  # those of `hash_group_settings`, if the groups can be paired
 
 
 class HypothesisSummary(Struct, frozen=True):
@@ -225,6 +227,7 @@ def summarize_hypothesis(
                 float(factor.relevance),
                 (np.bincount(columns, factor.labels) > 0).astype(np.int8),
                 [_compute_nested_share(factor, other, weights) for other in factors],
+                _list_setting_keys(factor, columns),
             )
             for factor, columns in zip(factors, all_columns, strict=True)
         ],
@@ -237,6 +240,18 @@ def summarize_hypothesis(
         bool(fit and has_informative_branch_size(fit)),
         source.attempt_counts,
     )
+
+
+def _list_setting_keys(factor: Factor, columns: Integers) -> Array:
+    """Only a factor whose groups all count in full can be paired."""
+    is_whole = factor.kind != "fork" and (factor.kind != "context" or factor.labels.all())
+    if factor.relevance < 1 or not is_whole:
+        return np.empty(0, np.int64)
+    records, key = factor.records, ("settings", factor.grouping.digest, hash_array(columns))
+    if key not in records.derived:
+        hashes = records.columns.setting_hashes[records.positions]
+        records.derived[key] = hash_group_settings(columns[factor.record_groups], hashes)
+    return np.asarray(records.derived[key])
 
 
 def _merge_groups(factor: Factor, record_weights: Floats, is_large: bool) -> Integers:

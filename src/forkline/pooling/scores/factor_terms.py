@@ -124,6 +124,10 @@ class TermBuilder(abc.ABC):
     def _sum_record_squares(self, key: tuple[int, int], other: tuple[int, int]) -> float:
         """Return `_sum_joint_squares` of two factors of records."""
 
+    def _is_in_both_runs(self, key: FactorKey) -> bool:
+        """Return whether the groups of a factor hold scores of both runs of a comparison."""
+        return False
+
     def _get_group_sums(self, key: tuple[int, int]) -> tuple[Floats, float, float]:
         """Return the first three rows of a factor's `GroupMoments`, and the next two fields."""
         moments = self._sums.groups[key]
@@ -220,7 +224,7 @@ class TermBuilder(abc.ABC):
                 deviations += offsets[sums[queries.WEIGHT] > 0]
                 deviations -= sum_ordered(weights * deviations)
             variance = self._compute_variance(start, end)
-        own, other = own if is_paired else math.inf, other if is_noise else -1.0
+        own, other = own if is_paired else math.inf, other if self._is_in_both_runs(key) else -1.0
         relevance, trend = 1.0, 0.0
         if kind == TermKind.clusters:
             relevance = compute_relevance(max_weight, int(group_count))

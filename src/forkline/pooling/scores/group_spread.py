@@ -168,7 +168,7 @@ def measure_spread(
         _center_row(groups, DEVIATION, start, end),
         _center_row(groups, _OWN_MEAN, start, end),
     )
-    other = _center_row(groups, _OTHER_MEAN, start, end) if is_noise else 0.0
+    other = _center_row(groups, _OTHER_MEAN, start, end)
     return end, count, freedom, square_sum, max_weight, variance, own, other
 
 
