@@ -17,6 +17,8 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [Copies, retries and undeclared workers in per-test scores](copies-of-scores.md)
 - [Missing scores, the headline metric, and work that follows the result](missing-scores.md)
 - [An audit of retries, copies and omitted records](method-audit.md)
+- [Differences of long-tailed costs](cost-differences.md)
+- [Intervals of pass@k and pass^k](pass-rate-intervals.md)
 
 ## The method for means
 
@@ -104,7 +106,6 @@ outdated. The [manual](../docs/README.md) describes the present.
 ## Nodes and scaling
 
 - [Starting a node's processes](node-processes.md)
-- [One peer port for all reducers](shared-peer-port.md)
 - [The CPU time of ingress, replica and archiver processes at a moderate rate](node-overhead.md)
 - [When a node is ready](readiness.md)
 - [Replacing a dead node without an operator](node-replacement.md)
@@ -112,6 +113,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [Runs on several groups](runs-on-several-groups.md)
 - [Estimating and forecasting load](load-estimates.md)
 - [Running in Kubernetes](kubernetes.md)
+- [One peer port for all reducers](shared-peer-port.md)
 
 ## The HTTP server and the client
 
