@@ -69,6 +69,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [The reduce rounds of missing scores](rounds-of-missing-scores.md)
 - [The cost of the method for scores](shared-method-work.md)
 - [Cheaper results](cheaper-results.md)
+- [Cheaper decisions](cheaper-decisions.md)
 - [The path of a seal](seal-latency.md)
 - [Sealing 1,000,000 workers right after their ingest](large-seals.md)
 - [Seals and gates beside 100 reads a second](serving-reads.md)

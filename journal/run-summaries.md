@@ -52,7 +52,7 @@ With second-level forks that were sized by their score on one domain, a gate on 
 
 The gate now passes 0 of 46 such runs, and none of 42 slices has a false verdict. The comparison of two realistic summaries takes as long as before, 0.2 s.
 **Building one rose from 0.14 to 0.52 s**, and its file from 12 to 14 MB, because the slices of the reported scores and of both imputed variants each take a pass over the scores.
-The table below predates that. The imputed variants matter only for slices that decide, so computing them on demand would save over half of the increase, but a stored baseline has no index for it.
+[Later work](cheaper-decisions.md) removed a fifth of that time. The table below predates both. The imputed variants matter only for slices that decide, so computing them on demand would save over half of the increase, but a stored baseline has no index for it.
 
 ### Siblings that only look even
 
@@ -65,7 +65,7 @@ The shares are of 200 to 300 gates at the true score, which should pass at most 
 | Second-level forks have equal budgets, and spend more on the domain where they do well. The gate is on one domain | 11% | 0% |
 | The same with 20 top-level forks and `allow_informative_branch_size` | 12% | 1.3% |
 
-Each trial now counts, and forks whose sets of tests differ always have the factor. A fit ignores it if its own sample is even, so whole runs keep their intervals.
+Each trial now counts, and forks whose sets of tests differ always have the factor. A fit ignores it if its own sample is even, so whole runs change only where nulls make them uneven.
 Random slices of even forks are uneven by chance: those of 800, 200 and 53 tests in 16 forks became 2%, 5% and 11% wider. Workers without a lineage are still judged on the whole run.
 With 40,000 workers in 8,000 even lineages, the 32 slices became 11% wider in an explanation and 4% in a comparison, with the same verdicts. That run's summary rose from 0.09 to about 0.3 s.
 
