@@ -1,6 +1,7 @@
 """The `slow` marker, and the fixtures for tests that need real nodes."""
 
 import gc
+import os
 import uuid
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -27,11 +28,19 @@ NEW_INTERPRETER_PATHS = ("tests/node/", "tests/faults/", "tests/cluster/test_rep
 
 @pytest.hookimpl(tryfirst=True)  # before `-m` selects tests
 def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
-    """Mark the tests that scripts/list-slow-tests has listed."""
+    """Mark the tests that scripts/list-slow-tests has listed, and start the longest first."""
     slow_names = set(Path(__file__).with_name("slow_tests.txt").read_text().split())
     for item in items:
         if item.originalname in slow_names:
             item.add_marker(pytest.mark.slow)
+
+    # xdist gives each worker an equal slice of `items`. Put these at the starts of the slices.
+    if worker_count := int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 0)):
+        long_items = [item for item in items if item.get_closest_marker("starts_first")]
+        indexes = [i % worker_count * len(items) // worker_count for i in range(len(long_items))]
+        items[:] = [item for item in items if item not in long_items]
+        for index, item in zip(sorted(indexes), long_items, strict=True):
+            items.insert(index, item)
 
 
 def pytest_collection_finish() -> None:

@@ -8,9 +8,12 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 TRIAL_COUNT = 5_000
 
 
+@pytest.mark.starts_first
 def test_decoders_stay_in_bounds_and_agree_with_the_reference(pytestconfig):
     # Compiling is most of the time. Only this test writes there, and the cache is keyed by source.
     cache_path = pytestconfig.cache.mkdir("bounds-checked-record-kernels")

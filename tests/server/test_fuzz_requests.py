@@ -5,9 +5,12 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 TRIAL_COUNT = 1500
 
 
+@pytest.mark.starts_first
 def test_fast_path_stays_in_bounds_and_agrees_with_the_general_path(tmp_path, pytestconfig):
     output = subprocess.check_output(
         [sys.executable, "-m", "tests.server.fuzz_requests", str(TRIAL_COUNT)],

@@ -54,6 +54,7 @@ EXPECTED_EVENTS = (
 )
 
 
+@pytest.mark.starts_first
 @pytest.mark.parametrize("first_seed", range(0, 3 * SEEDS_PER_TEST, SEEDS_PER_TEST))
 def test_promises_hold_and_work_finishes(first_seed):
     event_counts = Counter()
