@@ -33,3 +33,8 @@ equal models with 8% of nulls each, which hid opposite scores, passed in 23% of 
 On the six pairs of τ²-bench's four models, the interval of pass^4 now equals that of a comparison of each test's outcome, to three decimals.
 
 If attempts may be copies or retries, a run's interval reaches a limit such as p^k. Such runs are not paired, and their margins add in full.
+
+## Strata
+
+With `stratify_by`, no cluster's rate was measured. Repositories with equal pass rates and unequal flakiness then made a bound of pass^4 miss in up to 21% of runs.
+Raw rates would count the differences between strata as effects, so each group's rate is taken less the rates of its strata. The same designs now miss in at most 2.8%.

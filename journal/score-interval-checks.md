@@ -33,8 +33,18 @@ Each design has up to 1,000 runs. It stops earlier, from 200 runs on, once it is
 | Random comparisons | 40 | 2.7% | 1.03; 1.05 without effects |
 | 2 to 64 forks of 1,600 tests, at 0.7 and 0.97 | 15 | 2.8% | 1.13; 1.21 without effects |
 
-A grid of 1,260 single runs with the largest effects has 3 to 64 forks of 2 to 5,000 tests, rates of 0.6 to 0.997, and 12,000 runs each. Nine designs miss in more than 3.5%.
-Seven have 20 or more large forks at 0.99 or more, with up to 4.9%. Two have small forks with at most one failure in all, with up to 4.5%. They remain a known issue.
+A grid of 1,260 single runs with the largest effects has 3 to 64 forks of 2 to 5,000 tests, rates of 0.6 to 0.997, and 12,000 runs each. Nine designs missed in more than 3.5%.
+Seven had 20 or more large forks at 0.99 or more, with up to 4.9%. Two had small forks with at most one failure in all, with up to 4.5%.
+
+| Change to the offset of step 3 | Designs over 3.5% | Large forks | Small forks |
+|---|--:|--:|--:|
+| Its limit grows by half at 0.997, and its share for groups of several tests has a root | 5 | 4.0% | 4.5% |
+| **Its limit grows by half at 0.995** | 4 | 3.9% | 4.5% |
+| **With that, its spread is that of a rate 2.5 unseen tests lower, in place of one** | 2 | 3.9% | 3.3% |
+
+The grid flatters the last row, because its rates step over the worst case. By exact calculation at the bound itself, one failure in eight forks of five tests
+still misses in 4.6% of runs (5.1% before). Eight forks of ten tests went from 4.9% to 3.1%, and 14 forks of ten from 4.7% to 3.1%. That costs eight forks of 30 tests with one failure
+a bound of 0.947 in place of 0.956. A stronger offset would widen runs near the end of the range further, and those are already wide, so the rest remains a known issue.
 
 ## Decisions on 15 problems
 

@@ -1,11 +1,11 @@
 """Designs on which one bound of the score interval misses too often, or is needlessly far."""
 
 import numpy as np
-from scipy import stats
+from scipy import special, stats
 
-from calibration.one_sided import measure_design
+from calibration.one_sided import MAX_MISS_RATE, measure_design
 from calibration.tail_designs import SizedClusterDesign
-from forkline import compare
+from forkline import compare, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.scores.score_builders import get_width
 from tests.pooling.test_skewed_effects import build_forks, draw_passes
@@ -27,3 +27,16 @@ def test_comparison_of_eight_forks_is_near_the_width_of_welch(has_trigger):
         interval = compare(*(build_forks(rows, has_scores=True) for rows in runs)).interval
         ratios.append(get_width(interval) / np.ptp(test.confidence_interval()))
     assert_correct(np.median(ratios) < 1.3, np.median(ratios))
+
+
+@xfail_with_trigger("the allowance for skewed effects is too small for one failure in 40 tests")
+def test_single_failure_in_eight_small_forks_is_covered(has_trigger):
+    size = 5 if has_trigger else 30
+    rows = np.arange(8 * size).reshape(8, size) > 0
+    lower = pool(build_forks(rows, has_scores=True)).interval.lower
+    # The exact chance of at most one failure, with the largest assumed effects and that mean.
+    points, weights = special.roots_hermitenorm(80)
+    rates = special.ndtr(special.ndtri(lower) * np.hypot(1, 0.8) + 0.8 * points)
+    none, one = (np.average(stats.binom.pmf(n, size, 1 - rates), weights=weights) for n in (0, 1))
+    miss_rate = none**8 + 8 * one * none**7
+    assert_correct(miss_rate <= MAX_MISS_RATE, miss_rate)

@@ -1,5 +1,7 @@
 """Designs on which the per-test method's 95% interval undercovers."""
 
+import numpy as np
+
 from tests.known_issues.expected_failures import xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, name_scores
@@ -37,3 +39,17 @@ def test_run_with_pruned_forks_is_covered(has_trigger):
         return [build_record(n, name_scores(row, 50 * n), "s", f"f{n}") for n, row in rows]
 
     assert_coverage(draw_records, 0)
+
+
+@xfail_with_trigger("single attempts that carry a pass over look like seeds of less flaky tests")
+def test_undeclared_workers_that_carry_one_pass_over_are_covered(has_trigger):
+    def draw_records(rng):
+        passes = np.logical_or.accumulate(rng.random((60, 2)) < 0.5, axis=1)
+        return [
+            build_record(f"{test}-{n}", name_scores([score], test))
+            | ({} if has_trigger else {"trial": "0", "retry": n})
+            for test, row in enumerate(passes.tolist())
+            for n, score in enumerate(row)
+        ]
+
+    assert_coverage(draw_records, 0.5)

@@ -42,17 +42,20 @@ def compute_pass_rate(
     causes += ["the runs have different tests"] * bool(
         counts and options.allow_different_tests and counts.only_a + counts.only_b
     )
-    for side, (run, result) in enumerate(zip(evidence.inputs, evidence.results, strict=True)):
-        # The bounds of a rate omit random missing scores, even if the gate does not accept them.
-        share = result.missing_scores.share if result.missing_scores else None
-        is_omitted = evidence.options.select_side(side).omits_missing(get_metric(evidence), share)
-        if result.missing_scores and is_omitted and side not in gated.random_sides:
-            causes.append(f"the missing scores of {run.name} do not count as random")
     if causes:
         raise RunIncompleteError(
             f"{causes[0]}, for which a gate on pass@k or pass^k has no bound; list the tests of "
             "each trial in a --roster"
         )
+    for side, (run, result) in enumerate(zip(evidence.inputs, evidence.results, strict=True)):
+        # The bounds of a rate omit random missing scores, even if the gate does not accept them.
+        share = result.missing_scores.share if result.missing_scores else None
+        is_omitted = evidence.options.select_side(side).omits_missing(get_metric(evidence), share)
+        if result.missing_scores and is_omitted and side not in gated.random_sides:
+            raise RunIncompleteError(
+                f"the missing scores of {run.name} do not count as random, as its pass@k and "
+                "pass^k assume; seal the run, or pass --missing-score unknown"
+            )
     a = _get_rate(evidence, options, 0)
     if not isinstance(document, Comparison):
         return a

@@ -260,3 +260,18 @@ def test_small_forks_keep_the_allowance_for_skewed_effects():
 def test_fourteen_large_forks_keep_the_offset_for_an_unseen_one():
     rows = np.tile(np.arange(1000) >= 5, (14, 1))
     assert pool(build_forks(rows, has_scores=True)).interval.lower < 0.99
+
+
+def test_large_forks_at_the_end_of_the_range_keep_the_offset():
+    """At a mean of 0.997, the largest assumed effects give at most 54 failures in 3.6% of runs."""
+    failure_counts = np.array([0] * 12 + [1, 1, 2, 3, 5, 8, 12, 22])
+    rows = np.arange(5000) >= failure_counts[:, None]
+    assert pool(build_forks(rows, has_scores=True)).interval.lower < 0.997
+
+
+def test_tiny_worker_beside_two_equal_ones_does_not_make_sizes_informative():
+    rows = [np.arange(100) < 75, np.arange(100) < 75, np.arange(2) < 1]
+    records = [
+        build_record(n, name_scores(row.tolist(), 100 * n), "s") for n, row in enumerate(rows)
+    ]
+    assert "informative_branch_size" not in pool(records).warnings

@@ -96,20 +96,24 @@ def test_pass_rates_of_tests_that_were_retried_until_a_pass_are_covered():
 
 def build_clustered_trials(passes):
     """`passes` is by trial and test. The tests are in 40 clusters."""
-    tags = name_scores([{"repo": str(test % 40)} for test in range(len(passes[0]))])
+    tags = name_scores(
+        [{"repo": str(n % 40), "half": str(n // 800)} for n in range(len(passes[0]))]
+    )
     return [
         build_record(trial, name_scores(row), trial=str(trial), tags=tags)
         for trial, row in enumerate(passes)
     ]
 
 
-def test_rates_allow_for_clusters_that_differ_only_in_their_consistency():
+@pytest.mark.parametrize("stratify_by", [None, "half"])
+def test_rates_allow_for_clusters_that_differ_only_in_their_consistency(stratify_by):
     """Each cluster passes half of its attempts: on half of its tests always, or on all by turns."""
     tests, trials = np.arange(1600), np.arange(4)[:, None]
     records = build_clustered_trials(((tests // 40 + trials * (tests % 2)) % 2).tolist())
 
-    rate = pool(records, cluster_by="repo").repeated_pass_rates[-1].pass_hat_k
+    result = pool(records, cluster_by="repo", stratify_by=stratify_by)
 
+    rate = result.repeated_pass_rates[-1].pass_hat_k
     assert rate.estimate == 0.25
     assert get_width(rate.interval) > 2 * 1.96 * 0.25 / 40**0.5
 
@@ -190,3 +194,18 @@ def test_nulls_that_hide_opposite_scores_do_not_pass_an_equal_model(is_declared)
     report = evaluate_gate(a, b, pass_hat_k=4, at_least=0)
 
     assert report.gate_interval.lower < (passes[0].all(1).mean() - passes[1].all(1).mean())
+
+
+def test_differences_between_strata_do_not_widen_the_rate_of_their_forks():
+    rng = np.random.default_rng(0)
+    passes = rng.random((24, 30, 2)) < np.repeat([0.2, 0.9], 12)[:, None, None]
+    records = [
+        build_record(
+            n, name_scores(rows, 30 * n), tags=name_scores([{"x": str(n < 12)}] * 30, 30 * n)
+        )
+        for n, rows in enumerate(passes.tolist())
+    ]
+
+    [stratified], [plain] = (pool(records, stratify_by=x).repeated_pass_rates for x in ("x", None))
+
+    assert get_width(stratified.pass_hat_k.interval) < 0.3 * get_width(plain.pass_hat_k.interval)

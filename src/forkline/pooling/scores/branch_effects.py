@@ -134,9 +134,10 @@ def _has_informative_branches(fit: ScoreFit, margin: float) -> bool:
         return False
     effects = estimate_branch_effects(sums)
     sizes = fit.totals.cell_counts[effects.weights > 0].astype(np.float64)
-    return is_size_informative(
-        sizes, effects.deviations[effects.weights > 0], margin / fit.details.unit
-    )
+    term = fit.details.terms.factor_terms.get((0, 0))
+    noise_variance = term.noise_variance / term.cell_square_sum if term else 0.0
+    means = effects.deviations[effects.weights > 0]
+    return is_size_informative(sizes, means, margin / fit.details.unit, noise_variance)
 
 
 def describe_branches(fit: ScoreFit) -> BranchStatistics:

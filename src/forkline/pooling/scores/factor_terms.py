@@ -48,6 +48,12 @@ class TermFactor(Protocol):
     def relevance(self) -> float: ...
 
 
+def can_omit_strata(retained_share: float, degrees_of_freedom: float) -> bool:
+    """Return whether a factor's effects can be measured within the strata."""
+    min_share = _MIN_STRATIFIED_DEGREES_OF_FREEDOM / degrees_of_freedom
+    return retained_share >= max(1 - _MAX_ABSORBED_SHARE, min(0.9, min_share))
+
+
 class TermBuilder(abc.ABC):
     """Builds the terms of `sums`. Weights sum to 1, and lengths are in the unit of the sums."""
 
@@ -204,7 +210,7 @@ class TermBuilder(abc.ABC):
         count: int = 1,
     ) -> FactorTerm | None:
         """`sums` and `noise` are as in `GroupMoments`. The last column is `count` groups."""
-        (offsets, retained_share), start = self._project_on_strata(key, sums[0]), self._column_count
+        (offsets, retained_share), start = self.project_on_strata(key, sums[0]), self._column_count
         side, is_paired = 0 if isinstance(key, str) else key[0], len(self._sums.runs) > 1
         # Pairing cancels most of a cluster's effect, so the noise of its tests dominates.
         is_noise = is_paired and kind == TermKind.clusters
@@ -216,8 +222,7 @@ class TermBuilder(abc.ABC):
         self._column_count = end
         if len(offsets):
             weights, deviations, coefficients = self.groups[:3, start:end]
-            min_share = _MIN_STRATIFIED_DEGREES_OF_FREEDOM / freedom
-            if retained_share >= max(1 - _MAX_ABSORBED_SHARE, min(0.9, min_share)):
+            if can_omit_strata(retained_share, freedom):
                 coefficients /= retained_share
                 freedom = max(1.0, freedom * retained_share)
             else:
@@ -252,11 +257,13 @@ class TermBuilder(abc.ABC):
         groups, values = np.divmod(joint.keys, value_count)
         return groups, values, self.convert_sums(joint.sums[:, 0])
 
-    def _project_on_strata(self, key: FactorKey, weights: Floats) -> tuple[Floats, float]:
+    def project_on_strata(
+        self, key: FactorKey, weights: Floats, stratum_offsets: Floats | None = None
+    ) -> tuple[Floats, float]:
         """Return what the strata's means take from each group's, and the variance share they leave.
 
         The share is 1 if the groups cross the strata, and 0 if each group is a stratum.
-        Without strata, there are no offsets.
+        Without strata, there are no offsets. `stratum_offsets` replace those of the sample.
         """
         strata = self._sums.strata
         if not (strata and strata.tag):
@@ -264,9 +271,10 @@ class TermBuilder(abc.ABC):
         if not (joint := self._list_joint_weights(key, strata.tag.name, len(strata.weights))):
             return weights[:0], 1.0
         groups, values, pair_weights = joint
+        stratum_offsets = strata.offsets if stratum_offsets is None else stratum_offsets
         weights = np.maximum(sum_by_group(groups, pair_weights, len(weights)), 1e-100)
         offsets = (
-            sum_by_group(groups, pair_weights * strata.offsets[values], len(weights)) / weights
+            sum_by_group(groups, pair_weights * stratum_offsets[values], len(weights)) / weights
         )
         absorbed = sum_ordered(weights[groups] * np.square(pair_weights) / strata.weights[values])
         square_sum, cube_sum = (

@@ -34,6 +34,7 @@ _LONG_SIDE_SKEWNESS, _SHORT_SIDE_SKEWNESS, _NOISE_SHARE = 0.9, 2, 0.6
 _MAX_CANCELLED_SHARE, _SLOW_DECAY_GROUP_COUNT = 0.6, 12
 _MAX_OFFSET_GROUP_RATIO, _MIN_OFFSET_NOISE_SHARE = 32, 0.25
 _MIN_AGREEING_GROUP_COUNT, _AGREEING_OFFSET_SLOPE = 20, 0.08
+_EXTREME_RATE_DISTANCE, _OFFSET_UNSEEN_TEST_COUNT = 0.005, 2.5
 # If few tests differ, and by the whole range, t is too narrow. The variance then has two more such
 # tests. They fade beyond this many that differ.
 _PSEUDO_DIFFERENCE_COUNT, _MAX_SPARSE_DIFFERENCE_COUNT = 2, 16
@@ -344,13 +345,17 @@ def _compute_offset(bound: Any, term: Any, position: Position, error: float) -> 
     Large effects cannot agree closely, so a multiple of the groups' margin limits it. A
     monotone bound may lower a few groups until they agree, so it keeps a part regardless.
     """
-    rate, count = position.rate * (1 - bound.unseen_test_share), term.group_count
+    # With few tests, the rate at the bound is well below the estimate.
+    rate = position.rate * max(0.5, 1 - _OFFSET_UNSEEN_TEST_COUNT * bound.unseen_test_share)
+    count = term.group_count
     imbalance, stddev = 2 * position.rate - 1, math.sqrt(rate * (1 - rate))
     offset = bound.johnson_factor * imbalance * imbalance * imbalance * stddev / count
     offset *= _compute_multiple_test_share(term)
     noise_share = 1.0 if bound.is_monotone else _MIN_OFFSET_NOISE_SHARE
     error = max(error, noise_share * stddev * math.sqrt(term.cell_square_sum))
     limit = _MAX_OFFSET_GROUP_RATIO / count * term.critical_value * error
+    # Effects are most skewed at the very end of the range, so a sample shows the least of them.
+    limit *= 1 + _EXTREME_RATE_DISTANCE / (_EXTREME_RATE_DISTANCE + 1 - position.rate)
     if bound.is_monotone:
         limit += offset * _AGREEING_OFFSET_SLOPE * max(0, _MIN_AGREEING_GROUP_COUNT - count)
     return min(offset, limit)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from forkline.pooling.queries import Floats, Integers, Query, Rounds
 from forkline.pooling.scores.covered_fits import CoveredFit
-from forkline.pooling.scores.factor_terms import Weighting
+from forkline.pooling.scores.factor_terms import Weighting, can_omit_strata
 from forkline.pooling.scores.group_spread import GROUP_ROW_COUNT, measure_spread
 from forkline.pooling.scores.margins import Bound, FactorTerm, Position, TermKind, TestTerm
 from forkline.pooling.scores.moment_queries import PassRatesQuery, TagValues
@@ -63,11 +63,10 @@ def fit_rates(
 def _list_measured_factors(mean: CoveredFit) -> list[FactorKey]:
     """Return the tags, and then the factors of records in which each test lies in one group.
 
-    Their groups have rates of their own, which may differ at equal means. With strata, no factor
-    is measured.
+    Their groups have rates of their own, which may differ at equal means.
     """
-    source, strata = mean.widest_fit.details, mean.fit.details.sums.strata
-    if (strata and strata.tag) or mean.widest_fit.test_count != mean.fit.test_count:
+    source = mean.widest_fit.details
+    if mean.widest_fit.test_count != mean.fit.test_count:
         return []
     min_square_sum = _MIN_PRIVATE_SHARE / source.tests.effective_count
     keys = [
@@ -118,6 +117,7 @@ class RateFits:
         means, factors = totals / weights, np.square(shares / weights)
         self.test_counts = counts.sum(0)
         self.estimates = _sum_rows(shares * means).clip(-self._is_difference, 1)
+        self._stratum_offsets = (means - self.estimates) * (counts > 0)
         # One test does not show the spread of its stratum, so its distance from the mean stands in.
         means = np.where(counts > 1, means, self.estimates)
         deviations = (powers[0] - means * (2 * products - means * squares)).clip(0)
@@ -172,12 +172,29 @@ class RateFits:
     def _measure_groups(self, key: FactorKey, rate: int) -> dict[str, float]:
         """Return the fields of a factor's term that the rate has of its own, if it has a term."""
         counts, weights, _, totals = self._by_group[key][:, :, rate].T
-        sums = np.array([weights, *[totals / self.mean.widest_fit.details.unit] * 2])
+        source, is_noise = (
+            self.mean.widest_fit.details,
+            self._is_difference and isinstance(key, str),
+        )
         groups, last_count = np.empty((GROUP_ROW_COUNT, len(weights))), max(1, int(counts[-1]))
-        is_noise = self._is_difference and isinstance(key, str)
-        end, *values = measure_spread(sums, np.empty(0), last_count, is_noise, groups, 0)
+
+        def measure_totals(totals: Floats) -> tuple[int, float, float, float, float]:
+            sums = np.array([weights, *[totals / source.unit] * 2])
+            values = measure_spread(sums, np.empty(0), last_count, is_noise, groups, 0)
+            return *values[:4], values[5]
+
+        end, count, freedom, square_sum, variance = measure_totals(totals)
+        if not end:
+            return {}
+        shares = weights / weights.sum()
+        offsets, retained = source.terms.project_on_strata(
+            key, shares, self._stratum_offsets[:, rate]
+        )
+        if len(offsets) and can_omit_strata(retained, freedom):
+            variance = measure_totals(totals - weights * offsets * (shares > 0))[-1] / retained
+            freedom = max(1.0, freedom * retained)
         names = "group_count", "degrees_of_freedom", "square_sum", "variance"
-        return dict(zip(names, [*values[:3], values[4]], strict=True)) if end else {}
+        return dict(zip(names, (count, freedom, square_sum, variance), strict=True))
 
 
 def _sum_rows(rows: Floats) -> Floats:

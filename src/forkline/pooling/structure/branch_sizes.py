@@ -1,8 +1,10 @@
 """Detects branches whose size depends on their score, as when good parents are forked more."""
 
+import math
+
 import numpy as np
 
-from forkline.pooling.numerics.arithmetic import compute_mean
+from forkline.pooling.numerics.arithmetic import compute_mean, sum_ordered
 from forkline.pooling.queries import Floats
 from forkline.pooling.structure.fork_sizes import correlate_sizes, is_correlation_significant
 
@@ -11,15 +13,20 @@ _SLOPE_CONFIDENCE = 0.98
 _MIN_BIAS_TO_MARGIN_RATIO = 0.25
 
 
-def is_size_informative(sizes: Floats, means: Floats, margin: float) -> bool:
+def is_size_informative(
+    sizes: Floats, means: Floats, margin: float, noise_variance: float = 0.0
+) -> bool:
     """Return whether the branches' `means` have a slope in their `sizes` that biases the estimate.
 
-    `margin` is that of the estimate, in the unit of `means`.
+    `margin` is that of the estimate, in the unit of `means`. A branch's mean has at least the
+    variance `noise_variance` over its size, even if the other branches happen to agree exactly.
     """
     if len(sizes) < 3 or sizes.min() == sizes.max() or means.min() == means.max():
         return False
     means = means - compute_mean(np.ones(len(means)), means)
-    if abs(compute_mean(sizes, means)) <= _MIN_BIAS_TO_MARGIN_RATIO * margin:
+    shares = sizes / sum_ordered(sizes) - 1 / len(sizes)  # of each mean in the bias
+    error = math.sqrt(noise_variance * sum_ordered(np.square(shares) / sizes))
+    if abs(compute_mean(sizes, means)) <= max(_MIN_BIAS_TO_MARGIN_RATIO * margin, 2 * error):
         return False
     correlations = correlate_sizes(np.zeros(len(sizes), np.int64), sizes, means)
     return is_correlation_significant(
