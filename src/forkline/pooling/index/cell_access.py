@@ -214,6 +214,18 @@ def prefetch_records(reader: Any, rows: Any, index: Any, needs_common: bool) -> 
 
 
 @compile_inline_helper
+def prefetch_attempts(reader: Any, rows: Any, index: Any, attempts: Any) -> None:
+    """Prefetch some `attempts` of the record whose rare keys `prefetch_records` prefetches."""
+    log = reader.log
+    segment = log.segments[reader.segments[rows[min(index + 3, len(rows) - 1)]]]
+    for attempt in attempts:
+        if segment[VALUES_START] >= 0:
+            prefetch(log.values, segment[VALUES_START] + attempt)
+        else:
+            prefetch(log.passes, segment[PASSES_START] + attempt)
+
+
+@compile_inline_helper
 def find_common_keys(reader: Any, rows: Any, index: Any, end: Any) -> Any:
     """Return the number of common keys of `rows[index]`, and whether the next row has the same."""
     row, next_row = rows[index], rows[min(index + 1, end - 1)]
@@ -223,6 +235,15 @@ def find_common_keys(reader: Any, rows: Any, index: Any, end: Any) -> Any:
     is_same = segment[COMMON_START] == reader.log.segments[reader.segments[next_row], COMMON_START]
     has_next = index + 1 < end and reader.codes[next_row] & KIND_MASK != MET_PLACEHOLDER
     return segment[COMMON_COUNT], is_same and has_next
+
+
+@compile_inline_helper
+def count_repeated_keys(cells: Any, group: Any) -> Any:
+    """Return how many of the first keys of `group` are known to be those of the previous one."""
+    if not (0 < group < len(cells.rows) and min(cells.rows[group - 1], cells.rows[group]) >= 0):
+        return 0
+    count, is_repeated = find_common_keys(cells.entries, cells.rows, group - 1, group + 1)
+    return count * is_repeated
 
 
 @compile_inline_helper
@@ -275,7 +296,21 @@ def _load_attempts(reader: Any, row: Any, first: Any) -> Any:
 @compile_inline_helper
 def _get_entry(reader: Any, code: Any, i: Any) -> Any:
     """Return the score and both weights of the loaded attempt `i`, unless `code` IS_COMPLEX."""
-    score, weight, rule = reader.columns[SCORE, i], reader.columns[SCORE_WEIGHT, i], reader.rule
+    return _weigh_attempt(
+        reader.rule, code, reader.columns[SCORE, i], reader.columns[SCORE_WEIGHT, i]
+    )
+
+
+@compile_inline_helper
+def read_entry(reader: Any, row: Any, i: Any) -> Any:
+    """Return the total and both weights of `row` at its key `i`, unless it IS_COMPLEX."""
+    score, weight = get_score(reader, row, i), get_attempt_weight(reader, row, i)
+    score, score_weight, null_weight = _weigh_attempt(reader.rule, reader.codes[row], score, weight)
+    return score * score_weight, score_weight, null_weight
+
+
+@compile_inline_helper
+def _weigh_attempt(rule: Any, code: Any, score: float, weight: float) -> Any:
     is_missing = (np.isnan(score) & (not rule.has_null_score)) | (code & IS_OMITTED != 0)
     score_weight = 0.0 if is_missing else weight
     return rule.null_score if np.isnan(score) else score, score_weight, weight - score_weight

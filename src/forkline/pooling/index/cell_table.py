@@ -124,7 +124,7 @@ class CellSlices(NamedTuple):
         bounds, size = np.empty((len(key_sets), len(cells.rows) + 1), np.int64), int(starts[-1])
         slices = cls(bounds, allocate_empty((size,), np.uint32), allocate_empty((size, 3), float))
         bounds[:, 0] = starts[:-1]
-        _copy_cells(cells, targets, starts, slices)
+        _copy_cells(cells, targets, starts, np.empty_like(cells.entries.keys), slices)
         return slices
 
     def get_reader(self, entries: Entries, index: int, key_count: int) -> CellReader:
@@ -249,16 +249,40 @@ def _append_cell(slices: Any, cursors: Any, target: Any, sums: Any) -> None:
 
 
 @compile_kernel
-def _copy_cells(cells: Any, targets: Any, cursors: Any, slices: Any) -> None:
-    """`targets` has each key's set or -1, and its index in that set."""
-    reader = cells.entries
-    for group in range(len(cells.rows)):
-        if cells.rows[group] >= 0:
-            access.prefetch_records(reader, cells.rows, group, True)
-            for i in range(access.load_entries(reader, cells.rows[group])):
-                target, sums = targets[reader.keys[i]], access.get_loaded_sums(reader, i)
-                if target[0] >= 0 and sums[SCORE_WEIGHT] + sums[NULL_WEIGHT]:
-                    _append_cell(slices, cursors, target, sums)
+def _copy_cells(cells: Any, targets: Any, cursors: Any, selected: Any, slices: Any) -> None:
+    """`targets` has each key's set or -1, and its index in that set.
+
+    `selected` gets the indexes of a record's keys that have a set, of which `common_count` are of
+    its common keys. Only those scores are read.
+    """
+    reader, common_count, is_dense = cells.entries, 0, len(slices.bounds) > 1
+    for group, row in enumerate(cells.rows):
+        if row >= 0:
+            access.prefetch_records(reader, cells.rows, group, is_dense)
+            access.prefetch_attempts(
+                reader, cells.rows, group, selected[: common_count * (not is_dense)]
+            )
+            first, is_complex = (
+                access.count_repeated_keys(cells, group),
+                reader.codes[row] & access.IS_COMPLEX,
+            )
+            size = (
+                access.load_entries(reader, row) if is_complex else access.load_keys(reader, row, 0)
+            )
+            selected_count = common_count = common_count * (first > 0)
+            rare_start = reader.log.segments[reader.segments[row], COMMON_COUNT]
+            for i in range(first, size):
+                selected[np.uint64(selected_count)] = i
+                selected_count += targets[reader.keys[np.uint64(i)], 0] >= 0
+                common_count = selected_count if i < rare_start else common_count
+            for i in selected[:selected_count]:
+                sums = (
+                    access.get_loaded_sums(reader, i)
+                    if is_complex
+                    else access.read_entry(reader, row, i)
+                )
+                if sums[SCORE_WEIGHT] + sums[NULL_WEIGHT]:
+                    _append_cell(slices, cursors, targets[reader.keys[i]], sums)
         start, count = cells.starts[group], np.uint64(0)
         for i in range(cells.ends[group] - start):  # Without branches, the cache misses overlap.
             reader.keys[count] = i

@@ -88,14 +88,23 @@ def average_cells(cells: CellReader, key_count: int) -> Averages:
     """Return the averages of `cells`, whose keys are below `key_count`."""
     means, sizes = allocate_zeros((key_count,), float), np.empty(len(cells.rows), np.int64)
     counts = allocate_zeros((key_count,), np.int32)
-    extent = sizes, *_average_cells(cells, means, counts, sizes)
+    extent = (
+        sizes,
+        *_average_cells(cells, means, counts, sizes, np.empty((2, len(cells.entries.keys)))),
+    )
     return Averages(means, counts, extent)
 
 
 @compile_kernel
-def _average_cells(cells: Any, means: Any, counts: Any, sizes: Any) -> tuple[float, float]:
-    """Add each key's cells in the order of the groups, which is the same in every partition."""
-    keys, columns = cells.entries.keys, cells.entries.columns
+def _average_cells(
+    cells: Any, means: Any, counts: Any, sizes: Any, held: Any
+) -> tuple[float, float]:
+    """Add each key's cells in the order of the groups, which is the same in every partition.
+
+    While groups start with the same keys, `held` has their sums and counts, so that those add in
+    vectors.
+    """
+    keys, columns, held_count = cells.entries.keys, cells.entries.columns, 0
     lowest, highest = access.order_float(np.inf), access.order_float(-np.inf)
     for group in range(len(cells.rows)):
         count, size, low, high = access.load_group(cells, group), 0, lowest, highest
@@ -110,10 +119,21 @@ def _average_cells(cells: Any, means: Any, counts: Any, sizes: Any) -> tuple[flo
             )
             size += is_cell
         sizes[group], lowest, highest = size, low, high
-        for i in range(count):
+        repeated_count = access.count_repeated_keys(cells, group + 1)
+        for i in range(0 if held_count else repeated_count):
+            held[0, i], held[1, i] = means[keys[i]], counts[keys[i]]
+        held_count = held_count or repeated_count
+        for i in range(held_count):
             is_cell = columns[access.WEIGHT, i] > 0
-            means[keys[i]] += columns[access.VALUE, i] if is_cell else 0.0
-            counts[keys[i]] += is_cell
+            held[0, i] += columns[access.VALUE, i] if is_cell else 0.0
+            held[1, i] += is_cell
+        for cell in range(np.uint64(held_count), np.uint64(count)):
+            is_cell = columns[access.WEIGHT, cell] > 0
+            means[keys[cell]] += columns[access.VALUE, cell] if is_cell else 0.0
+            counts[keys[cell]] += is_cell
+        for i in range(0 if repeated_count else held_count):
+            means[keys[i]], counts[keys[i]] = held[0, i], held[1, i]
+        held_count = repeated_count
     for test in range(len(means)):
         means[test] /= max(1, counts[test])
     return access.restore_float(lowest), access.restore_float(highest)

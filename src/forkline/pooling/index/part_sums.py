@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from forkline.compiled.intrinsics import compile_kernel, prefetch
+from forkline.compiled.intrinsics import compile_kernel
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index import score_index as log_fields
@@ -257,13 +257,8 @@ def _sum_records(source: Any, records: Any, columns: Any, scratch: Any, output: 
     for index, row in enumerate(rows):
         is_sparse = count >= 0 and _MAX_VECTOR_SPARSITY * count < common[0].shape[1]
         access.prefetch_records(reader, rows, index, not is_sparse)
-        if is_sparse and index + 3 < len(rows):  # The later record probably has these common keys.
-            later = log.segments[reader.segments[rows[index + 3]]]
-            for position in common[1][0, :count]:
-                if later[log_fields.VALUES_START] >= 0:
-                    prefetch(log.values, later[log_fields.VALUES_START] + position)
-                else:
-                    prefetch(log.passes, later[log_fields.PASSES_START] + position)
+        if is_sparse:  # The later record probably has these common keys.
+            access.prefetch_attempts(reader, rows, index, common[1][0, :count])
         segment, code = log.segments[reader.segments[row]], reader.codes[row]
         branch = records[1, index]
         tie_count, is_simple = code >> access.TIES_SHIFT, access.is_simple(reader, code)

@@ -21,6 +21,7 @@ from forkline.pooling.undeclared.retry_bounds import Shifts
 from forkline.results import FilledEstimate, Interval
 
 _MAX_FITTED_RECORD_COUNT = 2**21  # over the fits of a batch; each has arrays by record or by group
+_MAX_FITTED_CELL_COUNT = 2**20  # A slice whose copied cells are evicted copies them in each round.
 _WARNING_WIDTH_RATIO = 1.25
 
 
@@ -119,11 +120,15 @@ def cover_samples(
 
 
 def split_samples(
-    design: MetricDesign, samples: list[Sample], tags: ClusterTags
+    design: MetricDesign, samples: list[Sample], tags: ClusterTags, cell_count: int
 ) -> list[list[Sample]]:
-    """Return `samples` in batches whose fits can be in memory together."""
+    """Return `samples` in batches whose fits can be in memory together.
+
+    They are about disjoint, and divide `cell_count` cells.
+    """
     record_count, fit_count = len(design.selected.records.positions), 1 + len(tags.fitted)
-    size = max(1, _MAX_FITTED_RECORD_COUNT // (fit_count * record_count))
+    size = _MAX_FITTED_RECORD_COUNT // (fit_count * record_count)
+    size = max(1, min(size, _MAX_FITTED_CELL_COUNT * len(samples) // cell_count))
     return [samples[start : start + size] for start in range(0, len(samples), size)]
 
 

@@ -40,7 +40,7 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
     slice_count, slice_samples = select_slices(sample, sums)
     parts = [replace(sample, sharing="shared"), replace(sample, sharing="private")]
     samples, all_summaries = parts + (yield from design.limit_repeats(slice_samples)), []
-    for batch in split_samples(design, samples, tags):
+    for batch in split_samples(design, samples, tags, int(fit.totals.cell_counts.sum())):
         all_summaries += [
             item.fit.build_summary() if item else None
             for item in (yield from cover_samples(design, batch, tags))
