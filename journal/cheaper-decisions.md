@@ -37,6 +37,21 @@ Each change's own gain is the time of its queries or lines before and after it.
 The averages of multipliers had added runs of common tests first, and those runs depend on the order of arrival. They now add in the order of the records.
 No case of a changed bit was found, because the averages are rounded to 24 bits afterwards.
 
+## Workers without a lineage
+
+Each such worker is a branch, so its cells are read from the index. These runs have the same records without their lineages, and 300 new ones in each round.
+
+| | Result | Slice | Explanation | Summary |
+|---|--:|--:|--:|--:|
+| Before, after | 634, 496 | 195, 134 | 1,787, 839 | About 500 in both |
+
+| Change | Gain |
+|---|---|
+| A test's mean adds in contiguous sums while records have the same common tests | Result: 226 to 128 ms for the means |
+| A slice copies its cells without reading the other scores | Slice: 91 to 47 ms for the copies and the means |
+| An explanation fits its slices in batches of a million cells. The copies of all 32 had exceeded the cache, so each round made them again | Explanation: about 600 ms |
+| The hash of `find_first_rows` had started from the first column, which that column then cancelled. Rows that differed only there collided | Summary: 80 ms. The time was quadratic in the number of groups |
+
 ## Private tests
 
 A gate on two cold runs of 800,000 private tests took 11.6 s of CPU, without indexing. With 2% nulls, the common tests lack just over the 2% that a
@@ -76,6 +91,7 @@ With kept sums the same aggregate is three to six times as fast as four threads 
 | Prefetching every other line of a record | 164 ms |
 | Huge pages for the whole heap | No gain |
 | One vector addition for the four sums of a paired cell | 68 to 60 ms. Without any of those sums the loop still takes 40 ms |
+| Gathering the tests' columns once for branches with the same common tests | Without lineages, 219 to 170 ms of a result. With forks 10 to 16 ms, and with private tests 34 to 48 ms |
 | Unsigned indexes in the siblings' multipliers | 0.02 ms a call |
 | Multiplying by the inverse unit in the bounds for retries | No gain |
 

@@ -210,7 +210,13 @@ class MatrixBuilder:
             max_copy_counts[:] = source.max_copy_counts
         order = sort_rows(np.arange(grouping.group_count), factor.columns)
         slot_weights = np.array(() if factor.slot_weights is None else factor.slot_weights, float)
-        groups = order, np.array(factor.columns), slot_weights, max_copy_counts
+        groups = (
+            order,
+            table.groups.sole_rows[order],
+            np.array(factor.columns),
+            slot_weights,
+            max_copy_counts,
+        )
         multipliers = source.multipliers if is_branches else []
         limits = table.max_cell_counts.clip(max=factor.columns.max() + 1)
         starts = limits.cumsum(dtype=np.int64) - limits
@@ -377,11 +383,13 @@ def _average_records(reader: Any, records: Any, multipliers: Any, scratch: Any, 
 @compile_kernel
 def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed: Any) -> None:
     """Append each cell to the list of its test, or add it to the last one of the same column."""
-    order, columns, slot_weights, max_copy_counts = groups
+    order, sole_rows, columns, slot_weights, max_copy_counts = groups
     multiplier_starts, multiplier_keys, mean_multipliers, multipliers = siblings
     (means, branch_counts), (starts, ends, sums) = tests, summed
     keys, loaded, last_column = cells.entries.keys, cells.entries.columns, -1
-    for group in order:
+    for position, group in enumerate(order):
+        if sole_rows[position] >= 0:
+            access.prefetch_records(cells.entries, sole_rows, position, True)
         for index in range(len(mean_multipliers)):
             for cell in range(
                 np.uint64(multiplier_starts[group]), np.uint64(multiplier_starts[group + 1])
@@ -389,9 +397,12 @@ def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed:
                 multipliers[multiplier_keys[cell], index] = mean_multipliers[index, cell]
         count, column = access.load_group(cells, group), columns[group]
         for i in range(count):
-            later = sums.shape[1] * ends[keys[np.uint64(min(i + _PREFETCH_DISTANCE, count - 1))]]
-            prefetch(sums, later)
-            prefetch(sums, later + sums.shape[1] - 1)
+            if column != last_column:
+                later = (
+                    sums.shape[1] * ends[keys[np.uint64(min(i + _PREFETCH_DISTANCE, count - 1))]]
+                )
+                prefetch(sums, later)
+                prefetch(sums, later + sums.shape[1] - 1)
             key, value, weight = keys[i], loaded[access.VALUE, i], loaded[access.WEIGHT, i]
             if not (weight > 0 and branch_counts[key]):
                 continue
@@ -399,13 +410,21 @@ def _transpose_cells(cells: Any, groups: Any, siblings: Any, tests: Any, summed:
             distance = 0.0 if access.is_at_mean(value, means[key]) else value - means[key]
             is_copy = not distance and branch_counts[key] <= max_copy_counts[group] > 1
             own_share, end = 1.0 if is_copy else share, ends[key]
-            is_new = column != last_column or end == starts[key] or sums[end - 1, _COLUMN] != column
-            row, ends[key] = sums[np.uint64(end + is_new - 1)], end + is_new
-            row[_COLUMN], row[_SHARE] = column, own_share + (0.0 if is_new else row[_SHARE])
-            row[_DISTANCE_SUM] = own_share * distance + (0.0 if is_new else row[_DISTANCE_SUM])
-            for index in range(len(mean_multipliers)):
-                total = 0.0 if is_new else row[_SIBLING_SHARES + index]
-                row[_SIBLING_SHARES + index] = total + share * multipliers[key, index]
+            row = sums[np.uint64(max(end, 1) - 1)]
+            if column == last_column and end > starts[key] and row[_COLUMN] == column:
+                row[_SHARE] += own_share
+                row[_DISTANCE_SUM] += own_share * distance
+                for index in range(len(mean_multipliers)):
+                    row[_SIBLING_SHARES + index] += share * multipliers[key, index]
+            else:
+                row, ends[key] = sums[np.uint64(end)], end + 1
+                row[_COLUMN], row[_SHARE], row[_DISTANCE_SUM] = (
+                    column,
+                    own_share,
+                    own_share * distance,
+                )
+                for index in range(len(mean_multipliers)):
+                    row[_SIBLING_SHARES + index] = share * multipliers[key, index]
         last_column = column
 
 

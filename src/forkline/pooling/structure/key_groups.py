@@ -61,7 +61,8 @@ def _find_first_rows(table: Any, slots: Any, firsts: Any) -> None:
             for column in range(len(table) * (firsts[row] != row)):
                 is_equal &= table[column, row] == table[column, firsts[row]]
             for column in range(len(table) * (level == 0 and not is_equal)):
-                slot = mix_word(slot, table[column, row])
+                # The first slot must not start the hash, because it would cancel the first column.
+                slot = mix_word(slot if column else np.uint64(0), table[column, row])
             slot, level = (slot + np.uint64(1)) & mask, 1
 
 
