@@ -179,6 +179,22 @@ def test_cluster_administration(run_command, start_cluster, monkeypatch):
     assert stopped_url in outcome.stderr
 
 
+@pytest.mark.parametrize("error_type", [forkline.UnreachableError, forkline.UnavailableError])
+def test_status_waits_for_nodes_that_do_not_answer_yet(run_on_cluster, monkeypatch, error_type):
+    errors = [error_type("no node answers")] * 3
+    get_cluster_status = forkline.Client.get_cluster_status
+
+    def get_status_after_errors(client):
+        if errors:
+            raise errors.pop()
+        return get_cluster_status(client)
+
+    monkeypatch.setattr(forkline.Client, "get_cluster_status", get_status_after_errors)
+    assert "no node answers" in run_on_cluster("cluster", "status", exit_code=6).stderr
+    assert "nodes ready" in run_on_cluster("cluster", "status", "--wait", 60).stdout
+    assert not errors
+
+
 def test_progress_and_missing_workers_follow_the_roster(run_on_cluster, write_records, run_id):
     run, names = run_on_cluster, [record["worker_id"] for record in RECORDS[:8]]
     Path("roster.txt").write_bytes("\r\n".join([*names, "bell\a", "", ""]).encode("utf-8-sig"))

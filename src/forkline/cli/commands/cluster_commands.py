@@ -10,7 +10,7 @@ from forkline.cli.exit_codes import ExitCode
 from forkline.cli.options import ConnectionOptions, JsonFlag, YesFlag, require_confirmation
 from forkline.cli.views.output import print_outcome
 from forkline.cli.views.text import print_json
-from forkline.errors import InvalidRequestError
+from forkline.errors import InvalidRequestError, UnavailableError, UnreachableError
 
 STATUS_POLL_SECONDS = 0.5
 
@@ -73,9 +73,14 @@ def show_status(
 
     with connection.open_client() as client:
         deadline = time.monotonic() + wait_seconds
-        while (
-            not (status := client.get_cluster_status()).is_healthy and time.monotonic() < deadline
-        ):
+        while True:
+            try:
+                status = client.get_cluster_status()
+                if status.is_healthy or time.monotonic() >= deadline:
+                    break
+            except (UnavailableError, UnreachableError):  # A node compiles before it listens.
+                if time.monotonic() >= deadline:
+                    raise
             time.sleep(STATUS_POLL_SECONDS)
     if as_json:
         print_json(status)
