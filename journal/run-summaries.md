@@ -105,5 +105,3 @@ The root starts the candidate's summary at the seal, so it runs while the gate's
 - Workers without a lineage need five passes over all scores, 1.4 s.
 - `pooling/` grew by about 1,300 lines. The paired branches that the single-run path lost were short, and its kernels read cells by group, so the matrices need their own.
 - A third of the command's 0.4 s is Pydantic, which Typer imports to convert options. Avoiding it needs a second parser, which was not built.
-- A difference of unbounded costs extends its margin only if the differences look skewed, which they do not when the tail is missed. With log-normal noise of shape 1 against 0.3, a bound
-  missed in 9.9% of 800 comparisons of 50 tasks, before summaries too. A weaker condition left 7.6% and cost up to 9% of the decisions. No condition left 0.1%, and lost up to 98% of them. Neither was kept.
