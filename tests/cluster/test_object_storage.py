@@ -200,7 +200,10 @@ def test_new_cluster_restores_from_the_bucket_and_takes_its_own_objects(bucket, 
             assert actual == expected
             assert target.export_result(run_id) == source.export_result(run_id)
 
+        assert target.get_cluster_status().is_restored_copy
+        target.promote_cluster()
         assert not restore_from_bucket(target, cluster_id).restore_errors
+        assert not target.get_cluster_status().is_restored_copy
         target.unpin_run("edited")
         errors = restore_from_bucket(target, cluster_id).restore_errors
         assert ([*errors], "is_pinned=False" in str(errors["edited"])) == (["edited"], True)

@@ -18,7 +18,7 @@ from forkline.replication.replica import FETCH_TIMEOUT_SECONDS
 from forkline.replication.replica_messages import Locate, Location, ReadArchive
 from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, PeerRequest
-from forkline.service.cluster_identity import set_restored_copy
+from forkline.service.cluster_identity import mark_restored_copy
 from forkline.service.lifecycle import (
     Lifecycle,
     get_restored_digest,
@@ -103,7 +103,7 @@ async def restore_archived_run(
     run = await context.registry.find_run(run_id)
     if run is None and await lifecycle.runs.is_absent(run_id):
         await context.registry.store.require_headroom()
-        await set_restored_copy(context, True)
+        await mark_restored_copy(context, [run_id])
         home = await _find_home(lifecycle, run_id)
         streams = [await _install_stream(context, home, run_id, "records", request.records)]
         if request.roster:

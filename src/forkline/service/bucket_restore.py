@@ -21,7 +21,7 @@ from forkline.metadata.registry import LAYOUT_KEY, SCAN_PAGE_SIZE
 from forkline.replication.witness.witness_messages import WitnessReply, WitnessRuns
 from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, call_replicas
-from forkline.service.cluster_identity import set_restored_copy
+from forkline.service.cluster_identity import mark_restored_copy
 from forkline.service.lifecycle import Lifecycle
 
 MAX_TRANSACTION_RUNS = 120  # etcd allows 128 comparisons
@@ -57,11 +57,11 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
     layout, layout_revision = await registry.read_layout()
     if layout.source_groups:  # it may have passed the new runs
         raise UnavailableError("run IDs are moving to their new home groups")
-    if request.cluster_id != format_cluster_id(context.cluster_id):
-        await set_restored_copy(context, True)
     await context.directory.refresh()
     own_layout = ObjectLayout(context.cluster_id)
     runs = [_convert_run(context, layout, own_layout, r) for r in saved_runs if _is_restorable(r)]
+    if request.cluster_id != format_cluster_id(context.cluster_id):
+        await mark_restored_copy(context, {run.run_id for run in runs})
     await registry.store.require_headroom()
     created_runs = await _create_runs(context, layout, layout_revision, runs)
     created_ids = {run.run_id for run in created_runs}

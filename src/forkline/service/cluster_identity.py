@@ -1,6 +1,7 @@
 """Which cluster this is: its public ID, its initialization, and whether it is a restored copy."""
 
 import asyncio
+from collections.abc import Collection
 
 from forkline.errors import ConflictError
 from forkline.metadata.cluster_flags import AWAITS_INIT_KEY, RESTORED_COPY_KEY
@@ -28,13 +29,21 @@ async def initialize_cluster(context: NodeContext) -> None:
 
 async def promote_cluster(context: NodeContext) -> None:
     """Declare that this cluster has replaced the one from whose backup or disks it was made."""
-    await set_restored_copy(context, False)
+    await _set_restored_copy(context, False)
     if (settings := context.settings).object_store_url:
         endpoint, timeout_seconds = Endpoint(settings.name), settings.request_timeout_seconds
         await context.transport.call(endpoint, ClaimObjects(), object, timeout_seconds)
 
 
-async def set_restored_copy(context: NodeContext, is_copy: bool) -> None:
+async def mark_restored_copy(context: NodeContext, run_ids: Collection[str]) -> None:
+    """Call this before a restore creates `run_ids`. If all exist, it cannot undo a promotion."""
+    registry = context.registry
+    is_marked = await registry.store.get(RESTORED_COPY_KEY) is not None
+    if not is_marked and len(await registry.find_runs(run_ids)) < len(run_ids):
+        await _set_restored_copy(context, True)
+
+
+async def _set_restored_copy(context: NodeContext, is_copy: bool) -> None:
     """Store whether the cluster is a restored copy, and let every ingress process learn it."""
     registry = context.registry
     if (await registry.store.get(RESTORED_COPY_KEY) is not None) != is_copy:

@@ -50,7 +50,7 @@ from forkline.rpc.liveness import IsolatedError
 from forkline.rpc.node_context import NodeContext
 from forkline.schema import RunConfig, RunFilter, RunInfo, RunPage
 from forkline.service import archive_files, bucket_restore
-from forkline.service.cluster_identity import set_restored_copy
+from forkline.service.cluster_identity import mark_restored_copy
 from forkline.service.gate_requests import build_gate_request, resolve_run_options
 from forkline.service.lifecycle import (
     Lifecycle,
@@ -281,7 +281,7 @@ class RunService:
         self, run_id: str, config: RunConfig, roster_records: Iterable[bytes], created_at: float
     ) -> RunInfo:
         async def create_run() -> Run:
-            await set_restored_copy(self._lifecycle.context, True)
+            await mark_restored_copy(self._lifecycle.context, [run_id])
             run = await self._lifecycle.create_run(run_id, config, created_at, is_restoring=True)
             if config.roster_digest and not roster_records:
                 return await omit_restored_roster(self._lifecycle, run)
