@@ -1,7 +1,8 @@
 """The upgrade of a node's data directory, which its supervisor runs before any other write.
 
-The replica then stores the new format version in the identity file. What needs a quorum follows in
-its background work: checksums for the values of 0.3.0, and descriptions for the archives of 0.1.0.
+The replica then stores the new format version in the identity file, and indexes the unsettled runs
+of 0.4.0, which on a full disk needs its ballast. What needs a quorum follows in its background
+work: checksums and corrected digests for 0.3.0, and descriptions for the archives of 0.1.0.
 """
 
 import logging
