@@ -138,6 +138,7 @@ class Sweeper:
                 if sweep == "scrub":
                     await self._scrub_run(run)
                 self._run_reconciler.mark_if_pending(run)
+            await self._witness.complete_time_index()
             while await self._witness.count_next_runs(SWEEP_PAGE_SIZE):
                 pass  # the first sweep has read the store, and not the disk's copies
             await self._run_reconciler.last_copies.count_holders()

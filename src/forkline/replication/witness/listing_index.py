@@ -74,6 +74,24 @@ def list_index_keys(run: Run) -> list[str]:
     ]
 
 
+def is_time_key(key: str) -> bool:
+    return key.startswith(_KEY_PREFIXES["newest"])
+
+
+def write_time_keys(table: SortedTable, after: str, limit: int) -> str | None:
+    """Derive the entries by time from the next `limit` entries by ID. It blocks on the disk.
+
+    Returns the last key that it has read, which is the next call's `after`, or None at the end.
+    """
+    keys = table.scan(f"{after or _KEY_PREFIXES['id']}\x01", _KEY_PREFIXES["id"] + _END, limit)
+    time_keys = []
+    for _, term, position in (key.split("/", 2) for key in keys):
+        time_position = encode_position("newest", *decode_position("id", position))
+        time_keys.append(f"{_KEY_PREFIXES['newest']}{term}/{time_position}")
+    table.write(dict.fromkeys(time_keys, b""))
+    return max(keys) if len(keys) == limit else None
+
+
 def search_index(table: SortedTable, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
     """Return up to `limit` matches after the position `after`. It blocks on the disk."""
     labels = _list_label_terms(run_filter.labels)

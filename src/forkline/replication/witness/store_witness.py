@@ -74,7 +74,7 @@ class Witness:
         self.refusal: StaleMetadataError | None = None  # the outcome of the last comparison
         self.listeners: list[Callable[[Run], None]] = []  # each receives every newly stored value
         self.run_counts = RunCounts(context.settings.name)
-        self._counting_lock = asyncio.Lock()  # keeps writes from overlapping `count_next_runs`
+        self._write_lock = asyncio.Lock()  # keeps writes from overlapping a scan's page
         self._archives = archives
         self._markers = DeletionMarkers(archives.disk, copies.header.generation.number)
         self._context = context
@@ -253,9 +253,12 @@ class Witness:
     async def iterate_and_record_runs(self) -> AsyncIterator[Run]:
         """Yield every run of the store. At the end, the disk has a copy of each of this node's."""
         # With a complete copy, the comparison goes on when the disk is full.
-        record = self.observe_runs if self.copies.header.is_complete else self.record_runs
+        is_complete = self.copies.header.is_complete
+        record = self.observe_runs if is_complete else self.record_runs
         slots = self.build_slot_flags()
         async for page in prefetch_items(self._registry.iterate_pages(lambda _: True)):
+            if len(page) >= MIN_BULK_RUN_COUNT and not (self.has_all_runs or is_complete):
+                self.copies.defers_time_index = True
             await record(page)
             for run in page:
                 yield run
@@ -263,6 +266,23 @@ class Witness:
         self.has_all_runs = True
         with suppress(StorageFullError):
             await self.update_header(copied_slots=slots)
+
+    async def complete_time_index(self) -> None:
+        """Write the entries by time that `iterate_and_record_runs` has omitted on a new disk.
+
+        It copies the runs in the order of their IDs, in which each of those entries would change
+        another page of the table. Sorted in large transactions, many entries share a page.
+        """
+        async with self._write_lock:
+            self.copies.defers_time_index = False
+        after: str | None = ""
+        while self.copies.header.lacks_time_index:
+            if after is None:
+                await self.update_header(lacks_time_index=False)
+            else:
+                async with self._write_lock:
+                    with self._defer_fatal_errors():
+                        after = await self.copies.write_time_keys(after)
 
     async def copy_slots(self) -> None:
         """Make the disk hold the runs of which the layout makes this node a home."""
@@ -285,7 +305,7 @@ class Witness:
 
     async def count_next_runs(self, limit: int) -> list[Run]:
         """Add the next unsettled runs to `run_counts`, and return them, or none at the end."""
-        async with self._counting_lock:
+        async with self._write_lock:
             if (after := self.run_counts.cursor) is None:
                 return []
             runs = await self.list_unsettled_runs(after, limit)
@@ -442,7 +462,7 @@ class Witness:
         is_due = uptime_seconds > stored.uptime_seconds + UPTIME_SAVE_SECONDS
         if changes or nodes or is_due or header != stored:
             header = replace(header, uptime_seconds=uptime_seconds)
-            async with self._counting_lock:
+            async with self._write_lock:
                 await self.copies.write(header, changes, nodes)
                 for previous, copy in changes:
                     self.run_counts.replace_run(

@@ -22,10 +22,16 @@ from typing import Literal, NoReturn, TypeVar
 
 import msgspec
 
-from forkline.errors import CorruptDataError, StorageFullError
+from forkline.errors import CorruptDataError, StorageFullError, UnavailableError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Generation, Node, Run
-from forkline.replication.witness.listing_index import IndexPage, list_index_keys, search_index
+from forkline.replication.witness.listing_index import (
+    IndexPage,
+    is_time_key,
+    list_index_keys,
+    search_index,
+    write_time_keys,
+)
 from forkline.schema import RunFilter
 from forkline.storage.ballast import TOMBSTONE_BYTES, release_ballast
 from forkline.storage.disk import Disk
@@ -51,6 +57,7 @@ UNSETTLED_PREFIX = "unsettled/"
 FOREIGN_PREFIX = "foreign/"
 RESULTS_PREFIX = "results/"
 PASS_PAGE_SIZE = 500
+TIME_INDEX_PAGE_SIZE = 50_000  # entries; enough to share the pages that one transaction changes
 COVERAGE_KEY = "coverage"
 UNCOVERED_PREFIX = "uncovered/"
 PREFIX_END = "\x7f"  # sorts after every character of a run ID
@@ -114,6 +121,7 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     may_lack_archives: bool = False
     has_stored_objects: bool = False  # some copy has named an object
     object_scrub_cursor: str | None = None  # the last run ID of an unfinished `ObjectScrubber` pass
+    lacks_time_index: bool = False  # see `Witness.complete_time_index`
 
     @property
     def anchors(self) -> list[Run]:
@@ -148,6 +156,7 @@ class WitnessStore:
         # Each receives the `write_count` of every write, which ends only after they have returned.
         self.write_listeners: list[Callable[[int], Awaitable[None]]] = []
         self.coverage = TokenCoverage()
+        self.defers_time_index = False  # whether `write` omits the new entries of that index
         self._disk = disk
         self._table = table
         self._reads = CallBatcher(self._read_each)
@@ -235,7 +244,13 @@ class WitnessStore:
         return next(map(zlib.decompress, values.values()), None)
 
     async def search_copies(self, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
+        if self.header.lacks_time_index:
+            raise UnavailableError("the node is building the index of its copy of the metadata")
         return await self._run_operation(search_index, self._table, run_filter, after, limit)
+
+    async def write_time_keys(self, after: str) -> str | None:
+        """See `listing_index.write_time_keys`. It must not overlap with `write`."""
+        return await self._run_operation(write_time_keys, self._table, after, TIME_INDEX_PAGE_SIZE)
 
     async def list_sealed_before(self, uptime_seconds: float, after: str, limit: int) -> list[str]:
         """Return the index keys, after the key `after`, of unpinned runs with an earlier seal."""
@@ -264,6 +279,9 @@ class WitnessStore:
                 values |= _build_result_writes(previous.run, copy.run if copy else None)
             if copy and not header.has_stored_objects and copy.run.has_stored_objects:
                 header = msgspec.structs.replace(header, has_stored_objects=True)
+        if self.defers_time_index:
+            header = msgspec.structs.replace(header, lacks_time_index=True)
+            values = {k: v for k, v in values.items() if v is None or not is_time_key(k)}
         values[HEADER_KEY] = msgspec.msgpack.encode(header)
         if nodes is not None:
             values[NODES_KEY] = msgspec.msgpack.encode(nodes)
