@@ -73,3 +73,36 @@ Every trial of the final client: `benchmarks.scenarios.node_failure --scores pas
 The second trials ran on a quieter machine. Only the second wipe compared its sealed results with offline pooling, and all 27 were equal. With a tenth of its capacity to spare, a cluster whose cores slow down by that much builds a backlog.
 
 At 70% of 46,200, a kill had a p99 of 491 ms, and the slowest acknowledgement took 703 ms. Latency was normal 6 s after the node's command was started. A start takes about 4 s of that.
+
+## Results on nodes of four cores
+
+After the changes to [scheduling](serving-reads.md) and to peer calls, the scenarios ran again on an otherwise idle 32-core virtual machine, with three nodes of four cores on one disk, and the default fault of 20 s.
+No code was changed for them. Only the second kill and the second TLS burst compared their sealed results with offline pooling; all 79 and 16 were equal.
+
+| Fault at 60% of the peak | Peak a second | p99 in the fault, ms | p99 in the catch-up, ms | Slowest seal in the fault, s |
+|---|--:|--:|--:|--:|
+| Kill | 58,100; 91,300 | 43; 73 | 67; 66 | 0.4; 1.5 |
+| Wipe | 102,900 | 152 | 81 | 0.7 |
+| Pause | 93,000; 80,200 | 90; **486** | 66; 63 | 1.3; 1.4 |
+| One-way partition | 91,200; 95,300 | 76; 81 | 65; 49 | 2.5; 1.1 |
+| Slow disk | 96,500 | 68 | 65 | 1.3 |
+| Rolling restart | 99,400; 92,600 | 150; 108 | 67; 78 | 3.1; 2.8 |
+
+The two lowest peaks are of the first trial on a new machine. The slow pause was one of them, and its cause was not found.
+
+**A kill at 70% misses its target.** Latency counts as normal once every later second has a p99 of at most 250 ms.
+
+| Trial | Offered a second | p99 in the fault, ms | p99 in the catch-up, ms | Seconds from the start command until normal |
+|---|--:|--:|--:|--:|
+| One shared disk | 68,600; 68,000; 68,000; 65,700 | 308; 593; 337; 333 | 841; 808; 320; 152 | **28; 28; 23**; 1 |
+| The same on tmpfs | 68,000 | 340 | 80 | 0 |
+| No fault | 69,500 | | | 0, but the worst second had 247 ms |
+
+In the second and third trial, which recorded a timeline, the p99 was 60 to 120 ms from 9 s after the start command, and rose again at second 53, when the six quiet runs are sealed together. That second is also the worst without a fault. The three nodes then
+write 330 to 430 MB/s to one disk. The archivers were nearly idle, probably because they [defer](long-trials.md) to a congested log, so the returning node copies batches in place of the smaller archives, and is ready only after the load. Nothing was changed: seals take precedence
+on purpose, and slower copying would prolong the time with two copies. Nodes with a disk each were not measured.
+
+At three times the capacity, clients that give up after 1 s were served 86,200 and 84,500 records a second, which is **88% and 85%** of the peak of the preceding trial. The generator lagged by 1.4 and 4.7 s. Latency was normal 2 s after the load fell.
+Eager clients with a timeout of 15 s were served the peak rate, but their own queue was still 21 s long 10 s after the load fell.
+
+None of 100,000 TLS sandboxes failed in two trials. The slowest took 3.8 and 6.3 s.

@@ -71,7 +71,23 @@ its replicas would take the old file for its archive and free their logs. So suc
 The manual has the figures. The restore of 2.2 million runs missed its target of 30 minutes: it took 2,265 s on three shared cores, of which other work took a part during the first ten minutes.
 A replacement missed its 10 minutes too: 1,479 s, with 1,071 s of the replica's CPU time.
 In the restore, each replica used 450 us for a run, etcd 370 us and the ingress processes 230 us. More than half of a replica's time is SQLite. The IDs are random, so three of a run's nine rows, those of
-the index by time, each change another page: a replica wrote 98 GB for a table of 5 GB. Building that index from sorted keys after the copy is the next step, and was not tried.
+the index by time, each change another page: a replica wrote 98 GB for a table of 5 GB.
+
+A new disk therefore omits that index while it copies the runs, and then derives it from the index by ID, in sorted transactions of 50,000 entries. A flag in the table's header outlasts a crash, and the node answers no list until it is cleared.
+
+| Table writes alone, 500,000 runs | CPU time for a run, us | Written, GB |
+|---|--:|--:|
+| Transactions of 1,250 runs | 233 | 18.7 |
+| Transactions of 10,000 runs. Rejected: each would hold the event loop and the table eight times as long, and the gain shrinks as the index grows | 163 | 6.9 |
+| Without the index by time, which bounds the gain | 107 | 5.4 |
+
+| Alternating replacements in one cluster with 730,000 runs, on a busy machine | Until ready, s | Replica's CPU time, s | Written, GB |
+|---|--:|--:|--:|
+| Index during the copy | 318, 327 | 249, 245 | 29.8 |
+| Index after the copy | 265, 245 | 197, 192 | 9.6 |
+
+An earlier replacement with the change took 321 s, while the other nodes were still checking the restored runs. The trial with 2.2 million runs was not repeated, for lack of disk space. At these rates it takes 12 to 16 minutes, and still misses its target.
+The rest is spread over the table's other rows and the decoding of each run, which happens twice. A restore is unchanged, because all nodes would refuse lists meanwhile. It took 440 s for the 730,000 runs when its processes were not confined to three cores.
 
 The simulator now checks that the bucket ends with every run's last value. That found two bugs in the first 700 seeds. Changes that filled several segments left an old value in the first,
 whose name could sort last. And a node that stopped being a writer kept its last error. The restores themselves are tested only on real processes.
