@@ -21,7 +21,7 @@ INCOMPLETE_EXIT_CODE = 4
         (json.dumps(ENTRIES, indent=2, ensure_ascii=False), ENTRIES),
         (json.dumps({"roster": ENTRIES}), ENTRIES),
         ("\r\n".join(map(json.dumps, reversed(ENTRIES))), ENTRIES),
-        ("{3F25}\r\n\r\né\r\n", ["{3F25}", "é"]),
+        ("{3F25}\r\n\r\né\rz\n", ["{3F25}", "é", "z"]),
     ],
     ids=["array", "configuration", "JSON Lines", "IDs"],
 )

@@ -56,7 +56,7 @@ def read_roster_file(path: Path) -> "Roster":
         text = data.decode(json.detect_encoding(data))  # Windows PowerShell writes UTF-16.
         if path.suffix.lower() in (".json", SIDECAR_SUFFIX) or _JSON_START.match(text):
             return pack_roster(_decode_json(text))
-        return pack_roster([name for line in text.split("\n") if (name := line.strip())])
+        return pack_roster([name for line in re.split("[\r\n]", text) if (name := line.strip())])
     except (ValueError, RecursionError) as error:
         raise InvalidRequestError(f"--roster {str(path)!r} is invalid: {error}") from None
 
