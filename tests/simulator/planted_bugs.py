@@ -630,9 +630,9 @@ def confirm_on_replicas_only() -> Patch:
 
 @register_bug
 def discard_returning_seal() -> Patch:
-    async def reconcile_copy(original, recovery, own, stored, disk, *, is_given_up):
+    async def reconcile_copy(original, recovery, own, stored, disk, *, was_omitted):
         return await original(
-            recovery, replace(own, is_unconfirmed=True), stored, disk, is_given_up=False
+            recovery, replace(own, is_unconfirmed=True), stored, disk, was_omitted=False
         )
 
     return wrap_method(metadata_recovery._Recovery, "_reconcile_copy", reconcile_copy)
