@@ -18,7 +18,7 @@ We expected to have to change the recovery code, and did not. A disk is identifi
 mount, device, host and `chown -R`. The empty `/dev/shm` and a new boot ID only make the disk *contested*, as after a reboot. Two costs remain:
 
 - A replaced pod needs both peers before it serves. A `hostPath` for `/dev/shm` would avoid that on the same host, but the restricted Pod Security profile forbids it.
-- The bucket's claim names boot IDs and devices, so a restart of all pods at once makes the bucket read-only for 3 minutes. A rolling replacement does not.
+- The bucket's claim names boot IDs and devices, so a restart of all pods at once makes the bucket read-only until `cluster promote`. A rolling replacement does not.
 
 ## Decisions
 
