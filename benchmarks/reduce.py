@@ -14,16 +14,16 @@ import msgspec
 
 import forkline
 from forkline.node.linux import retain_freed_memory
-from forkline.pooling.index.arrays import MAPPING_POOL
-from forkline.pooling.index.run_index import RunIndex
+from forkline.pooling.answers.run_index import RunIndex
 from forkline.pooling.methods import compute_result
+from forkline.pooling.numerics.arrays import MAPPING_POOL
 from forkline.pooling.pool import LocalReduction, explain_stored, pool_stored
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_batch, pack_raw_batch
 from forkline.records.ingest import parse_body
 from forkline.reduce.archive_builder import iterate_pages
-from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.reducer_process import MAX_POOL_BYTES
+from forkline.reduce.streams.local_storage import StreamFiles
 from forkline.schema import PoolingOptions
 from forkline.synthetic.generator import RecordGenerator
 from forkline.synthetic.workload import EvidencePattern, ScoreType, Workload

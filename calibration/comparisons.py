@@ -11,7 +11,7 @@ import forkline
 from calibration.designs import assign_tree, build_group, build_independent, sample_pool
 from calibration.model import Scenario, Worker, allocate_items, build_incidence
 from calibration.trials import Measurement, build_records, summarize_bounds
-from forkline.pooling.queries import Floats
+from forkline.pooling.numerics.arrays import Floats
 
 
 @dataclass(frozen=True)

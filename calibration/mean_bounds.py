@@ -10,7 +10,7 @@ import numpy as np
 from scipy import stats
 
 import forkline
-from forkline.pooling.queries import Floats
+from forkline.pooling.numerics.arrays import Floats
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from typing import Any, Literal
 import numpy as np
 from scipy import optimize, sparse
 
-from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.numerics.arrays import Floats, Integers
 from forkline.records.score_summary import summarize_scores
 
 Scores = Literal["known_variance", "gaussian", "exponential", "lognormal", "pass_fail", "graded"]

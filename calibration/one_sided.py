@@ -20,7 +20,7 @@ from scipy import special, stats
 import forkline
 from calibration.rate_designs import RateDesign
 from calibration.tail_designs import CostDesign, CostPairDesign, SizedClusterDesign
-from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.numerics.arrays import Floats, Integers
 
 MAX_MISS_RATE = 0.035
 _TEST_VARIANCE_SHARE = 0.6  # of a latent variance of 1; the rest is new in each attempt

@@ -8,7 +8,7 @@ import numpy as np
 from scipy import special
 
 import forkline
-from forkline.pooling.queries import Floats
+from forkline.pooling.numerics.arrays import Floats
 
 _UNSOLVABLE_PROBIT = -10.0
 

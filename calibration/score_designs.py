@@ -9,7 +9,7 @@ import numpy as np
 from scipy import special
 
 import forkline
-from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.numerics.arrays import Floats, Integers
 
 Records = list[dict[str, Any]]
 _ZIPF_CATALOG_SIZE = 600

@@ -8,7 +8,7 @@ import numpy as np
 from scipy import special
 
 import forkline
-from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.numerics.arrays import Floats, Integers
 
 
 @dataclass(frozen=True)

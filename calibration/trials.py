@@ -11,8 +11,9 @@ from scipy import stats
 from calibration.model import Scenario
 from forkline.pooling.means.fit import fit_records
 from forkline.pooling.means.interval import compute_margins
+from forkline.pooling.numerics.arrays import Floats
 from forkline.pooling.pool import LocalReduction, encode_records
-from forkline.pooling.queries import Floats, RecordColumns
+from forkline.pooling.queries.evidence_queries import RecordColumns
 from forkline.schema import PoolingOptions
 
 

@@ -137,6 +137,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [Fault tests on real processes](fault-tests.md)
 - [Independent check of the promises](promise-check.md)
 - [Design review and the cost of the tests](design-review.md)
+- [The layout of the source and the tests](code-layout.md)
 - [Release audit](release-audit.md)
 - [Baseline](baseline.md)
 - [Peers and the load generator](peers.md)

@@ -18,4 +18,4 @@ went from 28% to about 83%, and environments that 3 of 60 workers lack from 28% 
 Counting every division that the search finds covered 96% and 97% of the first two and still 27% of the last, and made runs without any setting up to 5.7
 times as wide. A complete search is the exact cover problem.
 
-**Tests.** `tests/pooling/scores/test_context_factors.py` and `test_displaced_settings.py`, and `tests/known_issues/test_score_model_limits.py`.
+**Tests.** `tests/pooling/design/test_context_factors.py` and `test_displaced_settings.py`, and `tests/known_issues/test_score_model_limits.py`.

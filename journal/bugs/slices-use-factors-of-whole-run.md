@@ -11,4 +11,4 @@
 
 **Cost.** One more pass over the scores for each sample of a run with further factors, in the same round. A sample within one branch takes a second fit.
 
-**Test.** `tests/pooling/scores/test_context_factors.py`.
+**Test.** `tests/pooling/design/test_context_factors.py`.

@@ -13,7 +13,7 @@ existing spill test had larger tables only. No other class has custom pickling.
 **Fix.**
 
 - A loaded table starts with no slots, so `intern` always allocates and fills them.
-- A count or result that can close a stream is compared with the record IDs that `reduce/stored_ids.py` reads from the disk,
+- A count or result that can close a stream is compared with the record IDs that `reduce/streams/stored_ids.py` reads from the disk,
   without an index. On a difference the reducer drops the run's indexes and its memos, and the call fails over. This
   checks the record set only: a wrong count of tests beside a right digest would pass it, which the property test is for.
 - A stream that 0.3.0 closed with a wrong digest still has the right manifest. If its archive and a new index agree on another

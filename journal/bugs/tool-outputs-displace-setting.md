@@ -12,4 +12,4 @@ that means use. Of 100 trials 90% cover, as without the outputs.
 **Cost.** Up to three more rounds for a kind in which a record has eight sets. Ten designs without effects grew by at most 2.3%.
 [A later fix](scores-minor-prompts.md) widens the search.
 
-**Test.** `tests/pooling/scores/test_context_factors.py`.
+**Test.** `tests/pooling/design/test_context_factors.py`.

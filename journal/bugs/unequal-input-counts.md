@@ -20,4 +20,4 @@ Otherwise the sets are ambiguous, and count if they divide the records and their
 **A regression of this fix.** An independent tester (a model) ran four five-shot shards beside two zero-shot ones. The shards' prompts
 were ambiguous and held less than 90% of the records, so even strong effects were dropped: coverage fell to 23-62%. That condition is
 gone, except for the observations of means, and the test of heterogeneity stays.
-The test is `tests/pooling/scores/test_context_factors.py`.
+The test is `tests/pooling/design/test_context_factors.py`.

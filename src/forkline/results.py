@@ -182,7 +182,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     unplanned_worker_id: str | None = None
     # Only if workers are missing: the largest `sample_count` of a record, over their mean.
     max_sample_ratio: float | None = None
-    # Nodes whose disks an operator gave up: acknowledged records may be missing. Omitted if none.
+    # Nodes whose disks were declared lost: acknowledged records may be missing. Omitted if none.
     lost_disks: tuple[str, ...] = ()
     record_ids: list[str] | None = None  # sorted; omitted from JSON unless requested
     # JSON omits each later field that has its default. Results of release 0.1.0 have none.

@@ -285,7 +285,7 @@ class RunInfo(
     missing_scores: MissingScores | None = None
     has_late_records: bool
     is_pinned: bool = False  # exempt from retention
-    may_lack_pin: bool = False  # only given-up disks may know of a pin, so retention keeps it too
+    may_lack_pin: bool = False  # only lost disks may know of a pin, so retention keeps it too
     roster_digest: str | None = None  # None without a roster
     planned_entry_count: int = 0  # distinct entries of the roster that list tests
     planned_cell_count: int = 0  # distinct (worker or trial, test, repeat) of those entries

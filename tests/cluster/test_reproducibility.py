@@ -17,7 +17,7 @@ from forkline.results import SCORE_METHOD_VERSION, Result
 from forkline.synthetic.generator import RecordGenerator
 from forkline.synthetic.workload import Workload
 from tests.cluster.helpers import get_statistics, wait_until
-from tests.pooling.scores.test_selection import draw_declared_run
+from tests.pooling.design.test_selection import draw_declared_run
 from tests.pooling.test_name_independence import FORMS, draw_run
 from tests.pooling.undeclared.test_retry_bounds import draw_best_scores_so_far, draw_retried_errors
 

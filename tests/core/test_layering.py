@@ -68,7 +68,8 @@ def test_file_names_and_public_class_names_are_unique():
 def test_methods_for_means_and_for_scores_do_not_import_each_other():
     imports = [
         f"{path} imports {other}"
-        for package, other in [("means", "scores"), ("scores", "means"), ("undeclared", "means")]
+        for name in ("design", "undeclared", "scores")
+        for package, other in [("means", name), (name, "means")]
         for path in (PACKAGE_DIRECTORY / "pooling" / package).glob("*.py")
         if f"forkline.pooling.{other}" in path.read_text()
     ]
@@ -92,5 +93,4 @@ def test_packages_have_no_import_cycle():
     for importer, imported in list_imports():
         prefixes = (accumulate(name.split("."), "{}.{}".format) for name in (importer, imported))
         imports += [(a, b) for a, b in zip(*prefixes, strict=False) if a != b][:1]
-    exempt_prefixes = ("forkline.pooling.", "forkline.reduce.")
-    check_no_cycle(item for item in imports if not item[0].startswith(exempt_prefixes))
+    check_no_cycle(imports)

@@ -70,7 +70,7 @@ def install_failpoints(directory: Path) -> None:
 def remove_partition_limit() -> None:
     """Give a small run its whole `partition_count`, so that one reducer has several partitions."""
     from forkline.reduce.memory import index_cache
-    from forkline.reduce.partitions.partition_placement import plan_partition_count
+    from forkline.reduce.partition_placement import plan_partition_count
 
     index_cache.limit_partition_count = lambda config, stream, record_count, _: (
         plan_partition_count(config, stream, record_count)

@@ -20,7 +20,7 @@ import numpy as np
 
 from forkline.compiled.intrinsics import copy_key
 from forkline.errors import CorruptDataError, InvalidRecordError
-from forkline.pooling.index.run_index import RunIndex
+from forkline.pooling.answers.run_index import RunIndex
 from forkline.records import canonical
 from forkline.records.encoding import deduplicate_records, encode_record, split_records
 from forkline.records.export import render_ndjson

@@ -22,7 +22,7 @@ from forkline.records.encoding import decode_record
 from forkline.records.formats.batch import pack_batch
 from forkline.reduce.client import ReducerClient
 from forkline.reduce.memory.array_files import ScratchSpace
-from forkline.reduce.partitions.partition_placement import list_candidate_nodes
+from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.reduce.reduce_warmup import load_kernels
 from forkline.reduce.reducer_process import run_archiver, run_reducer
 from forkline.replication import replica_messages

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from forkline.errors import UnavailableError
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
-from forkline.reduce import stream_reader
-from forkline.reduce.partitions.partition_placement import list_candidate_nodes
+from forkline.reduce.partition_placement import list_candidate_nodes
+from forkline.reduce.streams import stream_reader
 from forkline.schema import PoolingOptions
 from tests.reduce.harness import (
     ORIGINS,

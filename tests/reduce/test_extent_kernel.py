@@ -1,6 +1,6 @@
 """Extents are read in their order, and what cannot be read never shows other memory."""
 
-from forkline.reduce.extent_kernel import read_ranges
+from forkline.reduce.streams.extent_kernel import read_ranges
 
 
 def test_ranges_are_concatenated_and_unreadable_bytes_are_zeros(tmp_path):

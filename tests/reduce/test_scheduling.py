@@ -24,7 +24,7 @@ from forkline.reduce.memory.node_usage import (
     create_usage_memory,
     has_decisions,
 )
-from forkline.reduce.partitions.stream_index import StreamIndex
+from forkline.reduce.memory.stream_index import StreamIndex
 from forkline.reduce.scheduling import ReduceQueues
 from forkline.replication.replica_messages import Locate
 from forkline.storage.batch_sets import add_batch, copy_batches
@@ -439,7 +439,7 @@ def test_small_run_is_read_while_the_queue_of_unindexed_runs_is_full():
 
 
 def test_reducer_whose_replica_waits_for_its_disk_is_hedged(tmp_path, records, monkeypatch):
-    monkeypatch.setattr("forkline.reduce.local_storage.REPLICA_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr("forkline.reduce.streams.local_storage.REPLICA_TIMEOUT_SECONDS", 60)
     cluster = ReduceCluster(tmp_path, records)
     cluster.replicas[ROOT_NODE].handlers[Locate] = lambda _: asyncio.Future()
     selection = cluster.select()

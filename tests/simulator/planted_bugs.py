@@ -16,7 +16,7 @@ from forkline.metadata.model import Node, Run
 from forkline.metadata.registry import Registry
 from forkline.reconciliation.catch_up import CatchUp
 from forkline.reconciliation.reconciler import Reconciler
-from forkline.reduce.local_storage import LocalStorage
+from forkline.reduce.streams.local_storage import LocalStorage
 from forkline.replication import checkpoints, quorum_reader
 from forkline.replication.disks import disk_history
 from forkline.replication.disks.disk_history import Trust

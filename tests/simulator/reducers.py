@@ -16,8 +16,8 @@ from forkline.records.formats.archive_format import HEADER, find_description, wr
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.reduce import reducer_messages
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.local_storage import LocalStorage, StreamFiles
 from forkline.reduce.partitions.root_placement import RootAssigner, RootLocator
+from forkline.reduce.streams.local_storage import LocalStorage, StreamFiles
 from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.rpc.liveness import Ping
 from forkline.rpc.node_context import NodeContext

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import pytest
 
-from forkline.reduce.partitions.partition_placement import list_candidate_nodes
+from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.schema import RunConfig
 from tests.simulator import progress
 from tests.simulator.checker import PromiseViolationError

@@ -30,7 +30,8 @@ from forkline.archives.tier import (
 )
 from forkline.metadata import change_log, registry
 from forkline.reconciliation import reconciler
-from forkline.reduce import client, local_storage
+from forkline.reduce import client
+from forkline.reduce.streams import local_storage
 from forkline.replication import appender, checkpoints, metadata_poller, replica
 from forkline.replication.recovery import repair, resumption, startup
 from forkline.replication.witness import confirmation, handoff, metadata_recovery, run_recall

@@ -15,7 +15,7 @@ from forkline.gates.gate_schema import GateArguments, GateOptions, GateReport, s
 from forkline.gates.policy import PolicyLike, PolicyReport, evaluate_checks
 from forkline.gates.verdicts import decide_verdicts
 from forkline.importers.model.import_options import ArrowTable
-from forkline.pooling.index.pair_snapshot import PairSnapshot
+from forkline.pooling.answers.pair_snapshot import PairSnapshot
 from forkline.pooling.methods import compute_comparison, needs_union
 from forkline.pooling.pool import (
     LocalReduction,

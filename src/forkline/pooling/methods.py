@@ -9,6 +9,8 @@ import msgspec
 import numpy as np
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
+from forkline.pooling.design.score_scale import choose_scale
+from forkline.pooling.design.strata import find_weight_error
 from forkline.pooling.means.explanation import explain_means
 from forkline.pooling.means.imputation import ReportedMeans
 from forkline.pooling.means.mean_comparison import compare_means
@@ -21,7 +23,7 @@ from forkline.pooling.paired.run_summary import (
     summarize_run,
 )
 from forkline.pooling.paired.score_comparison import compare_scores, pair_runs, rank_tied_records
-from forkline.pooling.queries import (
+from forkline.pooling.queries.evidence_queries import (
     RecordColumns,
     Rounds,
     RoundsCache,
@@ -29,7 +31,6 @@ from forkline.pooling.queries import (
     route_queries,
 )
 from forkline.pooling.scores.score_explanation import explain_scores
-from forkline.pooling.scores.score_scale import choose_scale
 from forkline.pooling.scores.scored_run import (
     PooledRun,
     ScoredRun,
@@ -38,7 +39,6 @@ from forkline.pooling.scores.scored_run import (
     pool_metrics,
     pool_scores,
 )
-from forkline.pooling.scores.strata import find_weight_error
 from forkline.pooling.structure.empty_result import build_empty_result
 from forkline.records.record_layout import DEFAULT_METRIC, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range

@@ -11,12 +11,18 @@ import msgspec
 
 from forkline.importers import FileSet
 from forkline.importers.model.import_options import ArrowTable, ImportOptions, select_method_fields
+from forkline.pooling.answers.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
 from forkline.pooling.index.kinds import build_fixed_mask
 from forkline.pooling.index.record_chunk import join_buffers
-from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.methods import check_metric, compute_explanation, compute_result
-from forkline.pooling.queries import Query, RecordColumns, Rounds, SideQuery, merge_answers
+from forkline.pooling.queries.evidence_queries import (
+    Query,
+    RecordColumns,
+    Rounds,
+    SideQuery,
+    merge_answers,
+)
 from forkline.pooling.surveys.roster_status import RosterStatus, RosterTracker
 from forkline.pooling.surveys.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records import ingest

@@ -82,7 +82,7 @@ class Sweeper:
         return self._swept_loss_count == self._loss_count and not self._poller.needs_store_sweep
 
     def _note_possible_loss(self) -> None:
-        """The disk may lack data of any run, so the node is unready until after the next sweep."""
+        """Make the node unready until the next sweep, because the disk may lack data of any run."""
         self.has_swept = False
         self._loss_count += 1
         self._catch_up.begin_comparison()

@@ -17,7 +17,6 @@ from forkline.records.formats import archive
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.set_digest import hash_sorted_ids
-from forkline.reduce.local_storage import LocalStorage, StreamFiles, iterate_all_buffers
 from forkline.reduce.reducer_messages import (
     BuildArchive,
     CountExport,
@@ -27,8 +26,9 @@ from forkline.reduce.reducer_messages import (
     ReadExport,
     VerifyArchive,
 )
-from forkline.reduce.stored_ids import unite_ids
-from forkline.reduce.stream_reader import StreamReader
+from forkline.reduce.streams.local_storage import LocalStorage, StreamFiles, iterate_all_buffers
+from forkline.reduce.streams.stored_ids import unite_ids
+from forkline.reduce.streams.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.storage.disk import LocalDisk
 from forkline.storage.os_errors import TRANSIENT_ERRNOS, convert_no_space_errors

@@ -17,7 +17,7 @@ from forkline.errors import (
 )
 from forkline.metadata.model import Node, Stream
 from forkline.reduce.memo import Memo
-from forkline.reduce.partitions.partition_placement import choose_slot, list_candidate_nodes
+from forkline.reduce.partition_placement import choose_slot, list_candidate_nodes
 from forkline.reduce.reducer_messages import AnswerRound
 from forkline.replication.replica_messages import CountRecords, CountReducedRecords
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS

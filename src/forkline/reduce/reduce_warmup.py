@@ -14,11 +14,11 @@ from forkline.pooling.pool import (
     explain_stored,
     run_rounds,
 )
-from forkline.pooling.queries import OverlapQuery
+from forkline.pooling.queries.evidence_queries import OverlapQuery
 from forkline.pooling.scores.scored_run import design_run
 from forkline.records.placeholders import ValidRoster
 from forkline.records.record_layout import ALL_KINDS_MASK, DEFAULT_METRIC
-from forkline.reduce.extent_kernel import read_ranges
+from forkline.reduce.streams.extent_kernel import read_ranges
 
 
 def load_kernels() -> None:

@@ -8,17 +8,17 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 
-from forkline.pooling.index.arrays import MAPPING_POOL
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS, MAX_EXTRA_THREAD_COUNT
+from forkline.pooling.numerics.arrays import MAPPING_POOL
 from forkline.reduce import reducer_messages
 from forkline.reduce.archive_builder import ArchiveBuilder
 from forkline.reduce.coordinator.progress_counter import ProgressCounter
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.root import Root
 from forkline.reduce.coordinator.run_rosters import RunRosters
+from forkline.reduce.coordinator.run_summaries import RunSummaries
 from forkline.reduce.coordinator.stored_id_lister import StoredIdLister
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.memory.node_usage import NodeUsage, UsageKind
 from forkline.reduce.memory.reducer_heap import maintain_heap, share_heap_among_threads
@@ -26,8 +26,8 @@ from forkline.reduce.partitions.root_placement import RootAssigner, RootLocator
 from forkline.reduce.partitions.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
 from forkline.reduce.partitions.tree import TreeNode
 from forkline.reduce.scheduling import DeadlineExecutor, ReduceQueues
-from forkline.reduce.stream_reader import StreamReader
-from forkline.reduce.summaries.run_summaries import RunSummaries
+from forkline.reduce.streams.local_storage import LocalStorage
+from forkline.reduce.streams.stream_reader import StreamReader
 from forkline.reduce.summaries.summary_files import SummaryFiles
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION
 from forkline.rpc.liveness import Ping

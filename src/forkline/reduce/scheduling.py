@@ -16,7 +16,7 @@ from typing import Any, Literal, NamedTuple, ParamSpec, TypeVar
 
 from forkline.errors import OverloadedError
 from forkline.pooling.pool import QuerySource, run_rounds
-from forkline.pooling.queries import Query, Rounds
+from forkline.pooling.queries.evidence_queries import Query, Rounds
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING, require_waiting_caller
 
 P = ParamSpec("P")

@@ -126,7 +126,8 @@ async def restore_archived_run(
             restore_owner=restoration.owner,
             is_restored_with_uncertain_pin=completion.may_lack_pin,
         )
-        # Epoch 0 precedes every disk of this cluster, so it excuses no damage here.
+        # The lost disks were those of the original cluster. Epoch 0 precedes every disk of this
+        # one, so the mark does not accept the loss of a disk here.
         losses = dict.fromkeys(restoration.lost_disks, 0)
         run = await context.registry.create_run(
             planned.replace_stream(streams[0].stream_id, accepted_losses=losses)
@@ -142,7 +143,11 @@ async def restore_archived_run(
 
 
 def _format_stream_id(run_id: str, kind: StreamKind, digest: str) -> str:
-    """A file can be installed for a run that is then created otherwise, so its path is its own."""
+    """Return the ID of a restored stream, which includes its `digest`.
+
+    The archive is installed before the run is created, and another request may create that run with
+    other records. With the digest in the ID, the two never share a file path.
+    """
     return f"{run_id}#{int(kind == 'roster')}-{digest[:16]}"
 
 

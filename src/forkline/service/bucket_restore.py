@@ -156,7 +156,8 @@ def _convert_run(context: NodeContext, layout: Layout, objects: ObjectLayout, ru
             epochs=epochs,
             state="archived",
             manifest=None,
-            # Epoch 0 precedes every disk of this cluster, so it excuses no damage here.
+            # The lost disks were those of the original cluster. Epoch 0 precedes every disk of this
+            # one, so the mark does not accept the loss of a disk here.
             accepted_losses=dict.fromkeys(
                 run.lost_disks if stream is run.primary_stream else lost_names, 0
             ),
@@ -244,7 +245,11 @@ async def _create_absent_runs(
 
 
 async def _witness_runs(context: NodeContext, layout: Layout, runs: list[Run]) -> None:
-    """These commits have left no notifications, so a node that misses them must read all runs."""
+    """Send the restored `runs` to their home groups, and raise unless a quorum of each stores them.
+
+    The commits of a restore leave no notifications. A node that does not reply therefore has its
+    notification cursor invalidated, which makes it read all runs.
+    """
 
     async def send_runs(home: HomeGroup, runs: list[Run]) -> None:
         requests = dict.fromkeys(home.names, WitnessRuns(runs, home.names, layout.layout_id))

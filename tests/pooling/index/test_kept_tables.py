@@ -9,12 +9,13 @@ import numpy as np
 import pytest
 
 from forkline.errors import InvalidRequestError
-from forkline.pooling.index import cell_table, kept_tables, score_snapshot, selected_scores
-from forkline.pooling.index.pair_snapshot import PairSnapshot
-from forkline.pooling.index.run_index import RunIndex
+from forkline.pooling.answers import score_snapshot, selected_scores
+from forkline.pooling.answers.pair_snapshot import PairSnapshot
+from forkline.pooling.answers.run_index import RunIndex
+from forkline.pooling.index import cell_table, kept_tables
 from forkline.pooling.methods import compute_comparison, compute_explanation, compute_result
 from forkline.pooling.pool import encode_records, run_rounds
-from forkline.pooling.queries import merge_answers
+from forkline.pooling.queries.evidence_queries import merge_answers
 from forkline.records.placeholders import ValidRoster
 from forkline.schema import PoolingOptions
 

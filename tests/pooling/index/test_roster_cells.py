@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from forkline import Record, pool
-from forkline.pooling.index.run_index import RunIndex
+from forkline.pooling.answers.run_index import RunIndex
 from forkline.pooling.pool import LocalReduction
 from forkline.pooling.surveys.roster_status import RosterTracker
 from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch

@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from forkline import compare
+from forkline.pooling.answers.matrix_pair import MatrixPair
 from forkline.pooling.comparison import compare_stored
 from forkline.pooling.methods import compare_summaries, compute_summary
 from forkline.pooling.paired import run_summary
-from forkline.pooling.paired.matrix_pair import MatrixPair
-from forkline.pooling.paired.paired_queries import MatricesQuery
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
+from forkline.pooling.queries.paired_queries import MatricesQuery
 from forkline.schema import PoolingOptions
 from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 

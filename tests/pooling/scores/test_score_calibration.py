@@ -12,7 +12,8 @@ from calibration.repeated_looks import LOOK_DESIGNS, measure_looks
 from calibration.score_scenarios import SCORE_SCENARIOS
 from calibration.scores import is_within_bounds, measure_design
 from forkline import explain, plan
-from forkline.pooling.scores import margins, score_fit
+from forkline.pooling.numerics import margins
+from forkline.pooling.scores import score_fit
 from tests.pooling.test_skewed_effects import draw_passes
 
 TRIAL_COUNT = 150

@@ -9,13 +9,13 @@ import numpy as np
 import pytest
 
 import forkline
+from forkline.pooling.answers.moment_kernels import sum_tests
+from forkline.pooling.answers.run_index import RunIndex
 from forkline.pooling.comparison import compare_stored
 from forkline.pooling.index.kinds import build_fixed_mask
-from forkline.pooling.index.moment_kernels import sum_tests
-from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
-from forkline.pooling.scores.moment_queries import MANTISSA_SPLIT_BITS
+from forkline.pooling.queries.moment_queries import MANTISSA_SPLIT_BITS
 from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch
 from forkline.results import SCORE_METHOD_VERSION, Comparison, Explanation
 from forkline.schema import PoolingOptions

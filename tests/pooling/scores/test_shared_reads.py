@@ -7,9 +7,10 @@ import msgspec
 import pytest
 
 from forkline.errors import InvalidRequestError
-from forkline.pooling import methods, queries
-from forkline.pooling.index.pair_snapshot import PairSnapshot
+from forkline.pooling import methods
+from forkline.pooling.answers.pair_snapshot import PairSnapshot
 from forkline.pooling.pool import LocalReduction, encode_records
+from forkline.pooling.queries import evidence_queries as queries
 from forkline.records.placeholders import ValidRoster
 from forkline.schema import PoolingOptions
 from tests.pooling.scores.score_builders import draw_run

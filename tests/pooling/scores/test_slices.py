@@ -9,12 +9,12 @@ import pytest
 
 import forkline
 from forkline import compare, pool
+from forkline.pooling.answers.pair_snapshot import PairSnapshot
+from forkline.pooling.answers.run_index import RunIndex
 from forkline.pooling.comparison import compare_stored
-from forkline.pooling.index.pair_snapshot import PairSnapshot
-from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.methods import compute_comparison, compute_explanation
 from forkline.pooling.pool import DEFAULT_OPTIONS, LocalReduction, encode_records, run_rounds
-from forkline.pooling.queries import RoundsCache
+from forkline.pooling.queries.evidence_queries import RoundsCache
 from forkline.pooling.scores import covered_fits
 from forkline.schema import PoolingOptions
 from tests.pooling.scores.score_builders import build_record, name_scores

@@ -6,8 +6,8 @@ from collections import Counter
 import pytest
 
 from forkline.importers import FileSet, ImportOptions
+from forkline.pooling.answers.run_index import RunIndex
 from forkline.pooling.comparison import survey_reduction
-from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
 from forkline.pooling.surveys.record_survey import compute_survey
 from forkline.records.formats.batch import pack_batch, pack_coded_batch

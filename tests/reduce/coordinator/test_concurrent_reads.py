@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.metadata.model import Run
-from forkline.pooling.index.run_index import RunIndex
+from forkline.pooling.answers.run_index import RunIndex
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce import dispatch
 from forkline.reduce.coordinator.reductions import Reductions

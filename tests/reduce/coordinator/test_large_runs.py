@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from forkline.reduce import dispatch
+from forkline.reduce import dispatch, partition_placement
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.memory import index_cache
 from forkline.reduce.memory.index_cache import IndexCache
-from forkline.reduce.partitions import partition_placement, tailer
+from forkline.reduce.partitions import tailer
 from forkline.replication.replica_messages import OpenStream
 from tests.reduce.harness import (
     NODES,

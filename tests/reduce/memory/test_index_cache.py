@@ -8,12 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
+from forkline.pooling.answers.run_index import RunIndex
 from forkline.pooling.index.key_table import KeyTable
-from forkline.pooling.index.run_index import RunIndex
 from forkline.reduce import reducer_process
-from forkline.reduce.memory import index_cache
-from forkline.reduce.partitions import stream_index
-from forkline.reduce.partitions.stream_index import StreamIndex
+from forkline.reduce.memory import index_cache, stream_index
+from forkline.reduce.memory.stream_index import StreamIndex
 from forkline.replication.reducers import RecordCounts
 from tests.reduce.harness import (
     ORIGINS,

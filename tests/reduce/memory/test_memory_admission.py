@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.reduce.coordinator.poll_merger import PollMerger
-from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory import index_cache, reservations
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.memory.node_usage import NodeUsage, create_usage_memory
 from forkline.reduce.reducer_messages import Reduction
 from forkline.reduce.scheduling import ReduceQueues
+from forkline.reduce.streams.local_storage import StreamFiles
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING
 from forkline.settings import MIB, NodeSettings
 from tests.reduce.harness import (

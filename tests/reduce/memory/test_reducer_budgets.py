@@ -14,11 +14,11 @@ from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
 from forkline.pooling import methods
-from forkline.pooling.index.arrays import MappingPool
+from forkline.pooling.numerics.arrays import MappingPool
 from forkline.pooling.pool import encode_records
 from forkline.reduce import dispatch
 from forkline.reduce.memory import index_cache, reducer_heap
-from forkline.reduce.partitions.partition_placement import list_candidate_nodes
+from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.settings import MIB
 from forkline.utils.concurrency import retry_until_available
 from tests.reduce.harness import (

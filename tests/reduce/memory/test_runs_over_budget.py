@@ -13,13 +13,13 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import LimitExceededError, StorageFullError
+from forkline.pooling.answers.run_index import RunSnapshot
 from forkline.pooling.index.record_chunk import iterate_chunks
-from forkline.pooling.index.run_index import RunSnapshot
 from forkline.pooling.pool import encode_records
 from forkline.reduce import dispatch
-from forkline.reduce.copy_files import CopyFiles
 from forkline.reduce.memory import index_cache
-from forkline.reduce.partitions.stream_index import StreamIndex
+from forkline.reduce.memory.stream_index import StreamIndex
+from forkline.reduce.streams.copy_files import CopyFiles
 from forkline.replication.reducers import RecordCounts
 from forkline.settings import NodeSettings
 from tests.reduce.harness import (

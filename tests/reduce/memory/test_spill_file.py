@@ -8,11 +8,10 @@ import numpy as np
 import pytest
 
 from forkline.errors import CorruptDataError
-from forkline.pooling.index.arrays import GrowingArray
+from forkline.pooling.numerics.arrays import GrowingArray
 from forkline.reduce import dispatch
-from forkline.reduce.memory import index_cache, spill_file
+from forkline.reduce.memory import index_cache, spill_file, stream_index
 from forkline.reduce.memory.spill_file import BLOCK_BYTES, SpillFile
-from forkline.reduce.partitions import stream_index
 from forkline.replication.replica_messages import OpenStream
 from tests.reduce.harness import (
     ORIGINS,

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from forkline.pooling.queries import DistinctQuery, SideQuery
+from forkline.pooling.queries.evidence_queries import DistinctQuery, SideQuery
 from forkline.reduce.partitions.query_codec import decode_value, encode_value
 from forkline.reduce.reducer_messages import EncodedValue
 

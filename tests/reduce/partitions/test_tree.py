@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.pooling.index import selected_scores
+from forkline.pooling.answers import selected_scores
 from forkline.pooling.pool import encode_records
 from forkline.pooling.scores import covered_fits, fitting
 from forkline.reduce import dispatch

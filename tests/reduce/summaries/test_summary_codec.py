@@ -7,12 +7,12 @@ import pytest
 
 from forkline.errors import CorruptDataError
 from forkline.pooling import methods
+from forkline.pooling.answers.matrix_pair import MatrixPair
 from forkline.pooling.comparison import compare_stored, survey_reduction
 from forkline.pooling.paired import run_summary
-from forkline.pooling.paired.matrix_pair import MatrixPair
-from forkline.pooling.paired.paired_queries import MatricesQuery
 from forkline.pooling.paired.run_summary import IndexRequiredError
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
+from forkline.pooling.queries.paired_queries import MatricesQuery
 from forkline.reduce.summaries.summary_codec import (
     StoredSummary,
     compute_key,

@@ -14,7 +14,6 @@ import numpy as np
 
 from forkline.compiled.intrinsics import prefetch
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.score_index import (
     COMMON_COUNT,
     COMMON_START,
@@ -26,6 +25,7 @@ from forkline.pooling.index.score_index import (
     REPEATS_START,
     VALUES_START,
 )
+from forkline.pooling.numerics.arrays import Array
 
 # Rows of `EntryReader.columns`. Tied attempts count whole in ATTEMPT_COUNT. WEIGHT includes the
 # imputed scores. Where it is 0, VALUE is undefined.

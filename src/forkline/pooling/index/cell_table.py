@@ -10,7 +10,6 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
-from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.cell_access import (
     NULL_WEIGHT,
     SCORE_WEIGHT,
@@ -21,6 +20,7 @@ from forkline.pooling.index.cell_access import (
 from forkline.pooling.index.entries import Entries
 from forkline.pooling.index.kept_tables import Changes, KeptTable, TableRequest
 from forkline.pooling.index.score_index import COMMON_COUNT, KEY_COUNT
+from forkline.pooling.numerics.arrays import Array, allocate_empty, allocate_zeros
 
 SLICED_CELL_BYTES = 28
 # A group's cells are from its start to its end, and may grow up to its limit.

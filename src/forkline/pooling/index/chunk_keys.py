@@ -6,10 +6,10 @@ from typing import Any
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.key_table import KEY_WORDS, KeyTable, compute_hashes
 from forkline.pooling.index.kinds import SHARED_SEED
 from forkline.pooling.index.record_chunk import REFERENCES_END, REFERENCES_START, RecordChunk
+from forkline.pooling.numerics.arrays import Array
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 NO_KEY = np.uint32(2**32 - 1)  # the index of a key of another partition

@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, load_uint32, load_word, view_bytes
-from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.key_table import TextTable, compute_hashes, intern_text
 from forkline.pooling.index.kinds import SHARED_SEED
 from forkline.pooling.index.record_chunk import (
@@ -18,6 +17,7 @@ from forkline.pooling.index.record_chunk import (
     SCORES_OFFSET,
     RecordChunk,
 )
+from forkline.pooling.numerics.arrays import Array, GrowingArray
 from forkline.records import gate_metadata
 from forkline.records.record_layout import METADATA_SIZE_OFFSET, SAMPLE_COUNT_OFFSET, TEST_CASE_MASK
 from forkline.records.record_limits import MAX_IDS_PER_RECORD

@@ -12,9 +12,9 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index import cell_access as access
 from forkline.pooling.index import score_index
-from forkline.pooling.index.arrays import Array, GrowingArray, allocate_empty
 from forkline.pooling.index.cell_access import EntryReader, FixedPoint, Imputation, LogArrays, Rule
 from forkline.pooling.index.score_index import COMMON_COUNT, COMMON_START, KEY_COUNT, ScoreLog
+from forkline.pooling.numerics.arrays import Array, GrowingArray, allocate_empty
 
 NO_KEY_FACTORS = np.empty((0, 2))
 NO_IMPUTATION = Imputation(1.0, 0.0, 0.0, np.empty(0))

@@ -8,7 +8,6 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index import cell_access as access
-from forkline.pooling.index.arrays import Array, GrowingArray, allocate_empty, allocate_zeros
 from forkline.pooling.index.cell_access import (
     ATTEMPT_COUNT,
     NULL_WEIGHT,
@@ -19,6 +18,7 @@ from forkline.pooling.index.cell_access import (
 from forkline.pooling.index.entries import Entries, sort_rows
 from forkline.pooling.index.kept_tables import Changes, KeptTable, TableRequest
 from forkline.pooling.index.score_index import KEY_COUNT, SCORED_TEST_COUNT, TOTAL_COUNT
+from forkline.pooling.numerics.arrays import Array, GrowingArray, allocate_empty, allocate_zeros
 
 # Rows of `KeySums.sums`, after the sums of the first four columns of an entry.
 LOWEST_SCORE, HIGHEST_SCORE = 4, 5

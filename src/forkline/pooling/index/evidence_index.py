@@ -16,7 +16,6 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.compiled.kernel_helpers import compile_inline_helper
-from forkline.pooling.index.arrays import GrowingArray
 from forkline.pooling.index.chunk_keys import NO_KEY, ChunkKeys
 from forkline.pooling.index.kinds import get_counted_kinds
 from forkline.pooling.index.record_chunk import (
@@ -25,6 +24,7 @@ from forkline.pooling.index.record_chunk import (
     REFERENCES_START,
     RecordChunk,
 )
+from forkline.pooling.numerics.arrays import GrowingArray
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 # Columns of `segments`. KINDS is the segment's mask, RECORD_KINDS the union over its record. The

@@ -7,9 +7,9 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.errors import CorruptDataError
-from forkline.pooling.index.arrays import Array, allocate_zeros
 from forkline.pooling.index.key_table import TextTable, intern_text, intern_text_inline
 from forkline.pooling.index.record_chunk import PATH_DEPTH, PATH_END, PATH_OFFSET, RecordChunk
+from forkline.pooling.numerics.arrays import Array, allocate_zeros
 from forkline.records.kernels.message_pack import read_string
 
 _PREFETCH_DISTANCE = 16

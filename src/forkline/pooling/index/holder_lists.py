@@ -12,10 +12,10 @@ from typing import Any
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, compile_subroutine, prefetch
-from forkline.pooling.index.arrays import Array, allocate_empty
 from forkline.pooling.index.evidence_index import CLASS_END, HELD_END, KINDS
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS, claim_chunk
 from forkline.pooling.index.replay import get_bounds
+from forkline.pooling.numerics.arrays import Array, allocate_empty
 
 MAX_ENTRY_COUNT = 2**32 - 1
 _MAX_SORTED_HOLDER_COUNT = 255

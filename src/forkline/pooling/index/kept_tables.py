@@ -17,11 +17,11 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_access import IS_COMPLEX
 from forkline.pooling.index.entries import NO_KEY_FACTORS, Entries, EntryState, LatestLog, sort_rows
 from forkline.pooling.index.row_summaries import RowSummaries
 from forkline.pooling.index.score_index import ScoreLog
+from forkline.pooling.numerics.arrays import Array
 
 _MIN_TABLE_COUNT = 6  # what one metric's fit uses stays, whatever its size
 _MAX_IDLE_SNAPSHOT_COUNT = 16

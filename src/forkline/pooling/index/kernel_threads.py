@@ -11,7 +11,7 @@ import numpy as np
 from numba import types
 
 from forkline.compiled.intrinsics import define_intrinsic
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.numerics.arrays import Array
 
 K = TypeVar("K")
 T = TypeVar("T")

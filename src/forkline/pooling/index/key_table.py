@@ -20,7 +20,7 @@ from forkline.compiled.intrinsics import (
     prefetch,
 )
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
-from forkline.pooling.index.arrays import Array, GrowingArray, allocate_zeros
+from forkline.pooling.numerics.arrays import Array, GrowingArray, allocate_zeros
 from forkline.records.record_layout import KEY_SIZE
 
 KEY_WORDS = 4

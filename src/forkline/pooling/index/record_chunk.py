@@ -24,8 +24,8 @@ from forkline.compiled.intrinsics import (
 )
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.errors import CorruptDataError
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.key_table import KEY_WORDS, TABLE_SEED, hash_text
+from forkline.pooling.numerics.arrays import Array
 from forkline.records.encoding import Buffer
 from forkline.records.formats.batch import (
     BATCH_HEADER_SIZE,

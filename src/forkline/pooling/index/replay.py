@@ -12,8 +12,8 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, compile_subroutine, prefetch
 from forkline.compiled.kernel_helpers import compile_inline_helper
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.evidence_index import CLASS_END, HELD_END, ID_COUNT, SINGLES_END
+from forkline.pooling.numerics.arrays import Array
 
 _ONE = np.uint64(1)
 _ENTRIES_PER_CACHE_LINE = 16

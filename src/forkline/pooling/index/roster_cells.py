@@ -15,7 +15,6 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, load_uint16, multiply_fold
 from forkline.compiled.kernel_helpers import compile_inline_helper
-from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.key_table import KEY_WORDS, TABLE_SEED, KeyTable
 from forkline.pooling.index.record_chunk import (
     REFERENCES_END,
@@ -24,6 +23,7 @@ from forkline.pooling.index.record_chunk import (
     SCORES_OFFSET,
     RecordChunk,
 )
+from forkline.pooling.numerics.arrays import Array, GrowingArray
 from forkline.records.kernels.score_access import read_column
 from forkline.records.record_layout import TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 from forkline.records.record_limits import MAX_REPEATS

@@ -6,8 +6,8 @@ from typing import Any
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.key_table import TextTable, intern_text
+from forkline.pooling.numerics.arrays import Array, GrowingArray
 from forkline.records.record_layout import KEY_SIZE
 
 

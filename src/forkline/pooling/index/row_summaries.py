@@ -11,8 +11,8 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, prefetch
 from forkline.pooling.index import score_index as fields
-from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.score_index import ScoreLog
+from forkline.pooling.numerics.arrays import Array, GrowingArray
 
 _MAX_METRIC_COUNT = 8
 _PREFETCH_DISTANCE = 16

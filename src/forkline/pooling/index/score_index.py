@@ -25,7 +25,6 @@ from forkline.compiled.intrinsics import (
     prefetch,
 )
 from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
-from forkline.pooling.index.arrays import Array, GrowingArray
 from forkline.pooling.index.chunk_keys import NO_KEY, ChunkKeys
 from forkline.pooling.index.key_table import KeyTable, TextTable, find_keys, intern_text
 from forkline.pooling.index.kinds import SHARED_SEED
@@ -40,6 +39,7 @@ from forkline.pooling.index.record_chunk import (
     TAGS_SIZE,
     RecordChunk,
 )
+from forkline.pooling.numerics.arrays import Array, GrowingArray
 from forkline.records.kernels.score_access import expand_column, load_layout, read_column
 from forkline.records.record_layout import (
     ALL_KINDS_MASK,

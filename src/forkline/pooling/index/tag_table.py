@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, copy_bytes, multiply_fold
-from forkline.pooling.index.arrays import Array, hash_array
 from forkline.pooling.index.key_table import TABLE_SEED
 from forkline.pooling.index.kinds import SHARED_SEED
+from forkline.pooling.index.metric_columns import select_most_common
 from forkline.pooling.index.score_index import (
     COMMON_COUNT,
     COMMON_START,
@@ -21,8 +21,8 @@ from forkline.pooling.index.score_index import (
     get_key,
     prefetch_segments,
 )
-from forkline.pooling.index.table_cache import cache_attribute
-from forkline.pooling.scores.metric_columns import select_most_common
+from forkline.pooling.numerics.arrays import Array, hash_array
+from forkline.pooling.numerics.table_cache import cache_attribute
 from forkline.records.kernels.message_pack import read_container, read_string
 
 _decode_tags = msgspec.msgpack.Decoder(dict[str, str]).decode

@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.declarations import split_by_trial
 from forkline.pooling.means.record_subsets import RecordSubset
 from forkline.pooling.means.units import Units
 from forkline.pooling.numerics.arithmetic import hash_keys
-from forkline.pooling.queries import Integers, RecordColumns, Rounds
+from forkline.pooling.numerics.arrays import Array, Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
 from forkline.pooling.structure.branches import find_branch_nodes
 from forkline.pooling.structure.tie_breaks import TieBreaker
 

@@ -11,7 +11,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.covariance import View, build_view
 from forkline.pooling.means.declarations import split_by_trial
 from forkline.pooling.means.flat_lists import group_flat_lists
@@ -24,13 +23,8 @@ from forkline.pooling.numerics.arithmetic import (
     select_one_row,
     sum_ordered,
 )
-from forkline.pooling.queries import (
-    Floats,
-    Integers,
-    RecordColumns,
-    Rounds,
-    gather_rounds,
-)
+from forkline.pooling.numerics.arrays import Array, Floats, Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.branches import find_branch_nodes
 from forkline.pooling.structure.tie_breaks import TieBreaker
 from forkline.records.record_layout import ALL_KINDS_MASK, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK

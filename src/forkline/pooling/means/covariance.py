@@ -15,9 +15,8 @@ from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.queries import (
-    Floats,
-    Integers,
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import (
     OverlapQuery,
     OwnerQuery,
     RecordColumns,

@@ -7,10 +7,15 @@ from dataclasses import replace
 
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.record_subsets import renumber_indexes
-from forkline.pooling.queries import Integers, OverlapQuery, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.numerics.arrays import Array, Integers
+from forkline.pooling.queries.evidence_queries import (
+    OverlapQuery,
+    RecordColumns,
+    Rounds,
+    gather_rounds,
+)
 from forkline.pooling.structure.declared_tree import merge_declared_workers
 from forkline.pooling.structure.declared_trials import number_trials
 from forkline.records.record_layout import TEST_CASE_MASK

@@ -6,7 +6,8 @@ variance if all IDs were equally noisy. Optimizing on reported precisions would 
 
 from forkline.pooling.means.covariance import View
 from forkline.pooling.numerics.arithmetic import sum_ordered
-from forkline.pooling.queries import Floats, Rounds
+from forkline.pooling.numerics.arrays import Floats
+from forkline.pooling.queries.evidence_queries import Rounds
 
 _LINE_SEARCH_COUNT = 2
 # The largest fraction of a discount that one line search may remove.

@@ -21,8 +21,9 @@ from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
+from forkline.pooling.numerics.arrays import Floats, Integers
 from forkline.pooling.numerics.cluster_design import DOMINANT_WEIGHT, compute_cluster_design
-from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.branches import is_stray_count
 from forkline.records.record_layout import UNSPECIFIED_KIND_MASK
 

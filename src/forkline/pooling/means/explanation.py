@@ -10,7 +10,8 @@ from forkline.pooling.means.interval import Margins, build_interval
 from forkline.pooling.means.mean_run import MeanRun, route_run_queries
 from forkline.pooling.means.recommendations import list_recommendations
 from forkline.pooling.numerics.arithmetic import compute_critical_value
-from forkline.pooling.queries import DistinctQuery, Floats, RecordColumns, Rounds
+from forkline.pooling.numerics.arrays import Floats
+from forkline.pooling.queries.evidence_queries import DistinctQuery, RecordColumns, Rounds
 from forkline.results import Branch, Explanation, InfluentialRecord
 from forkline.schema import MethodOptions
 

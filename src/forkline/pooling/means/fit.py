@@ -43,10 +43,9 @@ from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.queries import (
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import (
     DistinctQuery,
-    Floats,
-    Integers,
     RecordColumns,
     Rounds,
     gather_rounds,

@@ -9,7 +9,8 @@ import numpy as np
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
 from forkline.pooling.numerics.arithmetic import select_one_row
-from forkline.pooling.queries import Integers, RecordColumns, Rounds
+from forkline.pooling.numerics.arrays import Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
 from forkline.records.record_layout import ALL_KINDS_MASK, UNSPECIFIED_KIND_MASK
 
 # A few IDs are a setting, not a shard, if more evidence sets than this hold them, or most do.

@@ -9,14 +9,14 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.declarations import number_pairs
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.record_subsets import RecordSubset
 from forkline.pooling.means.score_model import NamedModel, sum_squared_deviations
 from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
-from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.numerics.arrays import Array, Floats, Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns
 from forkline.pooling.structure.declared_tree import place_placeholders
 from forkline.pooling.structure.declared_trials import find_reruns
 from forkline.records.record_layout import TEST_CASE_MASK

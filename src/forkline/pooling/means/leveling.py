@@ -14,8 +14,9 @@ from forkline.pooling.numerics.arithmetic import (
     normalize_weights,
     sum_ordered,
 )
+from forkline.pooling.numerics.arrays import Floats
 from forkline.pooling.numerics.cluster_design import compute_cluster_design
-from forkline.pooling.queries import Floats, Rounds
+from forkline.pooling.queries.evidence_queries import Rounds
 
 # The weight of the branch at each of these ranks is tried as a cap.
 _CAP_RANKS = (1, 2, 4, 8, 16, 32)

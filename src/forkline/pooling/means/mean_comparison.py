@@ -20,10 +20,10 @@ from forkline.pooling.numerics.arithmetic import (
     round_levels,
     sum_ordered,
 )
+from forkline.pooling.numerics.arrays import Integers
 from forkline.pooling.numerics.differences import get_verdict
-from forkline.pooling.queries import (
+from forkline.pooling.queries.evidence_queries import (
     DistinctQuery,
-    Integers,
     RecordColumns,
     Rounds,
     gather_rounds,

@@ -17,7 +17,7 @@ from forkline.pooling.means.statistics import (
     describe_workers,
     has_informative_sizes,
 )
-from forkline.pooling.queries import (
+from forkline.pooling.queries.evidence_queries import (
     PlannedEvidenceQuery,
     RecordColumns,
     Rounds,

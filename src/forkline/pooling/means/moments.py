@@ -6,7 +6,8 @@ import numpy as np
 
 from forkline.pooling.means.covariance import View
 from forkline.pooling.numerics.arithmetic import compute_mean, sum_by_group, sum_ordered
-from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds
 
 
 @dataclass(frozen=True)

@@ -17,7 +17,8 @@ from forkline.pooling.numerics.arithmetic import (
     generate_signs,
     sum_ordered,
 )
-from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import KIND_MASKS
 
 _PROBE_COUNT = 8

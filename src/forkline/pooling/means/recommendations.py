@@ -7,7 +7,7 @@ from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.views import FLAT_KIND
 from forkline.pooling.numerics.arithmetic import sum_ordered
-from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
 from forkline.records.record_layout import KIND_MASKS
 from forkline.results import Action, Recommendation, VarianceShares
 

@@ -7,16 +7,16 @@ from typing import Any, TypeVar
 import numpy as np
 from msgspec import structs
 
-from forkline.pooling.queries import (
+from forkline.pooling.numerics.arrays import Integers
+from forkline.pooling.queries.evidence_queries import (
     DistinctQuery,
-    Integers,
     OverlapQuery,
     OwnerQuery,
     Query,
     RecordColumns,
     Rounds,
 )
-from forkline.pooling.structure.holder_queries import LargestSetsQuery, SetMembersQuery
+from forkline.pooling.queries.holder_queries import LargestSetsQuery, SetMembersQuery
 
 T = TypeVar("T")
 

@@ -16,7 +16,8 @@ from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns
 
 _CONFIDENCE = 0.999
 # Between these shares of the weight in differing records, `_bound_carried_scores` rises from 0 to

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from forkline.pooling.means.units import Units
 from forkline.pooling.numerics.arithmetic import SCORE_STEP, compute_mean, is_multiple, sum_ordered
-from forkline.pooling.queries import Floats, RecordColumns
+from forkline.pooling.numerics.arrays import Floats
+from forkline.pooling.queries.evidence_queries import RecordColumns
 from forkline.results import ScoreModel
 
 # Passes and failures that a worker may add to smooth its rate: none, Jeffreys, Laplace, Agresti.

@@ -10,22 +10,21 @@ import numpy as np
 
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
 from forkline.pooling.numerics.arithmetic import has_ties, hash_keys, round_levels
-from forkline.pooling.queries import (
-    Floats,
-    Integers,
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import (
     KeyedSums,
     RecordColumns,
     Rounds,
     gather_rounds,
 )
-from forkline.pooling.structure.disjoint_sets import MAX_SEED_COUNT, arrange_factors
-from forkline.pooling.structure.holder_queries import (
+from forkline.pooling.queries.holder_queries import (
     MAX_SET_COUNT,
     SET_HASH_BITS,
     SETTING_KINDS,
     LargestSetsQuery,
     SetMembersQuery,
 )
+from forkline.pooling.structure.disjoint_sets import MAX_SEED_COUNT, arrange_factors
 from forkline.pooling.structure.input_sets import (
     classify_holder_sets,
     find_shard_sets,

@@ -27,7 +27,7 @@ from forkline.pooling.numerics.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.numerics.bounded_interval import has_outlying_rate
-from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
 from forkline.pooling.structure.branch_sizes import is_size_informative
 from forkline.pooling.structure.design_summary import build_design, build_layout, sum_worker_sizes
 from forkline.pooling.structure.empty_result import build_empty_result

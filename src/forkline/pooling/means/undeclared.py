@@ -16,7 +16,8 @@ from forkline.pooling.numerics.arithmetic import (
     round_levels,
     sum_ordered,
 )
-from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.numerics.arrays import Floats
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.tie_breaks import EvidenceOverlaps, rank_records
 
 _TEST_LEVEL = 0.001

@@ -13,7 +13,8 @@ from forkline.pooling.numerics.arithmetic import (
     select_one_row,
     sum_by_group,
 )
-from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.branches import find_branch_nodes
 from forkline.pooling.structure.tie_breaks import TieBreaker
 from forkline.records.record_layout import ALL_KINDS_MASK

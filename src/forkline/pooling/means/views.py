@@ -11,7 +11,8 @@ import numpy as np
 from forkline.pooling.means.covariance import View, build_view
 from forkline.pooling.means.units import Units
 from forkline.pooling.numerics.arithmetic import sum_ordered
-from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.numerics.arrays import Floats
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFIED_KIND_MASK
 
 # Fewer IDs in a record, such as a system prompt, are settings of the worker and not its samples.

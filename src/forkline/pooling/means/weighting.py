@@ -10,7 +10,7 @@ import numpy as np
 
 from forkline.pooling.means.units import Units
 from forkline.pooling.numerics.arithmetic import compute_mean, normalize_weights, sum_ordered
-from forkline.pooling.queries import Floats
+from forkline.pooling.numerics.arrays import Floats
 
 # Variances estimated from n samples promise a false gain of about 2 / (n - 1), and several times
 # as much for skewed scores.

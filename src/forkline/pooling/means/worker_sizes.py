@@ -13,7 +13,7 @@ from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.numerics.arrays import Floats, Integers
 from forkline.pooling.structure.fork_sizes import (
     WEAK_TREND_CONFIDENCE,
     correlate_sizes,

@@ -1,1 +1,1 @@
-"""Arithmetic and interval formulas that the methods for scores and for means share."""
+"""Array helpers, reproducible arithmetic, and the formulas of intervals."""

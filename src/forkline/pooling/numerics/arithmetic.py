@@ -13,9 +13,8 @@ from scipy import special
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.compiled.kernel_helpers import compile_helper
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.numerics import special_functions
-from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.numerics.arrays import Array, Floats, Integers
 
 SCORE_STEP = 1 / 60  # discrete scores are multiples of this
 _FLOAT32_TOLERANCE = 2**-23

@@ -14,7 +14,7 @@ from forkline.pooling.numerics.arithmetic import (
     compute_unseen_share,
     round_quantile,
 )
-from forkline.pooling.queries import Floats
+from forkline.pooling.numerics.arrays import Floats
 
 # The beta quantile loses its accuracy for shape parameters near 1e16.
 _MAX_COUNT = 1e12

@@ -5,7 +5,7 @@ import numpy as np
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.compiled.kernel_helpers import compile_helper
 from forkline.pooling.numerics.arithmetic import sum_ordered
-from forkline.pooling.queries import Floats
+from forkline.pooling.numerics.arrays import Floats
 
 # A cluster with this weight leaves 1 degree of freedom, and the terms of the formula cancel.
 DOMINANT_WEIGHT = 0.9

@@ -6,16 +6,19 @@ from itertools import product
 
 from msgspec import structs
 
+from forkline.pooling.design.tag_clusters import ClusterTags, find_cluster_tags
 from forkline.pooling.numerics.differences import get_verdict
 from forkline.pooling.paired.paired_fits import HypothesisPair
-from forkline.pooling.paired.paired_queries import HoldersQuery
 from forkline.pooling.paired.run_summary import (
     ComparedMetric,
     HypothesisSummary,
     IndexRequiredError,
     summarize_hypothesis,
 )
-from forkline.pooling.queries import Rounds, gather_rounds, route_queries
+from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds, route_queries
+from forkline.pooling.queries.moment_queries import OWN_RESIDUAL_SUM, WEIGHT
+from forkline.pooling.queries.paired_queries import HoldersQuery
+from forkline.pooling.queries.score_queries import Sample
 from forkline.pooling.scores.covered_fits import (
     CoveredFit,
     HypothesisFits,
@@ -25,10 +28,7 @@ from forkline.pooling.scores.covered_fits import (
 )
 from forkline.pooling.scores.fitting import Detail
 from forkline.pooling.scores.metric_design import MetricDesign
-from forkline.pooling.scores.moment_queries import OWN_RESIDUAL_SUM, WEIGHT
 from forkline.pooling.scores.score_fit import ScoreFit
-from forkline.pooling.scores.score_queries import Sample
-from forkline.pooling.scores.tag_clusters import ClusterTags, find_cluster_tags
 from forkline.pooling.structure.branch_sizes import is_size_informative
 from forkline.pooling.undeclared.retry_bounds import Shifts, compute_retry_shifts
 from forkline.results import FilledEstimate, ScoreDifference

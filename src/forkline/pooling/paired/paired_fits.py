@@ -9,18 +9,21 @@ from typing import Any
 import numpy as np
 from msgspec import structs
 
+from forkline.pooling.design.score_scale import ScoreScale, compute_unit
+from forkline.pooling.design.strata import weigh_strata
 from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_ordered
-from forkline.pooling.paired import paired_queries as paired
-from forkline.pooling.paired.cost_tails import estimate_excess_tails
+from forkline.pooling.numerics.arrays import Floats
+from forkline.pooling.numerics.cost_tails import estimate_excess_tails
+from forkline.pooling.numerics.margins import FactorTerm
 from forkline.pooling.paired.run_summary import FactorSummary, HypothesisSummary, IndexRequiredError
-from forkline.pooling.paired.shared_settings import MIN_COMMON_CELL_SHARE, pair_factors
 from forkline.pooling.paired.sibling_summary import SiblingSummary
-from forkline.pooling.queries import Floats, Query, Rounds, T, map_queries
-from forkline.pooling.scores import moment_queries as queries
+from forkline.pooling.queries import moment_queries as queries
+from forkline.pooling.queries import paired_queries as paired
+from forkline.pooling.queries.evidence_queries import Query, Rounds, T, map_queries
+from forkline.pooling.queries.moment_queries import RESIDUAL_SUM, WEIGHT, Centering, Totals
+from forkline.pooling.queries.score_queries import Sample, get_fixed_point_scale
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
 from forkline.pooling.scores.fitting import Detail, build_fit
-from forkline.pooling.scores.margins import FactorTerm
-from forkline.pooling.scores.moment_queries import RESIDUAL_SUM, WEIGHT, Centering, Totals
 from forkline.pooling.scores.sample_sums import (
     FactorKey,
     FittedRun,
@@ -31,9 +34,7 @@ from forkline.pooling.scores.sample_sums import (
     compute_run_unit,
 )
 from forkline.pooling.scores.score_fit import ScoreFit
-from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
-from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
-from forkline.pooling.scores.strata import weigh_strata
+from forkline.pooling.structure.shared_settings import MIN_COMMON_CELL_SHARE, pair_factors
 
 _NO_CELL_COUNTS = np.zeros(0, np.int64)
 _MIN_NESTED_SHARE = 0.999

@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from msgspec import structs
 
 from forkline.pooling.paired.paired_fits import PairedTermBuilder
-from forkline.pooling.paired.paired_queries import PairedQuery, PairedRatesQuery
-from forkline.pooling.queries import Query, Rounds, gather_rounds
+from forkline.pooling.queries.evidence_queries import Query, Rounds, gather_rounds
+from forkline.pooling.queries.moment_queries import PassRatesQuery
+from forkline.pooling.queries.paired_queries import PairedQuery, PairedRatesQuery
 from forkline.pooling.scores.covered_fits import CoveredFit
-from forkline.pooling.scores.moment_queries import PassRatesQuery
 from forkline.pooling.scores.pass_rates import build_rate_summary, list_rate_limits
 from forkline.pooling.scores.rate_fits import RateFits, fit_rates, list_responses
 from forkline.results import RepeatedPassRate, Result, ScoreSummary

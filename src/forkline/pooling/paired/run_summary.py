@@ -7,24 +7,24 @@ from itertools import zip_longest
 import numpy as np
 from msgspec import Struct, structs
 
-from forkline.pooling.index.arrays import Array, hash_array
+from forkline.pooling.design.factors import Factor, FactorKind
+from forkline.pooling.design.score_scale import ScoreScale, compute_unit
+from forkline.pooling.index.metric_columns import ScoreTraits
 from forkline.pooling.numerics.arithmetic import normalize_weights, sum_by_group, sum_ordered
-from forkline.pooling.paired.paired_queries import FactorSource, MatrixName, MatrixSource
-from forkline.pooling.paired.shared_settings import hash_group_settings
+from forkline.pooling.numerics.arrays import Array, Floats, Integers, hash_array
+from forkline.pooling.numerics.key_groups import number_labels
 from forkline.pooling.paired.sibling_summary import SiblingSummary, summarize_siblings
-from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
+from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds
+from forkline.pooling.queries.moment_queries import Totals, TotalsQuery
+from forkline.pooling.queries.paired_queries import FactorSource, MatrixName, MatrixSource
 from forkline.pooling.scores.branch_effects import has_informative_branch_size
-from forkline.pooling.scores.factors import Factor, FactorKind
 from forkline.pooling.scores.fitting import Detail, fit_samples
-from forkline.pooling.scores.metric_columns import ScoreTraits
 from forkline.pooling.scores.metric_design import Hypothesis, MetricDesign
-from forkline.pooling.scores.moment_queries import Totals, TotalsQuery
 from forkline.pooling.scores.pass_rates import may_have_copied_attempts
 from forkline.pooling.scores.sample_sums import FittedRun, has_branch_term
 from forkline.pooling.scores.score_fit import ScoreFit
-from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
 from forkline.pooling.scores.scored_run import PooledMetric, PooledRun, map_metrics
-from forkline.pooling.structure.key_groups import number_labels
+from forkline.pooling.structure.shared_settings import hash_group_settings
 from forkline.results import Result
 
 # In a run with more scores, a factor's groups are merged into this many, so that a

@@ -6,22 +6,22 @@ from dataclasses import replace
 
 import numpy as np
 
+from forkline.pooling.design.score_overlaps import ScoreOverlaps, rank_with_other_run
+from forkline.pooling.design.tag_clusters import ClusterTags
 from forkline.pooling.numerics.differences import combine_margins
-from forkline.pooling.paired import paired_queries as queries
 from forkline.pooling.paired.metric_pair import MetricPair, build_difference
 from forkline.pooling.paired.rate_differences import compare_pass_rates
 from forkline.pooling.paired.run_summary import RunSummary, compute_test_stddev, list_designs
 from forkline.pooling.paired.slice_differences import compare_slices
-from forkline.pooling.queries import Rounds, gather_rounds, route_queries
+from forkline.pooling.queries import paired_queries as queries
+from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds, route_queries
+from forkline.pooling.queries.moment_queries import compute_exact_mean
+from forkline.pooling.queries.score_queries import Executions, Grouping, Sample, ScoreSelection
 from forkline.pooling.scores.fit_statistics import is_widened_by_workers
 from forkline.pooling.scores.fitting import Detail
 from forkline.pooling.scores.metric_design import apply_options, find_hypotheses
-from forkline.pooling.scores.moment_queries import compute_exact_mean
 from forkline.pooling.scores.score_fit import ScoreFit
-from forkline.pooling.scores.score_overlaps import ScoreOverlaps, rank_with_other_run
-from forkline.pooling.scores.score_queries import Executions, Grouping, Sample, ScoreSelection
 from forkline.pooling.scores.scored_run import PooledRun, ScoredRun
-from forkline.pooling.scores.tag_clusters import ClusterTags
 from forkline.results import (
     ChangedTest,
     ComparedTestCounts,

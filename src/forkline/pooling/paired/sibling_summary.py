@@ -8,9 +8,16 @@ exact estimate reads a cell for each lineage and test. A large run has too many 
 import numpy as np
 from msgspec import Struct, structs
 
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.design.sibling_weights import SiblingTree
 from forkline.pooling.numerics.arithmetic import sum_by_group
-from forkline.pooling.paired.paired_queries import (
+from forkline.pooling.numerics.arrays import Array, Floats, Integers
+from forkline.pooling.queries.evidence_queries import Rounds
+from forkline.pooling.queries.moment_queries import (
+    RESIDUAL_SUM,
+    WEIGHT,
+    PartSumsQuery,
+)
+from forkline.pooling.queries.paired_queries import (
     CellSumsQuery,
     FactorSource,
     MatrixName,
@@ -18,15 +25,8 @@ from forkline.pooling.paired.paired_queries import (
     Multipliers,
     PairedQuery,
 )
-from forkline.pooling.queries import Floats, Integers, Rounds
-from forkline.pooling.scores.moment_queries import (
-    RESIDUAL_SUM,
-    WEIGHT,
-    PartSumsQuery,
-)
+from forkline.pooling.queries.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
 from forkline.pooling.scores.score_fit import ScoreFit
-from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
-from forkline.pooling.scores.sibling_weights import SiblingTree
 
 # A `Correction` also applies to a sample that lacks at most this share of its tests.
 _MAX_OMITTED_SHARE = 0.02

@@ -6,13 +6,13 @@ from dataclasses import replace
 
 from msgspec import structs
 
+from forkline.pooling.design.metric_scores import compute_sum_scale
 from forkline.pooling.paired.metric_pair import MetricPair
-from forkline.pooling.paired.paired_queries import SliceAgreementQuery
 from forkline.pooling.paired.run_summary import summarize_design
-from forkline.pooling.queries import Rounds, gather_rounds, route_queries
-from forkline.pooling.scores.metric_scores import compute_sum_scale
+from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds, route_queries
+from forkline.pooling.queries.paired_queries import SliceAgreementQuery
+from forkline.pooling.queries.score_queries import Sample, SliceSumsQuery
 from forkline.pooling.scores.score_explanation import select_slices
-from forkline.pooling.scores.score_queries import Sample, SliceSumsQuery
 from forkline.results import SliceDifference
 
 _MAX_ROUND_BYTES = 2**22

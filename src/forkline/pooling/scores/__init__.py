@@ -1,5 +1,5 @@
 """The method for runs whose records all have scores. docs/scores.md derives every step.
 
-A partition holds `index.score_index` and answers `score_queries` through `index.score_snapshot`.
-The root chooses `factors`, fits samples of tests (`fitting`) and builds the documents.
+`scored_run` is the entry point. It finds each metric's design (`metric_design`), asks for the sums
+of its tests (`sample_sums`), fits the interval (`fitting`) and builds the documents.
 """

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from forkline.pooling.design.factors import Factor
 from forkline.pooling.numerics.arithmetic import (
     compute_chi_squared_ratio,
     compute_critical_value,
@@ -15,16 +16,15 @@ from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
+from forkline.pooling.numerics.arrays import Floats, Integers
 from forkline.pooling.numerics.bounded_interval import has_outlying_rate
-from forkline.pooling.queries import Floats, Integers
-from forkline.pooling.scores import moment_queries as queries
-from forkline.pooling.scores.factors import Factor
-from forkline.pooling.scores.group_spread import GROUP_ROW_COUNT, measure_spread
+from forkline.pooling.numerics.group_spread import GROUP_ROW_COUNT, measure_spread
+from forkline.pooling.numerics.key_groups import number_labels
+from forkline.pooling.queries import moment_queries as queries
 from forkline.pooling.scores.sample_sums import SampleSums, has_branch_term
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.structure.branch_sizes import is_size_informative
 from forkline.pooling.structure.fork_sizes import fit_siblings
-from forkline.pooling.structure.key_groups import number_labels
 from forkline.results import Branch, Interval
 
 _MAX_BRANCH_COUNT = 100

@@ -7,16 +7,16 @@ from typing import Any
 import numpy as np
 from msgspec import Struct, structs
 
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import Integers, Rounds, gather_rounds
-from forkline.pooling.scores.context_factors import find_context_factors
+from forkline.pooling.design.context_factors import find_context_factors
+from forkline.pooling.design.tag_clusters import ClusterTags
+from forkline.pooling.numerics.arrays import Array, Integers
+from forkline.pooling.numerics.group_spread import compute_relevance
+from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds
+from forkline.pooling.queries.score_queries import Sample
 from forkline.pooling.scores.fitting import Detail, fit_samples
-from forkline.pooling.scores.group_spread import compute_relevance
 from forkline.pooling.scores.metric_design import Hypothesis, MetricDesign
 from forkline.pooling.scores.sample_sums import FittedRun, sum_record_shares
 from forkline.pooling.scores.score_fit import ScoreFit
-from forkline.pooling.scores.score_queries import Sample
-from forkline.pooling.scores.tag_clusters import ClusterTags
 from forkline.pooling.undeclared.retry_bounds import Shifts
 from forkline.results import FilledEstimate, Interval
 

@@ -8,18 +8,18 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from forkline.pooling.design.factors import Factor, FactorKind, FactorParts
+from forkline.pooling.numerics import group_spread
 from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.queries import Floats, Integers
-from forkline.pooling.scores import group_spread
-from forkline.pooling.scores import moment_queries as queries
-from forkline.pooling.scores.factors import Factor, FactorKind, FactorParts
-from forkline.pooling.scores.group_spread import (
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.numerics.group_spread import (
     compute_relevance,
 )
-from forkline.pooling.scores.margins import FactorTerm, TermKind, TestTerm
+from forkline.pooling.numerics.margins import FactorTerm, TermKind, TestTerm
+from forkline.pooling.queries import moment_queries as queries
 from forkline.pooling.scores.sample_sums import FactorKey, SampleSums, has_branch_term
 
 # If the strata's means absorb more of a factor's degrees of freedom, the rest cannot measure its

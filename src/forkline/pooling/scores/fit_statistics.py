@@ -5,9 +5,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from forkline.pooling.design.score_scale import are_equal
 from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_ordered
-from forkline.pooling.queries import Floats, Rounds
-from forkline.pooling.scores import moment_queries as queries
+from forkline.pooling.numerics.arrays import Floats
+from forkline.pooling.numerics.margins import TermKind, has_few_groups
+from forkline.pooling.queries import moment_queries as queries
+from forkline.pooling.queries.evidence_queries import Rounds
 from forkline.pooling.scores.branch_effects import (
     BranchEffects,
     estimate_branch_effects,
@@ -15,10 +18,8 @@ from forkline.pooling.scores.branch_effects import (
     has_outlying_branch,
 )
 from forkline.pooling.scores.factor_terms import Weighting
-from forkline.pooling.scores.margins import TermKind, has_few_groups
 from forkline.pooling.scores.sample_sums import sum_record_shares
 from forkline.pooling.scores.score_fit import FitDetails, ScoreFit
-from forkline.pooling.scores.score_scale import are_equal
 from forkline.results import (
     Disagreement,
     DistinctEvidence,

@@ -4,14 +4,16 @@ import math
 from collections.abc import Sequence
 from enum import IntEnum
 
+from forkline.pooling.design.score_scale import ScoreScale, are_equal
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
-from forkline.pooling.queries import Rounds, gather_rounds
-from forkline.pooling.scores.factor_terms import RunTermBuilder, TermBuilder, Weighting
-from forkline.pooling.scores.margins import (
+from forkline.pooling.numerics.margins import (
     Bound,
     Position,
     TermKind,
 )
+from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds
+from forkline.pooling.queries.score_queries import Sample
+from forkline.pooling.scores.factor_terms import RunTermBuilder, TermBuilder, Weighting
 from forkline.pooling.scores.sample_sums import (
     FittedRun,
     SampleSums,
@@ -19,8 +21,6 @@ from forkline.pooling.scores.sample_sums import (
     sum_sample,
 )
 from forkline.pooling.scores.score_fit import FitDetails, ScoreFit, build_bounds
-from forkline.pooling.scores.score_queries import Sample
-from forkline.pooling.scores.score_scale import ScoreScale, are_equal
 from forkline.results import Interval
 
 # The answers of a round.

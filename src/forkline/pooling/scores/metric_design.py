@@ -10,21 +10,21 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 from msgspec import structs
 
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.index.table_cache import cache_attribute
-from forkline.pooling.queries import Rounds, RoundsCache, gather_rounds
-from forkline.pooling.scores.context_factors import find_context_factors
-from forkline.pooling.scores.factors import Factor, RecordSet
-from forkline.pooling.scores.metric_scores import MetricScores
-from forkline.pooling.scores.moment_queries import TotalsQuery
-from forkline.pooling.scores.score_queries import Sample, WeightOptions
-from forkline.pooling.scores.score_scale import ScoreScale, choose_scale
-from forkline.pooling.scores.selection import (
+from forkline.pooling.design.context_factors import find_context_factors
+from forkline.pooling.design.factors import Factor, RecordSet
+from forkline.pooling.design.metric_scores import MetricScores
+from forkline.pooling.design.score_scale import ScoreScale, choose_scale
+from forkline.pooling.design.selection import (
     SelectedRun,
     choose_repeats,
     select_records,
     select_repeats,
 )
+from forkline.pooling.numerics.arrays import Array
+from forkline.pooling.numerics.table_cache import cache_attribute
+from forkline.pooling.queries.evidence_queries import Rounds, RoundsCache, gather_rounds
+from forkline.pooling.queries.moment_queries import TotalsQuery
+from forkline.pooling.queries.score_queries import Sample, WeightOptions
 from forkline.pooling.structure.tie_breaks import Ranking
 from forkline.pooling.undeclared.copy_hypotheses import CopyHypotheses, find_copy_hypotheses
 from forkline.pooling.undeclared.hidden_forks import find_hidden_forks

@@ -6,12 +6,12 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.pooling.queries import KeyedSums, Query, Rounds, gather_rounds
+from forkline.pooling.queries.evidence_queries import KeyedSums, Query, Rounds, gather_rounds
+from forkline.pooling.queries.moment_queries import PassRatesQuery
+from forkline.pooling.queries.score_queries import AttemptsQuery
 from forkline.pooling.scores.covered_fits import CoveredFit
 from forkline.pooling.scores.metric_design import MetricDesign
-from forkline.pooling.scores.moment_queries import PassRatesQuery
 from forkline.pooling.scores.rate_fits import RateFits, RateResponse, fit_rates, list_responses
-from forkline.pooling.scores.score_queries import AttemptsQuery
 from forkline.results import Interval, RepeatedPassRate, ScoreSummary
 
 _ATTEMPT_COUNTS = (2, 3, 4, 5, 6, 7, 8, 10, 16, 20, 32, 50, 64, 100)

@@ -10,15 +10,16 @@ from typing import Any, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.pooling.queries import Floats, Integers, Query, Rounds
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.numerics.group_spread import GROUP_ROW_COUNT, measure_spread
+from forkline.pooling.numerics.margins import Bound, FactorTerm, Position, TermKind, TestTerm
+from forkline.pooling.queries.evidence_queries import Query, Rounds
+from forkline.pooling.queries.moment_queries import PassRatesQuery, TagValues
+from forkline.pooling.queries.score_queries import Sample, get_fixed_point_scale
 from forkline.pooling.scores.covered_fits import CoveredFit
 from forkline.pooling.scores.factor_terms import Weighting, can_omit_strata
-from forkline.pooling.scores.group_spread import GROUP_ROW_COUNT, measure_spread
-from forkline.pooling.scores.margins import Bound, FactorTerm, Position, TermKind, TestTerm
-from forkline.pooling.scores.moment_queries import PassRatesQuery, TagValues
 from forkline.pooling.scores.sample_sums import FactorKey
 from forkline.pooling.scores.score_fit import build_bounds, list_distances
-from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
 
 _MAX_GROUP_SUM_COUNT = 2**11  # pairs of a group and a k in one answer, of 64 bytes each
 _MIN_PRIVATE_SHARE = 0.999  # of a factor's squared weights, if each test lies in one group

@@ -9,21 +9,15 @@ from typing import Any
 import numpy as np
 from msgspec import Struct, structs
 
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.design.factors import Factor
+from forkline.pooling.design.score_scale import ScoreScale, compute_unit
+from forkline.pooling.design.strata import Strata, weigh_strata
 from forkline.pooling.numerics.arithmetic import sum_ordered
-from forkline.pooling.queries import (
-    Integers,
-    KeyedSums,
-    Query,
-    Rounds,
-    T,
-)
-from forkline.pooling.scores import moment_queries as queries
-from forkline.pooling.scores.factors import Factor
-from forkline.pooling.scores.moment_queries import Centering, GroupMoments, TagValues, Totals
-from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
-from forkline.pooling.scores.score_scale import ScoreScale, compute_unit
-from forkline.pooling.scores.strata import Strata, weigh_strata
+from forkline.pooling.numerics.arrays import Array, Integers
+from forkline.pooling.queries import moment_queries as queries
+from forkline.pooling.queries.evidence_queries import KeyedSums, Query, Rounds, T
+from forkline.pooling.queries.moment_queries import Centering, GroupMoments, TagValues, Totals
+from forkline.pooling.queries.score_queries import Sample, get_fixed_point_scale
 
 _MIN_UNIT_SHARE = 2.0**-200  # of a declared range, whose square in that unit must be finite
 _MAX_IGNORED_NESTING = 1 / 16  # the share of a term that another one may contain, and still add

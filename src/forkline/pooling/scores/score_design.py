@@ -2,7 +2,10 @@
 
 from msgspec.structs import replace
 
-from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.design.metric_scores import compute_sum_scale
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
+from forkline.pooling.queries.moment_queries import TotalsQuery
+from forkline.pooling.queries.score_queries import MAX_SLICES_PER_TAG, SliceSumsQuery
 from forkline.pooling.scores.fit_statistics import (
     compute_max_weight_ratio,
     describe_private_tests,
@@ -10,10 +13,7 @@ from forkline.pooling.scores.fit_statistics import (
     sum_record_weights,
 )
 from forkline.pooling.scores.metric_design import MetricDesign
-from forkline.pooling.scores.metric_scores import compute_sum_scale
-from forkline.pooling.scores.moment_queries import TotalsQuery
 from forkline.pooling.scores.score_fit import ScoreFit
-from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, SliceSumsQuery
 from forkline.pooling.structure.design_summary import build_design, build_layout, sum_worker_sizes
 from forkline.results import Result
 

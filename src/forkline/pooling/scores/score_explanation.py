@@ -7,16 +7,16 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.pooling.queries import DistinctQuery, RecordColumns, Rounds
+from forkline.pooling.design.score_scale import compute_unit
+from forkline.pooling.design.tag_clusters import ClusterTags
+from forkline.pooling.queries.evidence_queries import DistinctQuery, RecordColumns, Rounds
+from forkline.pooling.queries.moment_queries import InfluenceQuery
+from forkline.pooling.queries.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
 from forkline.pooling.scores.branch_effects import describe_branches
 from forkline.pooling.scores.covered_fits import cover_samples, split_samples
 from forkline.pooling.scores.metric_design import MetricDesign
-from forkline.pooling.scores.moment_queries import InfluenceQuery
 from forkline.pooling.scores.score_fit import ScoreFit
-from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
-from forkline.pooling.scores.score_scale import compute_unit
 from forkline.pooling.scores.scored_run import PooledRun
-from forkline.pooling.scores.tag_clusters import ClusterTags
 from forkline.results import (
     NO_CLUSTERS,
     Action,

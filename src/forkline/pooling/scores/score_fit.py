@@ -6,14 +6,14 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from msgspec import Struct, structs
 
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.design.score_scale import ScoreScale
+from forkline.pooling.numerics.arrays import Array
+from forkline.pooling.numerics.margins import BOUND_DTYPE, TERM_DTYPE, Bound, TestTerm
+from forkline.pooling.numerics.reduction_search import compute_margins
+from forkline.pooling.queries.moment_queries import Totals
+from forkline.pooling.queries.score_queries import Sample
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
-from forkline.pooling.scores.margins import BOUND_DTYPE, TERM_DTYPE, Bound, TestTerm
-from forkline.pooling.scores.moment_queries import Totals
-from forkline.pooling.scores.reduction_search import compute_margins
 from forkline.pooling.scores.sample_sums import SampleSums
-from forkline.pooling.scores.score_queries import Sample
-from forkline.pooling.scores.score_scale import ScoreScale
 from forkline.results import Interval, ScoreSummary
 
 

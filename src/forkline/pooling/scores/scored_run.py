@@ -9,10 +9,23 @@ from typing import get_args
 import msgspec
 
 from forkline.errors import InvalidRequestError
-from forkline.pooling.queries import RecordColumns, Rounds, RoundsCache, T, gather_rounds
+from forkline.pooling.design.executions import resolve_declarations
+from forkline.pooling.design.strata import find_weight_error
+from forkline.pooling.design.tag_clusters import ClusterTags, find_cluster_tags
+from forkline.pooling.queries.evidence_queries import (
+    RecordColumns,
+    Rounds,
+    RoundsCache,
+    T,
+    gather_rounds,
+)
+from forkline.pooling.queries.score_queries import (
+    MISSING_COUNT_SCALE,
+    MissingCountsQuery,
+    TagConflictsQuery,
+)
 from forkline.pooling.scores.branch_effects import has_informative_branch_size
 from forkline.pooling.scores.covered_fits import CoveredFit, cover_samples
-from forkline.pooling.scores.executions import resolve_declarations
 from forkline.pooling.scores.fit_statistics import (
     FitStatistics,
     compute_statistics,
@@ -23,13 +36,6 @@ from forkline.pooling.scores.pass_rates import list_pass_rates
 from forkline.pooling.scores.sample_sums import compute_sample_mean
 from forkline.pooling.scores.score_design import add_design
 from forkline.pooling.scores.score_fit import ScoreFit
-from forkline.pooling.scores.score_queries import (
-    MISSING_COUNT_SCALE,
-    MissingCountsQuery,
-    TagConflictsQuery,
-)
-from forkline.pooling.scores.strata import find_weight_error
-from forkline.pooling.scores.tag_clusters import ClusterTags, find_cluster_tags
 from forkline.pooling.structure.empty_result import build_empty_result
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD, MAX_REPEATS

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from forkline.pooling.numerics.arithmetic import compute_mean, sum_ordered
-from forkline.pooling.queries import Floats
+from forkline.pooling.numerics.arrays import Floats
 from forkline.pooling.structure.fork_sizes import correlate_sizes, is_correlation_significant
 
 _SLOPE_CONFIDENCE = 0.98

@@ -3,9 +3,8 @@
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
-from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.numerics.arrays import Array, Floats, Integers
 
 # A subtree dominates a named fork of several workers if it is this many times as large.
 _MIN_TRUNK_TO_FORK_RATIO = 30

@@ -11,9 +11,8 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, mix_word
 from forkline.compiled.kernel_helpers import compile_helper
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.numerics.arithmetic import hash_integers
-from forkline.pooling.queries import Integers
+from forkline.pooling.numerics.arrays import Array, Integers
 
 # Rows of a partition. A cell is a range of indexes in _VERTICES, and is named by its start.
 # _INDEXES and _CELLS have an element for each vertex, and _ENDS has one at the start of each cell.

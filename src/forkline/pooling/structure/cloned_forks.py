@@ -3,7 +3,8 @@
 import numpy as np
 
 from forkline.pooling.numerics.arithmetic import select_one_row
-from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns
 from forkline.pooling.structure.branches import find_branch_nodes
 
 # Of the clones that would put every record in every fork.

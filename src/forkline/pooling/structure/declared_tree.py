@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import Integers, RecordColumns
+from forkline.pooling.numerics.arrays import Array, Integers
+from forkline.pooling.numerics.key_groups import number_labels
+from forkline.pooling.queries.evidence_queries import RecordColumns
 from forkline.pooling.structure.branches import find_branch_nodes
-from forkline.pooling.structure.key_groups import number_labels
 
 
 def place_placeholders(columns: RecordColumns) -> tuple[RecordColumns, Array]:

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import Integers, RecordColumns, Rounds
-from forkline.pooling.structure.holder_queries import NewTestsQuery
+from forkline.pooling.numerics.arrays import Array, Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
+from forkline.pooling.queries.holder_queries import NewTestsQuery
 
 _MIN_START_TIME = 10**6  # A smaller `retry` is a counter. A start time proves no earlier execution.
 

@@ -5,7 +5,8 @@ from collections.abc import Iterable
 import numpy as np
 
 from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_by_group
-from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import RecordColumns
 from forkline.records.record_layout import KIND_MASKS
 from forkline.results import DesignSummary, WorkerLayout
 from forkline.schema import MethodOptions

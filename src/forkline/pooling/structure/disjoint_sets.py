@@ -1,7 +1,7 @@
 """Arranges sets of units into factors, each of which consists of disjoint sets."""
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.numerics.arrays import Array
 
 MAX_SEED_COUNT = 1024  # the sets that may start a factor
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from forkline.pooling.queries import RecordColumns
+from forkline.pooling.queries.evidence_queries import RecordColumns
 from forkline.results import METHOD_VERSION, Result
 
 

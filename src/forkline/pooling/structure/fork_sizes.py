@@ -13,8 +13,8 @@ from forkline.pooling.numerics.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.queries import Floats, Integers
-from forkline.pooling.structure.key_groups import number_labels
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.numerics.key_groups import number_labels
 
 # Siblings whose weights are within this fraction of their mean count as even. No ratio of small
 # integers equals it, so rounding does not decide.

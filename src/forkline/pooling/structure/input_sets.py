@@ -3,7 +3,8 @@
 import numpy as np
 
 from forkline.pooling.numerics.arithmetic import compute_chi_squared_ratio, sum_ordered
-from forkline.pooling.queries import Floats, Integers, KeyedSums
+from forkline.pooling.numerics.arrays import Floats, Integers
+from forkline.pooling.queries.evidence_queries import KeyedSums
 
 # A larger excess of IDs over a holder set's tests means that the tests' input counts vary.
 _MAX_SETTING_ID_COUNT, _MIN_TESTS_PER_SETTING_ID = 3, 4

@@ -11,17 +11,22 @@ from typing import Protocol
 
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.numerics.arithmetic import compute_fixed_point_scale, hash_keys
-from forkline.pooling.queries import Integers, OverlapQuery, RecordColumns, Rounds, gather_rounds
-from forkline.pooling.structure.canonical_order import rank_vertices
-from forkline.pooling.structure.holder_queries import (
+from forkline.pooling.numerics.arrays import Array, Integers
+from forkline.pooling.queries.evidence_queries import (
+    OverlapQuery,
+    RecordColumns,
+    Rounds,
+    gather_rounds,
+)
+from forkline.pooling.queries.holder_queries import (
     MAX_EDGE_COUNT,
     MAX_SET_COUNT,
     SET_HASH_BITS,
     LargestSetsQuery,
     SetMembersQuery,
 )
+from forkline.pooling.structure.canonical_order import rank_vertices
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 _MAX_REFINEMENT_COUNT = 3  # each takes one round

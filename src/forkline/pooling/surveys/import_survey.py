@@ -9,9 +9,9 @@ import numpy as np
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.checks.score_definition import ImportedRecords, ImportSummary
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.copy_table import DIGESTS, FIELDS, KEY_HASHES, MASKS, SCORES, CopySet
-from forkline.pooling.queries import RecordColumns
+from forkline.pooling.numerics.arrays import Array
+from forkline.pooling.queries.evidence_queries import RecordColumns
 from forkline.records.canonical import label_scores
 from forkline.records.formats.decimal_columns import expand_columns
 from forkline.records.gate_metadata import IMPORT_FIELD, LEGACY_IMPORT_FIELD, may_be_imported

@@ -19,9 +19,9 @@ from forkline.importers.checks.definition_checks import (
 from forkline.importers.checks.score_definition import DefinedScores, ImportSummary
 from forkline.importers.model.import_options import ImportOptions
 from forkline.pooling.index import copy_table
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.copy_table import FIELDS, METADATA_SIZE, NOTE, TEST_COUNT, CopySet
-from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.numerics.arrays import Array
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
 from forkline.pooling.structure.declared_trials import find_first_executions
 from forkline.pooling.surveys.import_survey import summarize_imports
 from forkline.records.export_ids import ExportCounter, format_export_id

@@ -7,10 +7,10 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.answers.record_table import MissingCells, RecordTable
 from forkline.pooling.index.fork_tree import list_texts
-from forkline.pooling.index.record_table import MissingCells, RecordTable
 from forkline.pooling.index.roster_table import RosterTable
+from forkline.pooling.numerics.arrays import Array
 from forkline.records.formats.roster_format import RosterWorkers
 from forkline.results import Result
 from forkline.schema import MissingWorkers

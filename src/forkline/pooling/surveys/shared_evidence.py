@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from forkline.errors import CorruptDataError
-from forkline.pooling.index.run_index import RecordOrder, RunIndex
+from forkline.pooling.answers.run_index import RecordOrder, RunIndex
 from forkline.records.canonical import decode_ids, split_sections
 from forkline.records.encoding import Buffer, iterate_record_views
 from forkline.records.record_layout import KEY_SIZE, KIND_MASKS, RECORD_ID_SIZE

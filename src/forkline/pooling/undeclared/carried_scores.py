@@ -10,20 +10,20 @@ from typing import Any
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
+from forkline.pooling.design.factors import RecordSet
+from forkline.pooling.design.metric_scores import MetricScores
 from forkline.pooling.index import score_index
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import Integers, Rounds
-from forkline.pooling.scores.factors import RecordSet
-from forkline.pooling.scores.metric_columns import MetricColumn
-from forkline.pooling.scores.metric_scores import MetricScores
-from forkline.pooling.scores.score_queries import Grouping
-from forkline.pooling.structure.key_groups import (
+from forkline.pooling.index.metric_columns import MetricColumn
+from forkline.pooling.numerics.arrays import Array, Integers
+from forkline.pooling.numerics.key_groups import (
     find_first_rows,
     number_labels,
     sort_rows,
 )
-from forkline.pooling.undeclared import bound_queries as queries
-from forkline.pooling.undeclared.bound_queries import CarriedRecords
+from forkline.pooling.queries import bound_queries as queries
+from forkline.pooling.queries.bound_queries import CarriedRecords
+from forkline.pooling.queries.evidence_queries import Rounds
+from forkline.pooling.queries.score_queries import Grouping
 
 _MAX_PAIR_COUNT = 2**20  # every pair of up to 1,024 records is compared
 _MIN_REFERENCE_COUNT = 4

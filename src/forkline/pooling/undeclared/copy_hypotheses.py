@@ -9,21 +9,21 @@ from typing import NamedTuple
 
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
+from forkline.pooling.design.factors import RecordSet
+from forkline.pooling.design.metric_scores import MetricScores
+from forkline.pooling.design.score_overlaps import rank_records
+from forkline.pooling.index.metric_columns import MetricColumn
 from forkline.pooling.numerics.arithmetic import has_ties, sum_ordered
-from forkline.pooling.queries import Floats, Integers, Rounds
-from forkline.pooling.scores.factors import RecordSet
-from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT
-from forkline.pooling.scores.metric_columns import MetricColumn
-from forkline.pooling.scores.metric_scores import MetricScores
-from forkline.pooling.scores.moment_queries import Totals
-from forkline.pooling.scores.score_overlaps import rank_records
-from forkline.pooling.structure.key_groups import sort_rows
-from forkline.pooling.undeclared.bound_queries import (
+from forkline.pooling.numerics.arrays import Array, Floats, Integers
+from forkline.pooling.numerics.group_spread import MIN_REPLICATE_COUNT
+from forkline.pooling.numerics.key_groups import sort_rows
+from forkline.pooling.queries.bound_queries import (
     NO_HOLDER_COUNT,
     MinHoldersQuery,
     NewScoresQuery,
 )
+from forkline.pooling.queries.evidence_queries import Rounds
+from forkline.pooling.queries.moment_queries import Totals
 
 # Pass/fail scores with a smaller sum of variances, that of 8 fair coins, tie by chance.
 _MIN_CLONE_VARIANCE = 2

@@ -6,8 +6,8 @@ forks that separate the workers by their means.
 
 import numpy as np
 
-from forkline.pooling.scores.factors import Factor, RecordSet
-from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.design.factors import Factor, RecordSet
+from forkline.pooling.index.metric_columns import MetricColumn
 from forkline.pooling.structure.cloned_forks import assign_ranges, find_cloned_forks
 
 

@@ -14,18 +14,18 @@ import numpy as np
 from msgspec import structs
 
 from forkline.compiled.intrinsics import compile_kernel
+from forkline.pooling.design.factors import RecordSet
+from forkline.pooling.design.metric_scores import MetricScores
+from forkline.pooling.design.score_scale import compute_unit
+from forkline.pooling.design.strata import weigh_strata
+from forkline.pooling.index.metric_columns import MetricColumn, ScoreTraits
 from forkline.pooling.numerics.arithmetic import round_quantile
 from forkline.pooling.numerics.special_functions import betaincinv
-from forkline.pooling.queries import KeyedSums, Rounds
-from forkline.pooling.scores.factors import RecordSet
-from forkline.pooling.scores.metric_columns import MetricColumn, ScoreTraits
-from forkline.pooling.scores.metric_scores import MetricScores
-from forkline.pooling.scores.moment_queries import Centering
-from forkline.pooling.scores.score_queries import Sample, get_fixed_point_scale
-from forkline.pooling.scores.score_scale import compute_unit
-from forkline.pooling.scores.strata import weigh_strata
-from forkline.pooling.undeclared import bound_queries as queries
-from forkline.pooling.undeclared.bound_queries import CarriedRecords, RetrySumsQuery
+from forkline.pooling.queries import bound_queries as queries
+from forkline.pooling.queries.bound_queries import CarriedRecords, RetrySumsQuery
+from forkline.pooling.queries.evidence_queries import KeyedSums, Rounds
+from forkline.pooling.queries.moment_queries import Centering
+from forkline.pooling.queries.score_queries import Sample, get_fixed_point_scale
 from forkline.pooling.undeclared.carried_scores import find_carried_records
 
 # A test with more slots than this times the fewest is in a shared suite, and was not retried.

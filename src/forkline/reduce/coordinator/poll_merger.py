@@ -11,7 +11,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.pooling.queries import Query, Rounds, map_queries
+from forkline.pooling.queries.evidence_queries import Query, Rounds, map_queries
 from forkline.reduce.coordinator.reductions import store_temporarily
 from forkline.reduce.scheduling import POLL_ARRIVAL_TIME, RefusingQueue
 from forkline.replication.reducers import Selection

@@ -15,22 +15,22 @@ from contextlib import AbstractAsyncContextManager
 import msgspec
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.record_chunk import (
     TRIAL_END,
     TRIAL_OFFSET,
 )
-from forkline.reduce.local_storage import StreamFiles
+from forkline.pooling.numerics.arrays import Array
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
-from forkline.reduce.partitions.partition_placement import (
+from forkline.reduce.partition_placement import (
     MIN_PARTITIONED_RECORD_COUNT,
     SMALL_RECORD_COUNT,
 )
 from forkline.reduce.reducer_messages import CountProgress
 from forkline.reduce.scheduling import CostClass, ReduceQueues, iterate_with_pauses
-from forkline.reduce.stored_paths import decode_paths
-from forkline.reduce.stream_reader import StreamReader
+from forkline.reduce.streams.local_storage import StreamFiles
+from forkline.reduce.streams.stored_paths import decode_paths
+from forkline.reduce.streams.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
 from forkline.storage.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
 from forkline.utils.concurrency import BackgroundTasks, Coalescer, discard_outcome

@@ -12,9 +12,9 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from forkline.errors import LimitExceededError
-from forkline.pooling.index.run_index import RecordOrder, RunIndex
+from forkline.pooling.answers.run_index import RecordOrder, RunIndex
 from forkline.pooling.methods import needs_union
-from forkline.pooling.queries import Query, RecordColumns, Rounds
+from forkline.pooling.queries.evidence_queries import Query, RecordColumns, Rounds
 from forkline.pooling.surveys.shared_evidence import (
     SharedKey,
     find_records,
@@ -24,11 +24,10 @@ from forkline.pooling.surveys.shared_evidence import (
 from forkline.records.canonical import split_sections
 from forkline.records.encoding import split_records
 from forkline.records.formats.roster_format import iterate_paths
-from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.memory.reservations import combine_snapshots
-from forkline.reduce.partitions.partition_placement import (
+from forkline.reduce.partition_placement import (
     MIN_PARTITIONED_RECORD_COUNT,
     SMALL_RECORD_COUNT,
 )
@@ -47,7 +46,8 @@ from forkline.reduce.scheduling import (
     iterate_with_pauses,
     run_method_in_thread,
 )
-from forkline.reduce.stream_reader import StreamReader
+from forkline.reduce.streams.local_storage import StreamFiles, iterate_all_buffers, split_batches
+from forkline.reduce.streams.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.results import SharedEvidence
 from forkline.rpc.transport import Endpoint

@@ -17,8 +17,8 @@ from forkline.errors import CorruptDataError, StorageFullError
 from forkline.gates.refusals import check_metric_of_means
 from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.pooling import methods
-from forkline.pooling.index.run_index import RecordOrder, RunIndex
-from forkline.pooling.queries import RecordColumns, Rounds, route_queries
+from forkline.pooling.answers.run_index import RecordOrder, RunIndex
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, route_queries
 from forkline.pooling.surveys.record_survey import (
     RecordSurvey,
     add_sample_ratio,
@@ -34,10 +34,11 @@ from forkline.reduce.coordinator.poll_merger import PollMerger
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.run_gates import RunGates, SurveyedDocument, survey_run
 from forkline.reduce.coordinator.run_rosters import RunRosters
+from forkline.reduce.coordinator.run_summaries import RunSummaries, is_worth_preparing
 from forkline.reduce.coordinator.stored_id_lister import StoredIdLister
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
-from forkline.reduce.partitions.partition_placement import (
+from forkline.reduce.partition_placement import (
     MIN_PARTITIONED_RECORD_COUNT,
     SMALL_RECORD_COUNT,
 )
@@ -54,8 +55,7 @@ from forkline.reduce.reducer_messages import (
     Reduction,
 )
 from forkline.reduce.scheduling import Purpose, ReduceQueues
-from forkline.reduce.stream_reader import StreamReader
-from forkline.reduce.summaries.run_summaries import RunSummaries, is_worth_preparing
+from forkline.reduce.streams.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
 from forkline.results import Comparison, Explanation, Result
 from forkline.rpc.waiting_callers import IS_CALLER_WAITING

@@ -12,12 +12,12 @@ from forkline.gates.completeness import Completeness
 from forkline.gates.decision import evaluate_gate
 from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.verdicts import decide_verdicts
-from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
 from forkline.pooling.surveys.record_survey import RecordSurvey, add_import_checks, compute_survey
 from forkline.reduce.coordinator.reductions import Reductions
+from forkline.reduce.coordinator.run_summaries import RunSummaries
 from forkline.reduce.memo import Memo
 from forkline.reduce.reducer_messages import EvaluateGate, SurveySelection
-from forkline.reduce.summaries.run_summaries import RunSummaries
 from forkline.replication.reducers import GateRequest, Selection
 from forkline.results import Comparison, Result, SurveySummary
 from forkline.schema import MethodOptions, PoolingOptions

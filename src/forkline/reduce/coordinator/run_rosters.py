@@ -17,7 +17,7 @@ from forkline.records.formats.roster_format import decode_roster
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache, count_work
-from forkline.reduce.partitions.stream_index import StreamIndex
+from forkline.reduce.memory.stream_index import StreamIndex
 from forkline.reduce.reducer_messages import (
     FindMissingWorkers,
     ReadRoster,
@@ -27,7 +27,7 @@ from forkline.reduce.scheduling import (
     ReduceQueues,
     iterate_with_pauses,
 )
-from forkline.reduce.stream_reader import StreamReader
+from forkline.reduce.streams.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
 from forkline.schema import (
     Roster,

@@ -5,11 +5,11 @@ import functools
 
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.memo import Memo
-from forkline.reduce.partitions.partition_placement import SMALL_RECORD_COUNT
+from forkline.reduce.partition_placement import SMALL_RECORD_COUNT
 from forkline.reduce.reducer_messages import ListStoredIds
 from forkline.reduce.scheduling import CostClass, ReduceQueues
-from forkline.reduce.stored_ids import unite_ids
-from forkline.reduce.stream_reader import StreamReader
+from forkline.reduce.streams.stored_ids import unite_ids
+from forkline.reduce.streams.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint

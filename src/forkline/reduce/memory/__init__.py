@@ -1,1 +1,1 @@
-"""Keeps a reducer's indexes within its memory budget."""
+"""A reducer's indexes, and how they are kept within its memory budget."""

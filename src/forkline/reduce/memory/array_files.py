@@ -17,8 +17,8 @@ import numpy as np
 from xxhash import xxh3_128
 
 from forkline.errors import CorruptDataError
-from forkline.pooling.index.arrays import Array, GrowingArray
-from forkline.reduce.copy_files import MIN_FREE_RESERVE_MULTIPLE
+from forkline.pooling.numerics.arrays import Array, GrowingArray
+from forkline.reduce.streams.copy_files import MIN_FREE_RESERVE_MULTIPLE
 from forkline.settings import NodeSettings
 
 FILE_GROWTH_FACTOR = 1.125

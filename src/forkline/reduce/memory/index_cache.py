@@ -15,7 +15,7 @@ import numpy as np
 
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Stream
-from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
+from forkline.pooling.answers.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.surveys.roster_status import ReportedWork
 from forkline.reduce.memory.array_files import ArrayFile, ScratchSpace, verify_files
 from forkline.reduce.memory.memory_admission import AdmissionRequiredError, MemoryAdmission
@@ -26,14 +26,14 @@ from forkline.reduce.memory.reservations import (
     Reservations,
     combine_snapshots,
 )
-from forkline.reduce.partitions.partition_placement import (
+from forkline.reduce.memory.stream_index import IndexedSet, StreamIndex
+from forkline.reduce.partition_placement import (
     MIN_PARTITIONED_RECORD_COUNT,
     SMALL_RECORD_COUNT,
     limit_partition_count,
 )
-from forkline.reduce.partitions.stream_index import IndexedSet, StreamIndex
 from forkline.reduce.reducer_messages import Reduction, VerifyFiles
-from forkline.reduce.stream_reader import StreamReader
+from forkline.reduce.streams.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
 from forkline.schema import RunConfig
 from forkline.settings import NodeSettings

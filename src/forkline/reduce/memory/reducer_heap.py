@@ -3,7 +3,7 @@
 import asyncio
 import ctypes
 
-from forkline.pooling.index.arrays import prefault_heap
+from forkline.pooling.numerics.arrays import prefault_heap
 from forkline.reduce.memory.index_cache import IndexCache
 
 M_TOP_PAD = -2  # parameters of glibc's `mallopt`

@@ -9,7 +9,7 @@ from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from forkline.pooling.index.pair_snapshot import PairSnapshot
+from forkline.pooling.answers.pair_snapshot import PairSnapshot
 from forkline.reduce.memory.array_files import ArrayFile
 from forkline.reduce.reducer_messages import Reduction
 from forkline.rpc.waiting_callers import require_waiting_caller

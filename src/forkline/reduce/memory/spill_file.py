@@ -14,7 +14,7 @@ import numpy as np
 from xxhash import xxh3_128_digest
 
 from forkline.errors import CorruptDataError
-from forkline.pooling.index.arrays import Array, GrowingArray
+from forkline.pooling.numerics.arrays import Array, GrowingArray
 from forkline.reduce.memory.array_files import ScratchSpace
 
 BLOCK_BYTES = 2**17

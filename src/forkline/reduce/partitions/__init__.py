@@ -1,1 +1,1 @@
-"""A run's hash partitions: their placement, their indexes, and the tree that queries them."""
+"""A run's hash partitions: the choice of their reducers, and the tree that queries them."""

@@ -1,7 +1,7 @@
 """The wire form of the method's queries and answers, whatever their types.
 
 A value is built from MessagePack's types, NumPy arrays of numbers, and each `QueryPart` of
-pooling/queries.py. A tuple is decoded as a list.
+pooling/queries/evidence_queries.py. A tuple is decoded as a list.
 """
 
 from typing import Any
@@ -9,8 +9,8 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.queries import QUERY_PART_TYPES, QueryPart
+from forkline.pooling.numerics.arrays import Array
+from forkline.pooling.queries.evidence_queries import QUERY_PART_TYPES, QueryPart
 from forkline.reduce.reducer_messages import EncodedArray, EncodedValue
 
 _ARRAY, _QUERY_PART, _LARGE_INTEGER = range(3)  # extension type codes

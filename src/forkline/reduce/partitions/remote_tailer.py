@@ -4,7 +4,7 @@ import asyncio
 
 from forkline.metadata.model import Stream
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.partitions.partition_placement import list_candidate_nodes
+from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import OpenStream, PeekStream, StreamContent
 from forkline.rpc.transport import Endpoint

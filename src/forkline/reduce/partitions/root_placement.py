@@ -18,7 +18,7 @@ from itertools import islice
 from forkline.errors import ForklineError
 from forkline.metadata.model import Stream
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.partitions.partition_placement import (
+from forkline.reduce.partition_placement import (
     FIRST_REDUCER_ROLE,
     SMALL_RECORD_COUNT,
     count_shared_slots,

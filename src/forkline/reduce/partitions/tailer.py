@@ -10,8 +10,7 @@ from msgspec.structs import replace
 
 from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.local_storage import LocalStorage
-from forkline.reduce.partitions.partition_placement import plan_partition_count
+from forkline.reduce.partition_placement import plan_partition_count
 from forkline.reduce.partitions.remote_tailer import peek_parts
 from forkline.reduce.partitions.root_placement import RootLocator
 from forkline.reduce.reducer_messages import (
@@ -20,6 +19,7 @@ from forkline.reduce.reducer_messages import (
     Reduction,
     SetOpenStreams,
 )
+from forkline.reduce.streams.local_storage import LocalStorage
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import ListOpenStreamIds, ListOpenStreams, OpenStream
 from forkline.rpc.node_context import NodeContext

@@ -11,7 +11,7 @@ import msgspec
 
 from forkline.errors import CorruptDataError, StorageFullError, UnavailableError
 from forkline.pooling.pool import answer_queries
-from forkline.pooling.queries import Query, merge_answers
+from forkline.pooling.queries.evidence_queries import Query, merge_answers
 from forkline.pooling.surveys.shared_evidence import SharedKey, find_shared_evidence
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.memory.index_cache import IndexCache

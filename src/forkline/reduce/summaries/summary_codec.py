@@ -9,9 +9,9 @@ import numpy as np
 import zstandard
 from xxhash import xxh3_128_digest
 
-from forkline.pooling.index.arrays import allocate_empty
+from forkline.pooling.answers.score_matrix import RunMatrices
+from forkline.pooling.numerics.arrays import allocate_empty
 from forkline.pooling.paired.run_summary import RunSummary
-from forkline.pooling.paired.score_matrix import RunMatrices
 from forkline.pooling.surveys.record_survey import RecordSurvey
 from forkline.pooling.surveys.roster_status import RosterStatus
 from forkline.records.formats.summary_format import (

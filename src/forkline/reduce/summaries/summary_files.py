@@ -14,10 +14,10 @@ from forkline.records.formats.summary_format import (
     format_summary_name,
     unpack_summary,
 )
-from forkline.reduce.copy_files import MIN_FREE_RESERVE_MULTIPLE
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.local_storage import REPLICA_TIMEOUT_SECONDS
 from forkline.reduce.reducer_messages import ReadSummary, WriteSummary
+from forkline.reduce.streams.copy_files import MIN_FREE_RESERVE_MULTIPLE
+from forkline.reduce.streams.local_storage import REPLICA_TIMEOUT_SECONDS
 from forkline.replication.replica_messages import FetchSummary, ScanSummaries
 from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import ARCHIVER_ROLE, Endpoint

@@ -112,7 +112,7 @@ def merge_pages(pages: list[IndexPage], limit: int) -> IndexPage:
 
 
 def _list_label_terms(labels: dict[str, str]) -> list[str]:
-    """A collision only adds a match, which the caller compares with the run."""
+    """Return a hash of each label. A collision adds a match, which the caller then filters out."""
     return [xxh3_64_hexdigest(msgspec.msgpack.encode(item)) for item in labels.items()]
 
 

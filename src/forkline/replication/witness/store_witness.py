@@ -45,7 +45,8 @@ from forkline.utils.concurrency import Coalescer, discard_outcome, prefetch_item
 
 UPTIME_SAVE_SECONDS = 60.0
 MIN_BULK_RUN_COUNT = 1000
-# A longer gap between two readings of the monotonic clock is a pause or a jump, and does not count.
+# A longer interval between two reads of the monotonic clock is a pause of the process, and does not
+# count as uptime.
 MAX_UPTIME_STEP_SECONDS = 2.0
 RECOVERY_HINT = (
     "put the newer store back, or restart the nodes with --recover-metadata to rebuild it from "
@@ -154,7 +155,7 @@ class Witness:
         return [run.run_id for run in new_runs if latest[run.run_id].version > run.version]
 
     async def observe_runs(self, runs: Iterable[Run]) -> None:
-        """Like `record_runs`, but a full disk is no error: deleting runs must free it."""
+        """Like `record_runs`, but ignore a full disk, on which deleting runs must still work."""
         with suppress(StorageFullError):
             await self.record_runs(runs)
 
@@ -188,7 +189,11 @@ class Witness:
             await self._update_header_or_defer(completeness="partial")
 
     async def store_voted_epoch(self, epoch: int) -> None:
-        """A complete table needs none: it has the votes of the last epoch that it has stored."""
+        """Record that this disk has the node's votes up to `epoch`.
+
+        Only a partial table needs this. A complete one has the votes of the last epoch that it
+        stores.
+        """
         if not self.copies.header.is_complete and self.copies.header.voted_epoch != epoch:
             await self._update_header_or_defer(voted_epoch=epoch)
 
@@ -381,7 +386,11 @@ class Witness:
 
     @contextmanager
     def _defer_fatal_errors(self) -> Iterator[None]:
-        """The caller may be a peer's request, which cannot end the process."""
+        """Turn an error that must end the process into `UnavailableError`, and keep it.
+
+        The block may run for a peer's request, which cannot end the process. The next call of
+        `raise_fatal_error` from a background loop does.
+        """
         try:
             self.raise_fatal_error()
             yield
@@ -487,7 +496,10 @@ class Witness:
             raise UnavailableError(f"two values of run {run.run_id!r} contradict each other")
 
     async def _require_anchors(self) -> None:
-        """These reads suffice: a store of another cluster or history does not have the anchors."""
+        """Raise unless the store still has the anchors, the newest writes on this disk.
+
+        A store of another cluster, or one that was restored to before those writes, lacks them.
+        """
         anchors = self.copies.header.anchors
         if not anchors:
             await self._require_generation()
@@ -609,7 +621,7 @@ def _get_epoch(nodes: Mapping[str, Node], name: str) -> int:
 
 
 def _identify_start(node: Node) -> tuple[object, ...]:
-    """Two histories of the store can give one epoch to different machines."""
+    """Return what distinguishes two starts of a node to which a restored store gave one epoch."""
     return node.directory_id, node.addresses
 
 
@@ -641,7 +653,10 @@ async def _require_current_history(
 
 
 def _includes_write(current: Run | None, written: Run) -> bool:
-    """Also compares revisions, since a restored store can repeat the change of `written`."""
+    """Return whether `current` is `written` or follows it, at the same store revision.
+
+    The revision is compared because a retry can repeat the same change on a restored store.
+    """
     if current is None or not includes_run(current, written):
         return False
     if not written.version:  # 0.1.0 kept no revisions, and its nodes may have written since

@@ -97,6 +97,8 @@ class TokenCoverage(msgspec.Struct, frozen=True):
 
 
 class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
+    """The state of a node's table as a whole. It is stored under the key `header`."""
+
     format_version: int = FORMAT_VERSION
     cluster_id: bytes
     generation: Generation
@@ -148,7 +150,10 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class WitnessStore:
-    """`header`, `nodes` and `coverage` are durable. One task at a time may call `write`."""
+    """Reads and writes the table, and caches the copies of runs.
+
+    `header`, `nodes` and `coverage` are durable. One task at a time may call `write`.
+    """
 
     def __init__(self, disk: Disk, table: SortedTable, header: WitnessHeader) -> None:
         self.header = header
@@ -188,7 +193,10 @@ class WitnessStore:
         return True
 
     async def _index_unsettled_runs(self) -> None:
-        """The next write stores the format version. Until then, each start repeats this."""
+        """Build the index of unsettled runs, which the table of an earlier release lacks.
+
+        Each start repeats this until the next write has stored the new format version.
+        """
         after = ""
         while runs := await self.list_runs(after, PASS_PAGE_SIZE):
             keys = (UNSETTLED_PREFIX + run.run_id for run in runs if not run.is_settled)
@@ -297,7 +305,10 @@ class WitnessStore:
         return list(await self._run_operation(self._table.scan, UNCOVERED_PREFIX, end, limit))
 
     async def write_coverage(self, coverage: TokenCoverage, covered_keys: list[str]) -> None:
-        """It may overlap with `write`, which gives a changed copy another index key."""
+        """Store `coverage`, and remove `covered_keys` from the index of uncovered copies.
+
+        It may overlap with `write`, which gives a changed copy another index key.
+        """
         values = {**dict.fromkeys(covered_keys), COVERAGE_KEY: msgspec.msgpack.encode(coverage)}
         await self._run_operation(self._table.write, values)
         self.coverage = coverage

@@ -1,0 +1,1 @@
+"""The design of a run with scores: which scores count, and which records form groups."""

@@ -1,0 +1,45 @@
+"""Queries about the holder sets of a view: the sets of records that hold some evidence ID."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from forkline.pooling.numerics.arrays import Integers
+from forkline.pooling.queries.evidence_queries import KeyedSums, MergedQuery
+from forkline.records.record_layout import KIND_MASKS
+
+# The key of a set is its size, followed by this many bits of the sum of its records' hashes.
+SET_HASH_BITS = 40
+MAX_SET_COUNT = 2**14
+SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
+MAX_EDGE_COUNT = 2**16  # of the graph that orders tied records
+
+
+class LargestSetsQuery(MergedQuery, frozen=True):
+    """The number of IDs of each of the MAX_SET_COUNT largest holder sets, by key."""
+
+    view: int
+    hashes: Integers  # (record_count,); a record with 0 is left out
+    min_holder_count: int
+
+    def merge_answers(self, answers: Sequence[KeyedSums]) -> KeyedSums:
+        merged = KeyedSums.merge(answers)
+        return KeyedSums(merged.keys[-MAX_SET_COUNT:], merged.sums[-MAX_SET_COUNT:])
+
+
+class SetMembersQuery(MergedQuery, frozen=True):
+    """The sorted values i * record_count + j, for each record j of the set with `keys[i]`."""
+
+    sets: LargestSetsQuery
+    keys: Integers  # sorted
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Integers:
+        pairs = np.sort(np.concatenate(answers))
+        return pairs[np.diff(pairs, prepend=-1) > 0]
+
+
+class NewTestsQuery(MergedQuery, frozen=True):
+    """answer[i] > 0 if record `rows[i]` has a test that no earlier one of `groups[i]` has."""
+
+    rows: Integers
+    groups: Integers  # sorted, and not negative
