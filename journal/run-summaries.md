@@ -69,6 +69,23 @@ Each trial now counts, and forks whose sets of tests differ always have the fact
 Random slices of even forks are uneven by chance: those of 800, 200 and 53 tests in 16 forks became 2%, 5% and 11% wider. Workers without a lineage are still judged on the whole run.
 With 40,000 workers in 8,000 even lineages, the 32 slices became 11% wider in an explanation and 4% in a comparison, with the same verdicts. That run's summary rose from 0.09 to about 0.3 s.
 
+### Equal attempts with unequal weights
+
+The guess that whole runs would not change was wrong. A fit judges evenness by weight, and a shared test's weight is divided among its workers.
+In 32 subforks with equal attempts, 500 workers shared one suite and 20 had private tests with lower scores. Their forks weighed more, so a gate refused a run that must fail.
+
+Forks with equal attempts on the whole run now keep the factor, but only slices, weighted tests and comparisons that lack some of the run's tests use it.
+That run fails again. The designs above pass in 0% to 0.9% of 66 to 200 runs, or are refused.
+
+| Summary of 40,000 workers in 8,000 even lineages | CPU time, median of four |
+|---|--:|
+| Without the factor | 0.08 s |
+| With it on every sample | 0.38 s |
+| **With it on slices only** | 0.25 s |
+
+The rest is the slices' corrections. Without them, a large comparison would either list slices that are not equalized, or need the indexes, which takes over 2 s.
+A slice is still judged by weight, so one with equal attempts and unequal sharing can be refused. Counting attempts by lineage and slice needs another query, and was not built.
+
 ## Speed
 
 CPU time on a shared 32-core Xeon VM at a load of 30 to 60, where repeats differed by up to a quarter. Both runs are realistic, with 40,000 workers.

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from forkline import compare, pool
+from forkline.pooling.paired import run_summary, sibling_summary
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, declare_trials, name_scores
 
@@ -81,3 +82,22 @@ def test_informative_branch_size_is_rare_without_selection(sizes, effect_stddev)
         records = draw_workers(rng, [(effects[n], [f"b{n}"]) for n in branches], test_count=10)
         warning_count += "informative_branch_size" in pool(records).warnings
     assert warning_count / 300 <= 0.045  # three standard errors above 2%
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_forks_with_equal_attempts_are_not_equalized_on_all_tests(monkeypatch, is_large):
+    """Each of 32 subforks has 16 workers. In 20, one has private tests and lower scores."""
+    if is_large:
+        monkeypatch.setattr(run_summary, "MAX_UNMERGED_SCORE_COUNT", 0)
+        monkeypatch.setattr(sibling_summary, "_MAX_EXACT_CELLS_PER_TEST", 0)
+    rng, records = np.random.default_rng(0), []
+    for worker in range(512):
+        rate, first_test = (0.5, 100 * (worker + 1)) if worker < 20 else (0.9, 0)
+        scores = name_scores((rng.random(100) < rate).astype(float).tolist(), first_test)
+        records.append(build_record(worker, scores, "s", f"b{worker % 16}", f"c{worker // 16 % 2}"))
+    baseline = [build_record("w", {test: 0.0 for item in records for test in item["scores"]})]
+
+    result, comparison = pool(records), compare(records, baseline)
+
+    assert "informative_branch_size" not in result.warnings
+    assert max(result.interval.upper, comparison.interval.upper) < 0.6

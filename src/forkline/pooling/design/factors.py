@@ -22,7 +22,7 @@ from forkline.pooling.numerics.key_groups import (
 )
 from forkline.pooling.numerics.table_cache import cache_attribute
 from forkline.pooling.queries.evidence_queries import RecordColumns
-from forkline.pooling.queries.score_queries import Executions, Grouping, ScoreSelection
+from forkline.pooling.queries.score_queries import Executions, Grouping, Sample, ScoreSelection
 from forkline.pooling.structure.branches import find_branch_nodes
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
@@ -144,6 +144,7 @@ class Factor:
     record_groups: Integers
     relevance: float = 1.0  # multiplies the factor's margin
     is_flat: bool = False  # the groups are the workers of one snapshot, and not its forks
+    is_even: bool = False  # sibling lineages have equal numbers of attempts on the whole run
     # The cache of `split_groups`, by the digest of the branches.
     _parts: dict[bytes, "FactorParts"] = field(default_factory=dict, init=False, compare=False)
 
@@ -151,6 +152,13 @@ class Factor:
     def grouping(self) -> Grouping:
         selection = ScoreSelection(self.records.executions)
         return Grouping.from_groups(self.records.positions, self.record_groups, selection)
+
+    def is_even_on(self, sample: Sample) -> bool:
+        """Return whether siblings are known to have equal numbers of attempts on `sample`.
+
+        Their weights then differ only because some share their tests, which is no selection.
+        """
+        return self.is_even and not (sample.where or sample.slice_tags or sample.weights)
 
     def split_groups(self, factor: "Factor") -> "FactorParts":
         """Return the intersections of these branches with the groups of `factor`."""
@@ -209,20 +217,18 @@ def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Fa
     # A worker that is a branch is a group of its own. Its node has a larger index than its parent.
     labels = np.maximum(parents[workers], branches.labels[branches.record_groups])
     factor = records.build_factor("lineages", labels)
-    # Forks with different tests may be uneven on a slice, or on the tests of another run.
-    hashes = np.zeros(len(factor.labels), np.int64)
-    np.add.at(hashes, factor.record_groups[rows], columns.test_set_hashes[positions[rows]])
-    if np.ptp(hashes) and not branches.is_flat:
-        return [factor]
     sizes = sum_by_group(labels[rows], records.test_counts[rows].astype(np.float64))
     nodes = np.flatnonzero(sizes > 0)
     siblings, sums = (
         SiblingTree.from_nodes(columns, branches.labels, nodes),
         np.array([sizes[nodes]] * 2),
     )
-    if not siblings.equalize_siblings(sums, np.zeros(len(nodes), np.int32)):
-        return []
-    return [factor]
+    if siblings.equalize_siblings(sums, np.zeros(len(nodes), np.int32)):
+        return [factor]
+    # Forks with different tests may be uneven on a slice, or on the tests of another run.
+    hashes = np.zeros(len(factor.labels), np.int64)
+    np.add.at(hashes, factor.record_groups[rows], columns.test_set_hashes[positions[rows]])
+    return [replace(factor, is_even=True)] if np.ptp(hashes) and not branches.is_flat else []
 
 
 def _find_tree_factors(records: RecordSet) -> list[Factor]:

@@ -171,8 +171,10 @@ class HypothesisPair:
 
 
 def _select_matrix(item: HypothesisSummary, sample: Sample, test_count: int) -> HypothesisSummary:
-    """Return `item`, with the matrix of its lineages if it has no correction for `sample`."""
+    """Return `item`, with the matrix of its lineages if `sample` needs and lacks a correction."""
     siblings = item.siblings
+    if siblings and siblings.is_even_on(sample, test_count):
+        return structs.replace(item, siblings=None)
     if not (siblings and siblings.corrections) or siblings.find_correction(sample, test_count):
         return item
     if not siblings.exact:

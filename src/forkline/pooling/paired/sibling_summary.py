@@ -26,6 +26,7 @@ from forkline.pooling.queries.paired_queries import (
     PairedQuery,
 )
 from forkline.pooling.queries.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
+from forkline.pooling.scores.sample_sums import has_equal_siblings
 from forkline.pooling.scores.score_fit import ScoreFit
 
 # A `Correction` also applies to a sample that lacks at most this share of its tests.
@@ -70,6 +71,13 @@ class SiblingSummary(Struct, frozen=True):
     lineages: Lineages | None = None  # if the matrix has their factor
     corrections: list[Correction] = []  # if it lacks that factor, and the branches do not suffice
     exact: tuple[MatrixName, Lineages] | None = None  # for other samples; needs the index
+    even_test_count: int = 0  # the run's tests, if `Factor.is_even_on` holds for them; otherwise 0
+
+    def is_even_on(self, sample: Sample, test_count: int) -> bool:
+        """Return whether the `test_count` compared tests of `sample` need no equal weights."""
+        if not self.even_test_count or sample.slice_tags:
+            return False
+        return test_count == self.even_test_count or bool(self.find_correction(sample, test_count))
 
     def find_correction(self, sample: Sample, test_count: int) -> Correction | None:
         """Return the correction for `sample`, which has `test_count` tests in the comparison."""
@@ -89,16 +97,17 @@ def summarize_siblings(
         fit.details.sums.runs[0].factors,
         source.factors[0].columns,
     )
-    if len(factors) - 1 not in sums.parts:
-        return source.name_matrix(), None  # The siblings are the branches, and have one test each.
     branches, parts = factors[0], factors[0].split_groups(factors[-1])
+    if has_equal_siblings(sums.sample, fit.totals, parts.grouping):
+        return source.name_matrix(), None
+    even_test_count = fit.test_count if factors[-1].is_even_on(sums.sample) else 0
     assert parts.siblings
     tree, part_count = None, len(parts.branches)
     if columns.max() == len(columns) - 1:
         tree = SiblingTree.from_nodes(branches.records.columns, branches.labels, branches.labels)
         if part_count == len(columns):
             name = structs.replace(source, multipliers=[None]).name_matrix()
-            return name, SiblingSummary(tree)
+            return name, SiblingSummary(tree, even_test_count=even_test_count)
     lineages = Lineages(parts.siblings, columns[parts.branches])
     factor = FactorSource(
         parts.grouping, np.arange(part_count), np.ones(part_count), parts.branches
@@ -107,13 +116,17 @@ def summarize_siblings(
     totals = fit.totals
     max_cell_count = totals.test_count + totals.shared_count * (part_count - 1)
     if not is_large or max_cell_count <= _MAX_EXACT_CELLS_PER_TEST * totals.test_count:
-        return exact_name, SiblingSummary(lineages=lineages)
+        return exact_name, SiblingSummary(lineages=lineages, even_test_count=even_test_count)
 
-    samples = [[(sums.sample, fit.test_count)]]
+    samples = [[] if even_test_count else [(sums.sample, fit.test_count)]]
     if has_slices:
         samples += yield from _list_slices(sums.sample, part_count)
-    name, corrections = yield from _correct_branches(fit, source, lineages, samples, bool(tree))
-    return name, SiblingSummary(tree, None, corrections, (exact_name, lineages))
+    name, corrections = source.name_matrix(), list[Correction]()
+    if any(samples):
+        name, corrections = yield from _correct_branches(fit, source, lineages, samples, bool(tree))
+    if even_test_count:  # Only `is_even_on` reads this one.
+        corrections.append(Correction({}, even_test_count, 0, False, np.ones(0), np.zeros(0)))
+    return name, SiblingSummary(tree, None, corrections, (exact_name, lineages), even_test_count)
 
 
 def _list_slices(sample: Sample, lineage_count: int) -> Rounds[list[list[tuple[Sample, int]]]]:
@@ -143,7 +156,7 @@ def _correct_branches(
     sums, convert_sums = fit.details.sums, fit.details.terms.convert_sums
     factors, centering = sums.runs[0].factors, sums.centerings[0]
     parts = factors[0].split_groups(factors[-1])
-    part_sums = [sums.parts[len(factors) - 1]]
+    part_sums = [sums.parts[len(factors) - 1] for _ in samples[0]]
     if slices := [sample for row in samples[1:] for sample, _ in row]:
         [[answer]] = yield [PartSumsQuery(slices, [centering] * len(slices), [parts.grouping])]
         part_sums.extend(answer)

@@ -17,7 +17,7 @@ from forkline.pooling.numerics.arrays import Array, Integers
 from forkline.pooling.queries import moment_queries as queries
 from forkline.pooling.queries.evidence_queries import KeyedSums, Query, Rounds, T
 from forkline.pooling.queries.moment_queries import Centering, GroupMoments, TagValues, Totals
-from forkline.pooling.queries.score_queries import Sample, get_fixed_point_scale
+from forkline.pooling.queries.score_queries import Grouping, Sample, get_fixed_point_scale
 
 _MIN_UNIT_SHARE = 2.0**-200  # of a declared range, whose square in that unit must be finite
 _MAX_IGNORED_NESTING = 1 / 16  # the share of a term that another one may contain, and still add
@@ -139,6 +139,13 @@ def has_branch_term(totals: Totals) -> bool:
     return bool(np.count_nonzero(totals.cell_counts) > 1 and totals.cell_counts.max() > 1)
 
 
+def has_equal_siblings(sample: Sample, totals: Totals, lineages: Grouping) -> bool:
+    """Siblings that are the branches of `sample` and have one test each are equal already."""
+    if sample.weights or lineages.digest != sample.grouping.digest or has_branch_term(totals):
+        return False
+    return int(np.count_nonzero(totals.cell_counts)) == totals.test_count
+
+
 def are_crossed(groups: GroupMoments, clusters: Integers, scale: float) -> bool:
     """Return whether a factor and the clusters of equally weighted tests are far from nested.
 
@@ -193,7 +200,6 @@ def _add_factor_queries(
 ) -> None:
     branches, branch_count = run.factors[0], np.count_nonzero(totals.cell_counts)
     has_branches = has_branch_term(totals)
-    has_equal_branches = not (has_branches or sample.weights) and branch_count == totals.test_count
     if has_branches or describes_branches:
         # A score that most of the groups have moves all of them alike, so it shows no effect.
         limit, counts = min(2**7 - 1, (int(branch_count) + 1) // 2), run.max_copy_counts
@@ -202,10 +208,9 @@ def _add_factor_queries(
     parts = {}
     for index, factor in enumerate(run.factors):
         has_term = factor.kind != "lineages" if index else has_branches
-        if index:
+        if index and not factor.is_even_on(sample):
             grouping = branches.split_groups(factor).grouping
-            # Siblings that are the branches and have one test each are equal already.
-            if has_term or not (has_equal_branches and grouping.digest == sample.grouping.digest):
+            if has_term or not has_equal_siblings(sample, totals, grouping):
                 parts[index] = grouping
         if index and has_term:
             noise = queries.FactorNoiseQuery(sample, centering, factor.grouping)
