@@ -65,3 +65,11 @@ Every formula that decides more misses more than 3.5% in more designs, so none w
 - The test of 20 heavy costs among 200 had become a case of another test, with the same run count and bound. It has its name and its data again: 50 misses in 2,000 runs, of 73 allowed.
 - The test of ten log-normal costs again has 500 runs and allows 5%. It misses in 2.8% of them, and in 3.7% of 4,000 others.
 - Branches without a common test are [not searched for copies](shared-method-work.md). On 1,498 random runs with clones, partial copies, repeats and nulls inside such branches, forcing the search changed no estimate, interval or warning.
+
+## Strata at opposite ends of the range
+
+The unseen test of step 1 lowered the estimate by its mean. If half of the strata are at 0 and the others at 0.96, a failure in the latter lowers it by twice that.
+With 120 tests in 2 to 60 strata, the lower bound missed in 7.1% to 8.3% of about 1,400 runs, and at 0.9 in up to 6.0%. The unseen test now lies in the stratum where it moves the estimate most.
+Those 15 designs miss in at most 3.2%. They are 5% to 31% wider, most where a stratum has hardly any failures.
+
+Comparisons correct for the measured skewness, which strata of two tests cannot show. They still miss in 6% to 7% of about 200 runs.

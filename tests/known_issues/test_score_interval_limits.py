@@ -7,7 +7,7 @@ from calibration.one_sided import MAX_MISS_RATE, measure_design
 from calibration.tail_designs import SizedClusterDesign
 from forkline import compare, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.pooling.scores.score_builders import get_width
+from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 from tests.pooling.test_skewed_effects import build_forks, draw_passes
 
 
@@ -40,3 +40,27 @@ def test_single_failure_in_eight_small_forks_is_covered(has_trigger):
     none, one = (np.average(stats.binom.pmf(n, size, 1 - rates), weights=weights) for n in (0, 1))
     miss_rate = none**8 + 8 * one * none**7
     assert_correct(miss_rate <= MAX_MISS_RATE, miss_rate)
+
+
+@xfail_with_trigger("two tests are symmetric about their stratum's mean, so they show no skewness")
+def test_comparison_with_strata_of_two_tests_covers_rare_regressions(has_trigger):
+    """The baseline passes 60 of 120 tests, and the candidate fails 4 of those."""
+    tags = name_scores([{"x": str(n // (2 if has_trigger else 60))} for n in range(120)])
+    a, b = (
+        [build_record(0, name_scores([n < 60 and n not in failed for n in range(120)]), tags=tags)]
+        for failed in ((0, 2, 4, 6), ())
+    )
+    lower = compare(a, b, stratify_by="x").interval.lower
+    miss_rate = stats.binom.cdf(4, 60, -2 * lower)
+    assert_correct(miss_rate <= MAX_MISS_RATE, miss_rate)
+
+
+@xfail_with_trigger("the other costs do not predict rare attempts that cost ten times as much")
+def test_comparison_covers_rare_expensive_attempts(has_trigger):
+    rng, rate, miss_count = np.random.default_rng(0), 0.05 * has_trigger, 0
+    for _ in range(150):
+        costs = rng.lognormal(0, 0.8, 50) * rng.lognormal(0, 0.3, (2, 50))
+        costs[0] *= np.where(rng.random(50) < rate, 10, 1) / (1 + 9 * rate)
+        runs = ([build_record(0, name_scores(row))] for row in costs.tolist())
+        miss_count += compare(*runs).interval.upper < 0
+    assert_correct(miss_count <= stats.binom.ppf(0.999, 150, 0.025), miss_count)

@@ -174,3 +174,14 @@ def test_weighted_costs_keep_the_allowance_for_a_long_tail(options):
     runs = np.random.default_rng(0).lognormal(0, 1.5, (600, 300))
     bounds = [pool(build_run(costs), **options).interval.upper for costs in runs]
     assert np.sum(np.less(bounds, np.exp(1.5**2 / 2))) <= stats.binom.ppf(0.999, 600, 0.025)
+
+
+@pytest.mark.parametrize("stratum_size", [2, 60])
+def test_stratum_without_a_failure_allows_for_unseen_ones(stratum_size):
+    """Half of the tests never pass. The other 60 all pass in 8.6% of runs at a rate of 0.96."""
+    scores = name_scores([n < 60 for n in range(120)])
+    tags = name_scores([{"x": str(n // stratum_size)} for n in range(120)])
+
+    result = pool([build_record(0, scores, tags=tags)], stratify_by="x")
+
+    assert result.interval.lower < 0.5 * 0.035 ** (1 / 60)

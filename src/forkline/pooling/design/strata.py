@@ -45,6 +45,14 @@ def find_weight_error(sample: Sample) -> Rounds[str | None]:
     )
 
 
+def measure_stratum_distance(distances: Floats, test_weights: Floats, test_count: float) -> float:
+    """Return `Bound.stratum_distance`, given each stratum's distance to the end of the range.
+
+    A stratum near the other end can lack its rare failures, although the mean is in the middle.
+    """
+    return float((distances * test_weights).max()) * test_count
+
+
 def weigh_strata(sample: Sample, centering: Centering) -> Rounds[Strata | None]:
     """Replace the unweighted `centering` of `sample`. Return None if a test has no valid weight."""
     options = sample.weights

@@ -111,6 +111,8 @@ class Bound(NamedTuple):
     # The mean of the run whose unbounded non-negative scores may have a long tail on this side.
     cost_mean: float
     excess_tail: float = 0.0  # of that run over the other; see `estimate_excess_tails`
+    # The most by which one unseen test of some stratum moves the estimate, times `test_count`.
+    stratum_distance: float = 0.0
     test_weight_ratio: float = 1.0  # as `FactorTerm.weight_ratio`
 
 
@@ -241,6 +243,8 @@ def _compute_test_margin(bound: Any, groups: Any, reduction: float) -> Any:
     if not bound.width:
         return margin
     position = _lower_position(bound.rate, bound.width, reduction)
+    if bound.stratum_distance > position.rate * position.width > 0:
+        position = Position(position.rate, bound.stratum_distance / position.rate)
     unseen = bound.unseen_test_share * position.rate * position.width
     if is_difference:
         # A miss needs both an unseen test and a mean of the others that is not too low.

@@ -5,11 +5,13 @@ from collections.abc import Sequence
 from enum import IntEnum
 
 from forkline.pooling.design.score_scale import ScoreScale, are_equal
+from forkline.pooling.design.strata import measure_stratum_distance
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
 from forkline.pooling.numerics.margins import (
     Bound,
     Position,
     TermKind,
+    TestTerm,
 )
 from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds
 from forkline.pooling.queries.score_queries import Sample
@@ -78,7 +80,9 @@ def build_fit(
     if not scale.bounds and (are_equal(totals.lowest, totals.highest) or not tests.variance):
         tests, min_margin = tests._replace(variance=0.0), _allow_for_unseen_test(sums, confidence)
     estimate = scale.clip(min(max(sums.centerings[0].mean, totals.lowest), totals.highest))
-    rows = (_build_bound(sign, sums, scale, confidence, excess_tails) for sign in (1.0, -1.0))
+    rows = (
+        _build_bound(sign, sums, scale, tests, confidence, excess_tails) for sign in (1.0, -1.0)
+    )
     bounds = build_bounds(rows, tests)
     details = FitDetails(sums, builder, scale, estimate, tests, bounds, weightings)
     # A width below the spacing of floating-point numbers is rounded outward.
@@ -99,7 +103,12 @@ def build_fit(
 
 
 def _build_bound(
-    sign: float, sums: SampleSums, scale: ScoreScale, confidence: float, tails: Sequence[float]
+    sign: float,
+    sums: SampleSums,
+    scale: ScoreScale,
+    tests: TestTerm,
+    confidence: float,
+    tails: Sequence[float],
 ) -> Bound:
     totals, mean, unit = sums.totals[0], sums.centerings[0].mean, sums.centerings[0].unit
     position = scale.locate_mean(sign, mean, (totals.lowest, totals.highest), unit)
@@ -117,8 +126,13 @@ def _build_bound(
             )
         )
     runs = (a.rate, b.rate), (a.width, b.width)
-    costs = cost_mean, tails[side]
-    return Bound(sign, confidence, bool(scale.bounds), is_difference, *position, *runs, *costs)
+    distance = 0.0
+    if (strata := sums.strata) and strata.tag and scale.bounds:
+        distances = position.rate * position.width + sign * strata.offsets
+        weights = strata.weights / strata.test_counts
+        distance = measure_stratum_distance(distances, weights, tests.test_count)
+    fields = *position, *runs, cost_mean, tails[side], distance
+    return Bound(sign, confidence, bool(scale.bounds), is_difference, *fields)
 
 
 def _allow_for_unseen_test(sums: SampleSums, confidence: float) -> float:

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from forkline.pooling.design.strata import measure_stratum_distance
 from forkline.pooling.numerics.arrays import Floats, Integers
 from forkline.pooling.numerics.group_spread import GROUP_ROW_COUNT, measure_spread
 from forkline.pooling.numerics.margins import Bound, FactorTerm, Position, TermKind, TestTerm
@@ -119,6 +120,7 @@ class RateFits:
         self.test_counts = counts.sum(0)
         self.estimates = _sum_rows(shares * means).clip(-self._is_difference, 1)
         self._stratum_offsets = (means - self.estimates) * (counts > 0)
+        self._test_weights = shares / counts.clip(1)
         # One test does not show the spread of its stratum, so its distance from the mean stands in.
         means = np.where(counts > 1, means, self.estimates)
         deviations = (powers[0] - means * (2 * products - means * squares)).clip(0)
@@ -157,7 +159,11 @@ class RateFits:
             pairs = zip(source.terms.factor_terms, terms, strict=True)
             terms = [_scale_term(term, ratio, slope, measured.get(key, {})) for key, term in pairs]
             weightings.append(Weighting(terms, shift * max(ratio, slope)))
-        rows = (self._build_bound(sign, estimate, responses) for sign in signs)
+        rows = [self._build_bound(sign, estimate, responses) for sign in signs]
+        for index, row in enumerate(rows if len(self._test_weights) > 1 else ()):
+            ends = row.rate * row.width + row.sign * width * self._stratum_offsets[:, rate]
+            distance = measure_stratum_distance(ends, self._test_weights[:, rate], counts[0])
+            rows[index] = row._replace(stratum_distance=distance)
         distances = list_distances(build_bounds(rows, tests), weightings, source.terms.groups)
         return [estimate + distance * source.unit for distance in distances]
 
