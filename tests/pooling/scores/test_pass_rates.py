@@ -7,7 +7,10 @@ from scipy import stats
 from calibration.one_sided import measure_design
 from calibration.rate_designs import RateDesign
 from forkline import compare, evaluate_gate, pool
+from forkline.pooling.comparison import compare_stored
+from forkline.pooling.pool import encode_records
 from forkline.pooling.scores import rate_fits
+from forkline.schema import PoolingOptions
 from tests.pooling.scores.score_builders import build_record, get_width, name_scores
 
 
@@ -209,3 +212,20 @@ def test_differences_between_strata_do_not_widen_the_rate_of_their_forks():
     [stratified], [plain] = (pool(records, stratify_by=x).repeated_pass_rates for x in ("x", None))
 
     assert get_width(stratified.pass_hat_k.interval) < 0.3 * get_width(plain.pass_hat_k.interval)
+
+
+def test_rates_follow_the_missing_score_that_each_run_declares():
+    passes = draw_repeats(3)[:, :100]
+    is_null = np.random.default_rng(4).random(passes.shape) < 0.04
+    runs = [
+        list(encode_records([build_record(0, name_scores(rows))]))
+        for rows in np.where(is_null, None, passes).tolist()
+    ]
+    declared = PoolingOptions(missing_score="random")
+
+    by_side, common, default = (
+        compare_stored(*runs, options).repeated_pass_rates
+        for options in (PoolingOptions(sides=(declared, declared)), declared, PoolingOptions())
+    )
+
+    assert by_side == common != default

@@ -112,7 +112,9 @@ def compare_scores(
     rates, results = [], (a.result, b.result)
     if covered:
         shares = (result.metrics[metric].missing_share for result in results)
-        is_imputed = not all(options.omits_missing(metric, share) for share in shares)
+        is_imputed = not all(
+            options.select_side(side).omits_missing(metric, x) for side, x in enumerate(shares)
+        )
         rates = yield from compare_pass_rates(
             [covered, *filter(None, imputed * is_imputed)], results
         )
