@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from forkline.errors import UnavailableError
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
+from forkline.reduce import dispatch
+from forkline.reduce.coordinator import run_summaries
 from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.reduce.streams import stream_reader
 from forkline.schema import PoolingOptions
@@ -62,6 +64,29 @@ def test_comparison_equals_offline_comparison(tmp_path, records):
                 comparison = await compare_selections(client, a, b, PoolingOptions(**options))
                 assert comparison == cluster.compare_offline(a, b, **options)
                 assert await client.compute_result(a, "provisional") == cluster.pool_offline(a)
+
+    asyncio.run(run())
+
+
+def test_summary_that_is_not_stored_yet_is_read_from_the_root_of_its_run(tmp_path, monkeypatch):
+    monkeypatch.setattr(run_summaries, "MIN_STORED_SCORE_COUNT", 0)
+    monkeypatch.setattr(run_summaries, "STORE_DELAY_SECONDS", 60)
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 60)  # a hedge would read the run
+    cluster = ReduceCluster(tmp_path, generate_records(score_type="pass-fail", noise_fraction=0.3))
+    a, b = cluster.select(BATCHES_A, STREAM_A), cluster.select(BATCHES_B, STREAM_B)
+    expected = json.loads(cluster.compare_offline(a, b))
+    digest, expected["b"]["state"] = expected["b"]["record_set_digest"], "sealed"
+    b = replace(b, stream=replace(STREAM_B, state="closed", record_set_digest=digest))
+
+    def count_located_batches():
+        return sum(cluster.replicas[name].located_batch_count for name in STREAM_B.replicas)
+
+    async def run():
+        async with cluster.start() as client:
+            await compare_selections(client, b, b, PoolingOptions())
+            initial_count = count_located_batches()
+            assert json.loads(await compare_selections(client, a, b, PoolingOptions())) == expected
+            assert count_located_batches() == initial_count
 
     asyncio.run(run())
 

@@ -43,7 +43,7 @@ class ComputeDocument(PeerRequest, frozen=True):
 
 
 class ReadSummary(PeerRequest, frozen=True):
-    """Reply: the content of the callee's intact summary file that has `key`."""
+    """Reply: the content of the summary file with `key`, which the callee has or will store."""
 
     key: bytes
 

@@ -102,7 +102,7 @@ async def run_reducer(
         reducer_messages.ListRecordIds: root.list_record_ids,
         reducer_messages.FindMissing: root.find_missing,
         reducer_messages.CountProgress: progress.count_progress,
-        reducer_messages.ReadSummary: files.read_summary,
+        reducer_messages.ReadSummary: summaries.read_summary,
         reducer_messages.ReadRoster: rosters.read_roster,
         reducer_messages.SurveySelection: root.gates.survey_selection,
         reducer_messages.FindMissingWorkers: rosters.find_missing_workers,

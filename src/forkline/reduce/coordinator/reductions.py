@@ -110,6 +110,9 @@ class Reductions:
                 self._holders = {}
         return await asyncio.to_thread(merge_shared_evidence, candidates, holders.values())
 
+    async def get_root_offset(self, selection: Selection) -> int:
+        return await self._roots.get_offset(selection.stream, selection.config.expected_workers)
+
     async def count_stored(self, selection: Selection) -> int:
         async def count() -> int:
             async with self._queues.admit("lookup", "small", selection.stream.stream_id):
@@ -163,8 +166,7 @@ class Reductions:
                 priority=priority,
             )
             if partition_count > 1:
-                stream, config = selections[0].stream, selections[0].config
-                offset = await self._roots.get_offset(stream, config.expected_workers)
+                offset = await self.get_root_offset(selections[0])
                 reduction = replace(reduction, root_offset=offset)
             try:
                 async with self._queues.admit(

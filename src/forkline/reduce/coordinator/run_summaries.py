@@ -1,9 +1,10 @@
 """Finds or builds the summary of each run of a comparison, and compares two of them."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 from msgspec import structs
 
@@ -20,7 +21,7 @@ from forkline.reduce.coordinator.run_rosters import RunRosters
 from forkline.reduce.memo import Memo
 from forkline.reduce.partition_placement import SMALL_RECORD_COUNT
 from forkline.reduce.reducer_messages import ReadSummary, Reduction
-from forkline.reduce.scheduling import CostClass, ReduceQueues, run_method_in_thread
+from forkline.reduce.scheduling import CostClass, Purpose, ReduceQueues, run_method_in_thread
 from forkline.reduce.summaries import summary_codec
 from forkline.reduce.summaries.summary_codec import StoredSummary
 from forkline.reduce.summaries.summary_files import SummaryFiles
@@ -66,6 +67,8 @@ class RunSummaries:
         self._summaries: Memo[StoredSummary | None] = Memo(
             EXPIRY_SECONDS, MAX_CACHED_COUNT, lambda x: x.matrices.nbytes / cached_bytes if x else 0
         )
+        # By key, from the start of a summary's build until its file is stored.
+        self._unstored_encoders: dict[bytes, Callable[[], Awaitable[bytes | None]]] = {}
 
     def prepare_summary(self, selection: Selection, part_ids: list[bytes]) -> None:
         """Start to summarize a run that is being sealed. Its parts have the records `part_ids`."""
@@ -77,6 +80,12 @@ class RunSummaries:
             await self._summaries.get(key, lambda: self._build_and_store(selection, options, key))
 
         self._tasks.start(build_summary()).add_done_callback(discard_outcome)
+
+    async def read_summary(self, request: ReadSummary) -> bytes:
+        """A run can be the baseline of a comparison on another reducer right after its seal."""
+        encode_summary = self._unstored_encoders.get(request.key)
+        content = await encode_summary() if encode_summary else None
+        return content or await self._files.read_summary(request)
 
     async def compare_selections(
         self, selections: Sequence[Selection], options: PoolingOptions
@@ -131,7 +140,8 @@ class RunSummaries:
 
         with suppress(UnavailableError):
             return await decode_content(None)
-        content, lacking_names = await self._files.fetch_content(selection.stream, key)
+        offset = await self._reductions.get_root_offset(selection)
+        content, lacking_names = await self._files.fetch_content(selection.stream, offset, key)
         if not content:
             return None
         self._tasks.start(self._files.store_content(lacking_names, key, content))
@@ -140,27 +150,32 @@ class RunSummaries:
     async def _build_and_store(
         self, selection: Selection, options: PoolingOptions, key: bytes
     ) -> StoredSummary | None:
-        async def store_summary(stored: StoredSummary) -> None:
-            IS_CALLER_WAITING.set(lambda: True)
-            await asyncio.sleep(STORE_DELAY_SECONDS)
-            stream = selection.stream
-            async with self._queues.admit("tail", "indexed", stream.stream_id):
-                content = await asyncio.to_thread(
-                    summary_codec.encode_summary, stored, stream.stream_id, key
-                )
-            await self._files.store_content(list(stream.replicas), key, content)
+        stream = selection.stream
+        building = self._tasks.start(self._build_summary(selection, options, has_order=False))
 
-        stored = await self._build_summary(selection, options, has_order=False)
-        if (
-            not stored
-            or sum(stored.summary.attempted_test_counts.values()) < MIN_STORED_SCORE_COUNT
-        ):
-            return stored
-        # The error of a damaged index must not become permanent. A seal has verified its own.
-        digest = None if selection.others else selection.stream.record_set_digest
-        if digest in (None, stored.summary.result.record_set_digest):
-            self._tasks.start(store_summary(stored))
-        return stored
+        async def encode_summary(purpose: Purpose, cost_class: CostClass) -> bytes | None:
+            stored = await asyncio.shield(building)
+            if not (stored and _is_worth_storing(stored, selection)):
+                return None
+            async with self._queues.admit(purpose, cost_class, stream.stream_id):
+                arguments = stored, stream.stream_id, key
+                return await asyncio.to_thread(summary_codec.encode_summary, *arguments)
+
+        async def store_summary() -> None:
+            IS_CALLER_WAITING.set(lambda: True)
+            try:
+                await asyncio.wait([building])
+                stored = None if building.exception() else building.result()
+                if stored and _is_worth_storing(stored, selection):
+                    await asyncio.sleep(STORE_DELAY_SECONDS)
+                    if content := await encode_summary("tail", "indexed"):
+                        await self._files.store_content(list(stream.replicas), key, content)
+            finally:
+                self._unstored_encoders.pop(key, None)
+
+        self._unstored_encoders[key] = partial(encode_summary, "comparison", "small")
+        self._tasks.start(store_summary())
+        return await building
 
     async def _build_summary(
         self, selection: Selection, options: PoolingOptions, has_order: bool
@@ -193,6 +208,14 @@ class RunSummaries:
         if stored and selection.has_placeholders:
             return structs.replace(stored, roster_status=await self._rosters.get_status(selection))
         return stored
+
+
+def _is_worth_storing(stored: StoredSummary, selection: Selection) -> bool:
+    if sum(stored.summary.attempted_test_counts.values()) < MIN_STORED_SCORE_COUNT:
+        return False
+    # The error of a damaged index must not become permanent. A seal has verified its own.
+    digest = None if selection.others else selection.stream.record_set_digest
+    return digest in (None, stored.summary.result.record_set_digest)
 
 
 def _compute_key(selection: Selection, options: PoolingOptions) -> bytes | None:

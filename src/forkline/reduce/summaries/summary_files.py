@@ -34,17 +34,18 @@ class SummaryFiles:
         self._context, self._dispatcher = context, dispatcher
         self._directory = Path(context.settings.data_directory, SUMMARY_DIRECTORY)
 
-    async def fetch_content(self, stream: Stream, key: bytes) -> tuple[bytes | None, list[str]]:
-        """Return an intact file from another replica or from the object store, or else None.
+    async def fetch_content(
+        self, stream: Stream, root_offset: int, key: bytes
+    ) -> tuple[bytes | None, list[str]]:
+        """Return an intact file from a replica or from the object store, or else None.
 
-        The list has the replicas that are known to lack it.
+        The run's root is asked first. The list has the replicas that are known to lack the file.
         """
         name, request = self._context.settings.name, ReadSummary(key)
-        reducers = await self._dispatcher.list_reducers(stream, 0)
+        reducers = await self._dispatcher.list_reducers(stream, root_offset)
         with suppress(ForklineError):
-            peers = [endpoint for endpoint in reducers if endpoint.node != name]
             _, content = await self._dispatcher.call_any(
-                stream, peers, request, bytes, MAX_SILENCE_SECONDS
+                stream, reducers, request, bytes, MAX_SILENCE_SECONDS
             )
             return content, [name] * (name in stream.replicas)
         if stream.stored_object:
