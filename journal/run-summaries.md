@@ -122,3 +122,9 @@ The root starts the candidate's summary at the seal, so it runs while the gate's
 - Workers without a lineage need five passes over all scores, 1.4 s.
 - `pooling/` grew by about 1,300 lines. The paired branches that the single-run path lost were short, and its kernels read cells by group, so the matrices need their own.
 - A third of the command's 0.4 s is Pydantic, which Typer imports to convert options. Avoiding it needs a second parser, which was not built.
+
+## A baseline that has just been sealed
+
+A summary's file is written 2 s after it is built, so that the run's own gate ends first. A comparison on another reducer found no file in that time, and built the index and the summary again.
+That happens whenever two runs are sealed and then compared, and the baseline is the later one. The run's root is now asked first, and encodes the summary that it is building or has yet to store.
+For two runs of 40,000 workers with 200 tests, such a comparison took 2.2 and 2.8 s before, and 0.38 s afterwards, on a shared machine.
