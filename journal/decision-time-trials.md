@@ -60,3 +60,29 @@ Three alternating unverified trials of `realistic`, before and after [that step]
 | c60c4576 | 2.02, 2.41, 2.39 | 1.48, 1.67, 1.96 | 4.5, 10.4, 9.6 | 67, 170, 325 |
 
 One read failed on each side. The trial with 3.03 s waited 48 s for its virtual CPUs.
+
+## Steps of a decision
+
+Four traced decisions of `realistic`, one from each of four trials on a shared Intel Xeon VM, in milliseconds of wall time. The first precedes the [changes to the reads](serving-reads.md#reads-around-a-decision).
+
+| Before the reduce | The seal's result | Its commit | The summary, beside the next step | Until the command's request arrives | The comparison |
+|--:|--:|--:|--:|--:|--:|
+| 47 | 513 | 167 | 787 | 399 | 258 |
+| 44 | 396 | 143 | 485 | 418 | 260 |
+| 94 | 689 | 223 | 650 | 680 | 524 |
+| 118 | 731 | 164 | 682 | 389 | 419 |
+
+## Ingest before the release
+
+The figures of [Performance](../docs/performance.md#ingest) are of commit d5d4acff, on an otherwise idle 32-core AMD EPYC VM. Its virtual CPUs waited for the host for 152, 24 and 59 s in these three rounds of about 215 s.
+
+| Load | Served a second | Ack p99, ms | Median seal, ms | Slowest seal, ms | Read p99, ms | CPU a record, us |
+|---|---|---|---|---|---|---|
+| Means at 45,000 | All | 76, 34, 37 | 153, 135, 127 | 257, 187, 173 | 176, 129, 128 | 126, 106, 108 |
+| Means at 100,000 | 87,593; 95,139; 95,592 | 3,558; 1,156; 1,057 | 238, 250, 296 | 482, 532, 463 | 305, 347, 350 | 110, 87, 92 |
+| `--sandboxes` at 70,000 | All | 496, 76, 107 | 458, 415, 372 | 3,319; 655; 746 | 4,172; 1,026; 1,239 | 155, 137, 140 |
+| `realistic` at 35,000 | All | 122, 108, 62 | 1,277; 800; 1,067 | 2,142; 1,791; 1,670 | | 324, 294, 308 |
+
+Release 0.3.0 measured better on another machine of this type: a p99 of 34 to 44 ms for `--sandboxes`, median seals of 69 to 83 ms at 45,000, and 176 to 208 tiny runs a second against 96 now. The two were not run side by side.
+
+One verified trial of the decision on `realistic` ran on that machine, with 55 s of waiting for the host: 2.27 s, a read p99 of 6.7 s, 270 refused reads and 1,025 us a record.
