@@ -208,3 +208,9 @@ def test_arrow_table_joins_runs_with_different_columns(client, run_id):
 def test_export_of_many_runs_needs_a_table_file(run_on_cluster, checkpoints):
     outcome = run_on_cluster("runs", "export", *checkpoints, "-o", "all.jsonl", exit_code=2)
     assert ".parquet" in outcome.stderr
+
+
+def test_stored_runs_are_ranked_with_a_file(run_on_cluster, write_records, checkpoints):
+    path = write_records([build_record(draw_scores(0.05, 9))])
+    ranking = run_on_cluster("rank", *checkpoints, path, "--json").parse_json()
+    assert [entry["name"] for entry in ranking["entries"]][len(checkpoints) :] == [str(path)]

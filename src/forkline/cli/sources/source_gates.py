@@ -15,7 +15,6 @@ from forkline.cli.sources.source_options import (
 )
 from forkline.cli.views.text import print_diagnostic
 from forkline.errors import InvalidRecordError, InvalidRequestError
-from forkline.gates.bounds import get_metric
 from forkline.gates.decision import evaluate_gate
 from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.gate_schema import GateOptions, GateReport
@@ -51,6 +50,8 @@ def gate_sources(
         print_diagnostic(
             f"run {first.name} was sealed by {first.result.method}, and is pooled again"
         )
+    # An analysis sets `headline_only` to save time, and no request has that field.
+    given = {name: value for name, value in given.items() if name != "headline_only"}
     baseline_name = others[0].name if others else None
     return first.client.evaluate_gate(
         first.name, baseline_name, **given, **msgspec.to_builtins(gate)
@@ -84,7 +85,7 @@ def _pool_records(
     sources: Sequence[Source], records: Sequence[Iterable[bytes]], options: PoolingOptions
 ) -> GateEvidence:
     from forkline.pooling.comparison import pool_and_survey
-    from forkline.pooling.surveys.record_survey import check_missing_score
+    from forkline.pooling.surveys.record_survey import check_imported_options
 
     expects_workers = any(source.completeness.expected_workers for source in sources)
     rosters = [source.roster for source in sources]
@@ -99,9 +100,6 @@ def _pool_records(
         metric = next(filter(None, (x.get("metric") for x in source.list_declarations())), None)
         inputs.append(GateInput(source.name, source.completeness, survey.summary, metric))
     evidence = GateEvidence(document, options, inputs)
-    for source, survey in zip(sources, surveys, strict=True):
-        if survey.imports:
-            check_missing_score(
-                survey.imports.list_scores(source.name, get_metric(evidence)), evidence
-            )
+    if any(survey.imports for survey in surveys):
+        check_imported_options(evidence, surveys)
     return evidence
