@@ -54,7 +54,10 @@ def client(cluster, run_id, monkeypatch):
 
 @scorer(metrics=[accuracy(), stderr(cluster="topic")])
 def clustered():
-    return read_score
+    async def score(state, target):  # Inspect AI stores a scorer's metrics on its function.
+        return await read_score(state, target)
+
+    return score
 
 
 @scorer(metrics={"*": [mean()]})
@@ -106,6 +109,23 @@ def test_run_has_the_result_of_the_log(client, run_id, write_log, values, task_o
     assert run_command("compare", run_id, log.location, "--at-least", -0.9) == 0
 
 
+def test_gate_refuses_a_run_that_lacks_the_clusters_of_its_task(client, run_id, write_log):
+    client.create_run(run_id, score_range=(0, 1))
+    log = write_log(draw_samples(), scorer=clustered(), epochs=3)
+    client.seal(run_id)
+    with pytest.raises(forkline.ConflictError, match="pass --cluster-by topic"):
+        client.evaluate_gate(run_id, at_least=0.05)
+    report = client.evaluate_gate(run_id, at_least=0.05, cluster_by="topic")
+    assert_result_of_logs(report.result, [log.location])
+    assert client.evaluate_gate(run_id, at_least=0.05, cluster_by="none").decision == "pass"
+
+
+def test_each_attempt_counts_once_in_the_health_of_tests(client, run_id, write_log):
+    write_log(draw_samples(["C", "I", ERROR]), epochs=3, fail_on_error=False)
+    client.seal(run_id)
+    assert {test.attempt_count for test in client.summarize_tests([run_id]).tests} == {3}
+
+
 def test_every_key_of_a_score_is_reported(client, run_id, write_log):
     values = [{"correct": correct, "polite": polite} for correct in (0, 1) for polite in (0, 1)]
     log = write_log(draw_samples(values), scorer=keyed(), epochs=3)
@@ -133,6 +153,14 @@ def test_second_model_is_not_reported(client, run_id, write_log):
     log = write_log(draw_samples())
     write_log(draw_samples("C"), model="mockllm/other")
     assert_result_of_logs(client.seal(run_id), [log.location])
+
+
+def test_run_with_auto_seal_is_not_sealed_by_a_plan(client, run_id, write_log):
+    client.create_run(run_id, expected_workers=1, auto_seal=True)
+    log = write_log(draw_samples(), epochs=3)
+    assert client.get_result(run_id).record_count == 0
+    assert run_command("runs", "submit", run_id, log.location, "--seal") == 0
+    assert_result_of_logs(client.get_result(run_id), [log.location])
 
 
 def test_gate_refuses_the_run_of_a_failed_task(client, run_id, write_log):

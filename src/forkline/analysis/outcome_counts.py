@@ -7,10 +7,12 @@ from dataclasses import dataclass
 from typing import get_args
 
 from forkline.analysis.analysis_schema import TestHealth, TestProblem, TestReport
-from forkline.analysis.score_rows import decode_scored_fields, iterate_repeats
+from forkline.analysis.score_rows import ScoredFields, decode_scored_fields, iterate_repeats
 from forkline.errors import InvalidRequestError
+from forkline.importers.model.import_description import PROVISIONAL_RETRY
 from forkline.importers.model.import_options import format_names
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD
+from forkline.records.gate_metadata import IMPORT_FIELD
 from forkline.records.record_layout import DEFAULT_METRIC, RECORD_ID_SIZE
 
 _MIN_FLAKY_FLIP_COUNT = 2  # One change between runs is a fix or a regression.
@@ -81,7 +83,7 @@ class OutcomeCounter:
         self._metric = self._metric or declared_metric
         by_metric: dict[str, dict[str, list[float | None]]] = defaultdict(lambda: defaultdict(list))
         gaps = set[str]()
-        for record in map(decode_scored_fields, lines):
+        for record in _omit_replaced_scores(map(decode_scored_fields, lines)):
             gaps.update(filter(None, [record.metadata.get(INCOMPLETE_EXPORT_FIELD)]))
             for test_id, metric, scores in iterate_repeats(record) if record.scores else ():
                 is_bare_null = metric == DEFAULT_METRIC and scores.count(None) == len(scores)
@@ -155,6 +157,24 @@ class OutcomeCounter:
             tests=tests,
             notes=self._notes,
         )
+
+
+def _omit_replaced_scores(records: Iterable[ScoredFields]) -> Iterator[ScoredFields]:
+    """Omit the plan and the samples of a live evaluation where a lower retry has replaced them."""
+    provisional, tests_by_trial = [], defaultdict[str | None, set[str]](set)
+    for record in records:
+        if IMPORT_FIELD not in record.metadata:
+            yield record
+        elif record.retry >= PROVISIONAL_RETRY:
+            provisional.append(record)
+        else:
+            tests_by_trial[record.trial].update(record.scores)
+            yield record
+    for record in sorted(provisional, key=lambda item: item.retry):
+        reported = tests_by_trial[record.trial]
+        record.scores = {name: x for name, x in record.scores.items() if name not in reported}
+        reported.update(record.scores)
+        yield record
 
 
 def render_distinct_records(records: Iterable[bytes]) -> Iterator[bytes]:

@@ -66,6 +66,11 @@ class InspectReporter:
                 f"it holds the model {run.labels[MODEL_LABEL]!r}, so {labels[MODEL_LABEL]!r} is "
                 "not reported; give each model its own FORKLINE_RUN"
             )
+        if run.auto_seal:
+            raise ConflictError(
+                "it has auto_seal, so the nulls of a task's plan would seal it; submit the logs "
+                "when the evaluation has ended"
+            )
         if not labels.items() <= run.labels.items() and run.state == "open":
             with contextlib.suppress(ForbiddenError):
                 self._client.edit_labels(self._run_id, labels)

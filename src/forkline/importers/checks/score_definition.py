@@ -124,6 +124,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         omitted_tags=_limit_names(log.omitted_tags),
         partial_tags=_limit_names(log.partial_tags),
         zeroed_metrics=_limit_names(log.zeroed_metrics),
+        cluster_by=log.cluster_by,
         test_id=options.test_id,
     )
     identities = log.content_hashes.items() if options.test_id else log.test_ids_by_key.items()

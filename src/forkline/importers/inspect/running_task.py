@@ -12,14 +12,12 @@ from inspect_ai.log import EvalLog, EvalSample
 from forkline.importers.inspect.log_reader import convert_log, convert_plan, describe_question
 from forkline.importers.inspect.log_scores import find_cluster_keys, list_declared_metrics
 from forkline.importers.log_records import encode_logs
-from forkline.importers.model.import_description import AbsentLog
+from forkline.importers.model.import_description import PROVISIONAL_RETRY, AbsentLog
 from forkline.importers.model.import_options import ImportOptions
 from forkline.importers.model.imported_log import ImportedLog, hash_content
 from forkline.importers.model.tag_selection import assign_tags
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import MAX_RETRY
-
-_RETRY_OFFSET = MAX_RETRY // 2  # above the creation time of any log, in milliseconds
 
 
 class RunningTask:
@@ -91,7 +89,7 @@ def _remove_unfinished_epochs(imported: ImportedLog) -> None:
     for test_id, executions in imported.executions.items():
         indexes = [index for index, item in enumerate(executions) if item.retry < MAX_RETRY]
         executions[:] = [
-            executions[index]._replace(retry=executions[index].retry + _RETRY_OFFSET)
+            executions[index]._replace(retry=executions[index].retry + PROVISIONAL_RETRY)
             for index in indexes
         ]
         for scores in imported.scores.values():

@@ -5,9 +5,13 @@ from typing import Literal, TypeAlias
 import msgspec
 
 from forkline.importers.model.import_options import InputKind
+from forkline.records.record_limits import MAX_RETRY
 
 # Raise it when the importers record further settings, which earlier records then lack.
 SETTINGS_VERSION = 2
+# An imported record with at least this retry stands for scores that its finished log will have.
+# It is above the creation time of any log, in milliseconds.
+PROVISIONAL_RETRY = MAX_RETRY // 2
 # "percentages": mostly cells such as 48%, none above 100%. "points": plain numbers such as 52.
 ScoreScale: TypeAlias = Literal["percentages", "points"]
 
@@ -41,6 +45,7 @@ class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     omitted_tags: list[str] = []  # fields that the file has, and its records do not
     partial_tags: list[str] = []  # tags that a test without a score lacks
     zeroed_metrics: list[str] = []  # by name in the file: those with an error that is stored as 0
+    cluster_by: str | None = None  # the tag by which the log clusters its own standard error
     test_id: Literal["content", "name"] | None = None
 
 

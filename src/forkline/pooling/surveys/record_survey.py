@@ -16,7 +16,7 @@ from forkline.importers.checks.definition_checks import (
     check_compared_scores,
     check_pooled_scores,
 )
-from forkline.importers.checks.score_definition import DefinedScores, ImportSummary
+from forkline.importers.checks.score_definition import ImportSummary
 from forkline.importers.model.import_options import ImportOptions
 from forkline.pooling.index import copy_table
 from forkline.pooling.index.copy_table import FIELDS, METADATA_SIZE, NOTE, TEST_COUNT, CopySet
@@ -206,30 +206,30 @@ def add_import_checks(
             check_pooled_scores(scores, replace(options, has_planned_repeats=is_planned))
             all_scores += scores
         check_compared_scores(all_scores, options)
-        check_missing_score(all_scores, evidence)
+        check_imported_options(evidence, surveys)
     except (ConflictError, InvalidRecordError) as error:
         return replace(evidence, conflict=str(error))
     return replace(evidence, inputs=inputs)
 
 
-def check_missing_score(parts: Sequence[DefinedScores], evidence: GateEvidence) -> None:
-    """Raise `ConflictError` if a declared `missing_score` cannot reach the errors of `parts`.
-
-    If only one side of a comparison omitted its errors, the difference would be biased.
-    """
-    zeroed = (
-        x
-        for x in parts
-        if (names := x.definition.zeroed_metrics) and x.source_metric in (None, *names)
-    )
-    if not (part := next(zeroed, None)):
-        return
-    for side in range(len(evidence.inputs)):
-        declared = evidence.options.select_side(side).missing_score
-        score = declared.get(get_metric(evidence)) if isinstance(declared, dict) else declared
-        if score not in (None, 0):
-            raise ConflictError(
-                f"{part.name} has its errors stored as 0, as its harness counts them, so "
-                f"missing_score={score!r} cannot apply to them; pass --missing-score 0, or submit "
-                "the files to a new run with --missing-score"
-            )
+def check_imported_options(evidence: GateEvidence, surveys: Sequence[RecordSurvey]) -> None:
+    """Raise `ConflictError` if the options of a gate contradict how its records were imported."""
+    metric, sides = get_metric(evidence), map(evidence.options.select_side, range(len(surveys)))
+    declared = (side.missing_score for side in sides)
+    scores = {x.get(metric) if isinstance(x, dict) else x for x in declared} - {None, 0}
+    for run, survey in zip(evidence.inputs, surveys, strict=True):
+        for part in survey.imports.list_scores(run.name, metric) if survey.imports else ():
+            # A run that a harness reports to may have been created without the harness's clusters.
+            if (tag := part.definition.cluster_by) and evidence.options.cluster_by is None:
+                raise ConflictError(
+                    f"{part.name} is from a log that declares cluster_by={tag!r}; pass "
+                    f"--cluster-by {tag}, or --cluster-by none"
+                )
+            # If only one side of a comparison omitted its errors, the difference would be biased.
+            names = part.definition.zeroed_metrics
+            if scores and names and part.source_metric in (None, *names):
+                raise ConflictError(
+                    f"{part.name} has its errors stored as 0, as its harness counts them, so "
+                    f"missing_score={min(scores, key=str)!r} cannot apply to them; pass "
+                    "--missing-score 0, or submit the files to a new run with --missing-score"
+                )
