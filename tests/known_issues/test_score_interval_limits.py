@@ -64,3 +64,18 @@ def test_comparison_covers_rare_expensive_attempts(has_trigger):
         runs = ([build_record(0, name_scores(row))] for row in costs.tolist())
         miss_count += compare(*runs).interval.upper < 0
     assert_correct(miss_count <= stats.binom.ppf(0.999, 150, 0.025), miss_count)
+
+
+@xfail_with_trigger("on a slice, a fork's size is its weight, which shared tests reduce")
+def test_slice_of_forks_with_equal_attempts_is_not_refused(has_trigger):
+    rng, records = np.random.default_rng(0), []
+    for worker in range(512):
+        rate, first_test = (0.5, 100 * (worker + 1)) if worker < 20 else (0.9, 0)
+        scores = {f"t{first_test + index}": bool(rng.random() < rate) for index in range(100)}
+        lineage = ["s", f"b{worker % 16}", f"c{worker // 16 % 2}"]
+        tags = {test: {"half": str(index % 2)} for index, test in enumerate(scores)}
+        records.append(
+            {"worker_id": f"w{worker}", "lineage": lineage, "scores": scores, "tags": tags}
+        )
+    result = pool(records, where={"half": "0"} if has_trigger else None)
+    assert_correct("informative_branch_size" not in result.warnings, result.warnings)
