@@ -120,6 +120,13 @@ def test_gate_refuses_a_run_that_lacks_the_clusters_of_its_task(client, run_id, 
     assert client.evaluate_gate(run_id, at_least=0.05, cluster_by="none").decision == "pass"
 
 
+def test_run_without_clusters_gets_the_log(client, run_id, write_log):
+    client.create_run(run_id, cluster_by="none")
+    write_log(draw_samples(), scorer=clustered(), epochs=3)
+    client.seal(run_id)
+    assert client.evaluate_gate(run_id, at_least=0.05).decision == "pass"
+
+
 def test_each_attempt_counts_once_in_the_health_of_tests(client, run_id, write_log):
     write_log(draw_samples(["C", "I", ERROR]), epochs=3, fail_on_error=False)
     client.seal(run_id)

@@ -12,6 +12,7 @@ from forkline.importers import FileSet, ImportOptions
 from forkline.importers.inspect.running_task import RunningTask
 from forkline.importers.model.run_labels import MODEL_LABEL, TEST_ID_LABEL
 from forkline.live.record_sender import RecordSender
+from forkline.results import NO_CLUSTERS
 from forkline.schema import MAX_LABEL_LENGTH
 
 # Also the longest delay that an outage adds to the end of an evaluation.
@@ -77,7 +78,7 @@ class InspectReporter:
         return ImportOptions(
             metric=run.metric,
             is_run_metric=True,
-            cluster_by=run.cluster_by,
+            cluster_by=None if run.cluster_by == NO_CLUSTERS else run.cluster_by,
             stratify_by=run.stratify_by,
             weight_by=run.weight_by,
             has_planned_repeats=run.repeats == "planned",
