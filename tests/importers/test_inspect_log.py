@@ -319,6 +319,16 @@ def test_clusters_range_and_metadata_are_declared(write_log):
     assert open_logs(log).get_pooling_arguments() == expected
 
 
+def test_clusters_that_one_log_declares_need_not_be_in_the_others(write_log):
+    samples = [make_sample(["C"], f"passage {index}", passage=index // 2) for index in range(4)]
+    clustered = write_log(samples, name="reading", metrics=[accuracy(), stderr(cluster="passage")])
+    plain = write_log([make_sample(["I"], "sum")], name="math")
+    files = open_logs(clustered, plain, cluster_by="passage")
+    assert files.get_pooling_arguments()["cluster_by"] == "passage"
+    with pytest.raises(InvalidRecordError, match="not a field of any sample"):
+        open_logs(plain, cluster_by="passage")
+
+
 def test_numbers_between_zero_and_one_get_no_range(write_log):
     assert (
         "score_range"

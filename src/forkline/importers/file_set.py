@@ -377,8 +377,10 @@ class FileSet:
 
     def _check_method_tags(self) -> None:
         """Refuse a log that lacks a field by which the method is to group or weight its tests."""
+        # Clusters that a log declares apply without the option too, whatever the other logs have.
+        declared = {(log.cluster_by, "--cluster-by") for log in self.logs}
         for name, flag in self._options.method_tags.items():
-            for log in self.logs if flag != "--where" else ():
+            for log in self.logs if flag != "--where" and (name, flag) not in declared else ():
                 if name not in log.tags:
                     raise InvalidRecordError(
                         f"{log.file_name}: {flag} {name!r} is not a field of any sample",
