@@ -57,5 +57,7 @@ The last column widened eight forks with equal effects of 0.3 by 47%, so the fac
 
 ## What remains
 
+Twenty costs with a shape of 1.2, noise of 1.2 against 0.3 and a ratio of 1.3 miss in 5.6% of 3,000 runs. That is the worst of the 48 designs of `costs_paired`.
+
 Rare large costs that the bulk does not predict. If a tenth of the candidate's attempts cost five times as much, 15 to 500 tests miss in about 7% of runs.
 Some resampled pairs of real agents, scaled to equal means, miss in up to 12%, as the t test does in up to 15%.

@@ -4,7 +4,7 @@ import numpy as np
 from scipy import special, stats
 
 from calibration.one_sided import MAX_MISS_RATE, measure_design
-from calibration.tail_designs import SizedClusterDesign
+from calibration.tail_designs import CostPairDesign, SizedClusterDesign
 from forkline import compare, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.scores.score_builders import build_record, get_width, name_scores
@@ -79,3 +79,10 @@ def test_slice_of_forks_with_equal_attempts_is_not_refused(has_trigger):
         )
     result = pool(records, where={"half": "0"} if has_trigger else None)
     assert_correct("informative_branch_size" not in result.warnings, result.warnings)
+
+
+@xfail_with_trigger("twenty costs that miss their tail understate its variance on the log scale")
+def test_comparison_covers_twenty_noisier_and_higher_costs(has_trigger):
+    design = CostPairDesign(20, 1.2, (1.2 if has_trigger else 0.3, 0.3), 1.3)
+    miss_count, _ = measure_design(design, 400, seed=0)
+    assert_correct(miss_count <= stats.binom.ppf(0.99, 400, 0.025), miss_count)
