@@ -19,6 +19,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [An audit of retries, copies and omitted records](method-audit.md)
 - [Differences of long-tailed costs](cost-differences.md)
 - [Intervals of pass@k and pass^k](pass-rate-intervals.md)
+- [Prompts that both runs of a comparison have](shared-prompts.md)
 
 ## The method for means
 
