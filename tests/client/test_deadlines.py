@@ -351,6 +351,18 @@ def test_request_fails_once_every_node_has_answered_503(start_node):
         client.get_roster("r1")
 
 
+def test_request_fails_although_its_attempts_overlap(start_node):
+    def refuse_slowly(request):
+        time.sleep(2)  # The client has hedged by then.
+        return reply_with_problem(503, "unavailable")(request)
+
+    described = reply_with(encode_reply(200, build_run_document()))
+    nodes = [start_node(refuse_slowly, refuse_slowly, described) for _ in range(2)]
+    client = forkline.Client([node.url for node in nodes], unavailable_timeout_seconds=1e-9)
+    with client, pytest.raises(forkline.UnavailableError, match="scripted unavailable"):
+        client.get_run("r1")
+
+
 def test_request_does_not_wait_for_a_paused_node(start_node):
     node = start_node(reply_with_problem(503, "unavailable"), ROSTER)
     with socket.create_server(("127.0.0.1", 0)) as listener:  # it connects, and answers no probe

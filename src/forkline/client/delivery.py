@@ -276,6 +276,9 @@ class _Delivery:
                 reply = await self._run_round()
                 while reply is None and self._attempts:
                     reply = await self._wait_for_reply(self._draw_backoff_seconds())
+                    # The 503 of an overlapping attempt arrives here, between two rounds.
+                    if reply is None and self._has_exceeded_unavailable_timeout():
+                        self._raise_deadline_error()
                     reply = reply or await self._run_round()
                 return reply
             finally:
