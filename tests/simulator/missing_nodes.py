@@ -36,7 +36,8 @@ class MissingNodesOperator:
         """Recover the store, serve without the machines that are offline, and let them return."""
         cluster, rng = self._cluster, self._rng
         offline_machines = [machine for machine in cluster.nodes.values() if machine.is_offline]
-        if offline_machines and cluster.metadata.was_replaced and rng.random() < 0.8:
+        can_recover = cluster.metadata.was_replaced and bool(cluster.list_online_machines())
+        if offline_machines and can_recover and rng.random() < 0.8:
             has_given_up = await self.recover_store()
             if rng.random() < 0.7:
                 await self._repeat_jobs()
