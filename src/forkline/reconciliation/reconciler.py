@@ -147,6 +147,8 @@ class Reconciler:
         """Adopt every node's epoch and every fence. Must succeed before the replica serves."""
         await self._load_nodes()
         await self.poller.load_active_runs()
+        # A store that was restored since the first comparison lists no fence of the runs it lacks.
+        await self._witness.require_healthy()
         self._run_reconciler.mark_inactive_streams()
 
     async def _load_nodes(self) -> None:

@@ -13,6 +13,7 @@ from forkline.errors import UnavailableError
 from forkline.metadata.model import Node, decode_value
 from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, RUNS_PREFIX
 from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
+from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.witness.store_witness import Witness
 from forkline.schema import RunConfig
 from forkline.service.cluster_service import ClusterService
@@ -244,6 +245,39 @@ def test_snapshot_from_before_the_seal_gives_no_second_one(is_deleted):
         await recover_store(script.cluster)
 
     check_race(steps, "witness_any_value")
+
+
+def test_replica_that_lists_its_streams_from_a_snapshot_acknowledges_nothing_after_the_seal():
+    """The snapshot replaces the store after the start has compared the store with the disk."""
+
+    async def steps(script: Script) -> None:
+        cluster, (informed, restarted, uninformed) = script.cluster, script.list_replicas()
+        snapshot = cluster.metadata.take_image()
+        client = RunClient(cluster, "later", RunConfig())
+        for machine in cluster.machines:
+            assert await client.create_run(machine) == "ok"
+        assert await client.submit(uninformed, [create_record("later", 0)]) == "ok"
+        blockages = hide_changes(script, uninformed)
+        blockages.append(script.block(None, sources=[informed], targets=[uninformed]))
+        partition = script.block(None, sources=[restarted], targets=[uninformed])
+        assert await client.seal(informed, True) == "ok"
+        claim_cursor = MetadataPoller._claim_cursor
+
+        async def claim_cursor_and_restore(poller: MetadataPoller) -> int:
+            revision = await claim_cursor(poller)
+            cluster.replace_store(snapshot)
+            return revision
+
+        with mock.patch.object(MetadataPoller, "_claim_cursor", claim_cursor_and_restore):
+            await script.restart(restarted)
+            await asyncio.sleep(0.2)
+        assert cluster.metadata.was_replaced
+        script.unblock(partition)
+        assert await client.submit(uninformed, [create_record("later", 1)]) != "ok"
+        script.unblock(*blockages)
+        assert await recover_store(cluster)
+
+    run_script(steps)
 
 
 def test_seal_is_not_told_before_a_majority_has_it():
