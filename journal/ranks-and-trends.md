@@ -68,7 +68,7 @@ In an independent check on other designs, flat series were inconclusive in 15% t
 
 ## Speed
 
-The target is 5 s for 30 runs of 40,000 workers. These are tied runs of the shape `single-task`, so 435 pairs, on three nodes. The first ranking misses it:
+The target is 5 s for 30 runs of 40,000 workers. These are tied runs of the shape `single-task`, so 435 pairs, on three nodes. Only the release meets it, and only with the runs' own options:
 
 | State | First ranking | Again |
 |---|--:|--:|
@@ -76,5 +76,8 @@ The target is 5 s for 30 runs of 40,000 workers. These are tied runs of the shap
 | Stored summaries; the gate on each run alone still builds its index. Nine cores of their own | 8.8 s | 2.8 s |
 | That gate reads the summary too. Twelve cores of a saturated machine | 11.9 s | 5.2 s |
 | The same, in a second trial | 10.5 s | 3.9 s |
+| Release 0.5.0, 10 s after the last seal. Twelve cores at a load of 15 to 35 | 3.4 s | 3.1 s |
+| The same, 65 s after the last seal | 2.7 s | 2.6 s |
+| The same with `--missing-score random`, which needs new summaries; three trials | 6.8 to 9.3 s | 2.3 to 3.2 s |
 
 A pair costs 16 ms in a reducer and 3.5 ms in the ingress. Offline, keeping each run's index between gates took a trend of 50 steps and 100,000 rows from 13.6 s to 6.7 s of CPU time.
