@@ -86,3 +86,22 @@ The figures of [Performance](../docs/performance.md#ingest) are of commit d5d4ac
 Release 0.3.0 measured better on another machine of this type: a p99 of 34 to 44 ms for `--sandboxes`, median seals of 69 to 83 ms at 45,000, and 176 to 208 tiny runs a second against 96 now. The two were not run side by side.
 
 One verified trial of the decision on `realistic` ran on that machine, with 55 s of waiting for the host: 2.27 s, a read p99 of 6.7 s, 270 refused reads and 1,025 us a record.
+
+## Release 0.5.0
+
+Commit cde04eaf alternated with 5045d9b on an otherwise idle 32-core AMD EPYC VM, in three rounds. Values are in the order of the rounds. The virtual CPUs waited 29, 13 and 38 s for the host
+during the four trials of each round of cde04eaf, and 1 to 3 s during those of 5045d9b. Later commits before the release were not timed.
+
+| `--shape` | Decision p50, s | Slowest decision, s | Slowest seal, s | Slowest gate, s | Read p50, ms | Read p99, s | Refused | Ack p99, ms | CPU a record, us |
+|---|---|---|---|---|---|---|---|---|---|
+| `realistic` | 1.67, 2.14, 1.69 | 2.34, 2.34, 1.83 | 1.18, 1.53, 0.76 | 1.17, 1.25, 1.18 | 163, 252, 140 | 3.63, 5.19, 2.77 | 116, 224, 22 | 129, 161, 84 | 981, 1,000, 928 |
+| With `--declarations` | 2.27, 2.23, 1.72 | 2.97, 2.83, 2.02 | 2.02, 1.51, 1.01 | 1.29, 1.32, 1.01 | 357, 290, 158 | 6.27, 6.53, 4.65 | 330, 375, 124 | 183, 116, 87 | 1,091, 1,067, 960 |
+| `single-task` | 0.58, 1.11, 0.72 | 0.61, 2.80, 0.78 | 0.19, 1.79, 0.29 | 0.42, 1.04, 0.58 | 43, 217, 57 | 0.22, 2.21, 0.29 | 0, 43, 0 | 34, 387, 45 | 616, 915, 665 |
+| With `--declarations` | 0.92, 0.65, 0.82 | 0.98, 0.73, 0.90 | 0.41, 0.25, 0.36 | 0.66, 0.54, 0.56 | 72, 54, 70 | 0.52, 0.32, 0.48 | None | 42, 36, 41 | 759, 698, 760 |
+
+All were verified but the third round's two with `--declarations`. The second trial of `single-task` took 40% to 50% more CPU time a record than the others. The cause was not established, and the trial counts.
+
+The slowest decision of `realistic` is no better than the 2.02 to 2.41 s of c60c4576. Its reads are, and so is the declared shape.
+
+Release 0.4.0 ran without verification, and its incomplete runs were not sealed after the load. In all six trials, every decision exceeded the 30 s timeout and the median read the 20 s timeout.
+It served 5,300 to 7,100 of the 9,300 records a second, and 2,218 to 2,572 of 4,411 to 5,020 reads failed.

@@ -160,3 +160,4 @@ One further trial of each of the last two rows had a p99 of 17 s. In the first, 
 
 **Wrong guess: the remaining time is overhead around the method.** The reducers' event loops take 0.5 of a core, garbage collection 1% of every process, and no peer call has over 2% of the cores.
 A read waits for the round in progress and then for its own, so 0.5 s at p99 needs a round of under 0.25 s on a shared core. Only a cheaper method gets there.
+The nodes stay near saturation: in two later trials, in which the host or other processes took a tenth of their cores, the p99 was 4 s again. [The release's trials](decision-time-trials.md#release-050) had 2.8 to 5.2 s.
