@@ -18,6 +18,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [Missing scores, the headline metric, and work that follows the result](missing-scores.md)
 - [An audit of retries, copies and omitted records](method-audit.md)
 - [Differences of long-tailed costs](cost-differences.md)
+- [Prompts that both runs of a comparison have](shared-prompts.md)
 - [Intervals of pass@k and pass^k](pass-rate-intervals.md)
 
 ## The method for means
@@ -69,6 +70,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [The reduce rounds of missing scores](rounds-of-missing-scores.md)
 - [The cost of the method for scores](shared-method-work.md)
 - [Cheaper results](cheaper-results.md)
+- [Cheaper decisions](cheaper-decisions.md)
 - [The path of a seal](seal-latency.md)
 - [Sealing 1,000,000 workers right after their ingest](large-seals.md)
 - [Seals and gates beside 100 reads a second](serving-reads.md)
@@ -136,6 +138,8 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [Fault tests on real processes](fault-tests.md)
 - [Independent check of the promises](promise-check.md)
 - [Design review and the cost of the tests](design-review.md)
+- [The layout of the source and the tests](code-layout.md)
+- [The simulator's sweep before release 0.5.0](release-seeds.md)
 - [Release audit](release-audit.md)
 - [Baseline](baseline.md)
 - [Peers and the load generator](peers.md)
