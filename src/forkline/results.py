@@ -4,8 +4,8 @@ from typing import Annotated, Literal, get_args
 
 import msgspec
 
-METHOD_VERSION = "forkline/5"  # the method for runs in which some record has only a mean
-SCORE_METHOD_VERSION = "forkline-scores/4"  # the method for runs whose records all have scores
+METHOD_VERSION = "forkline/6"  # the method for runs in which some record has only a mean
+SCORE_METHOD_VERSION = "forkline-scores/5"  # the method for runs whose records all have scores
 NO_CLUSTERS = "none"  # as `cluster_by`, declares that no tag marks clusters
 
 ScoreModel = Literal["pass_fail", "bounded", "unbounded"]

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/5": "1d7389261e85f81d0778f12300d7375fa63dd0f58940631e6d5aa726620929c0"
+    "forkline/6": "7c28a56287dce4892d627c325912361d47bc5d7296f7c14d200bb63abce553b1"
 }
 
 

@@ -122,7 +122,7 @@ def test_costs_give_the_same_interval_in_any_unit(scale: float) -> None:
 
     result, cents = (forkline.pool(summarize_shards(dollars * s, shards)) for s in (scale, 100))
 
-    assert (result.method, result.score_model) == ("forkline/5", "unbounded")
+    assert (result.method, result.score_model) == ("forkline/6", "unbounded")
     assert get_half_width(result) / scale == pytest.approx(get_half_width(cents) / 100, rel=1e-6)
     assert get_half_width(result) / scale == pytest.approx(Z_95 * stats.sem(dollars), rel=0.3)
 

@@ -23,7 +23,7 @@ from tests.pooling.scores.score_builders import build_record, draw_run
 
 # A change of any bit needs a new method version.
 EXPECTED_DIGESTS = {
-    "forkline-scores/4": "95ba02b9f2a6b15150403e66e68efb1c86aef2dba679ab4dfe1c03540413b180"
+    "forkline-scores/5": "b281e2c9707c8651d193b1fd0c663802cae64a1f9443702f3b02cc03d806d833"
 }
 OPTIONS = [
     PoolingOptions(),
