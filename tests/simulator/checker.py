@@ -138,8 +138,20 @@ class RunChecker:
         if kept.implies_creation() and not (run.is_deleted or self.forked_names):
             is_kept = kept.is_pinned == known.is_pinned
             require(is_kept or run.may_lack_pin, "retention can delete a run whose pin was lost")
-            is_kept = kept.late_records == known.late_records
-            require(is_kept or run.lost_disks, "late records are lost without a notification")
+            if not run.lost_disks:
+                self._retain_late_records(known.late_records)
+
+    def _retain_late_records(self, records: frozenset[bytes]) -> None:
+        """Require `records` in every later export, since the run reports no loss.
+
+        Two histories of the store can each have opened a late stream. The checker does not know
+        which of them holds a record, so only an export can show that the remaining one does.
+        """
+        streams = _list_late_streams(self.stored)
+        for record in records - self.known.late_records:
+            has_stream = not streams.isdisjoint(self.late_record_streams[record])
+            require(has_stream, "late records are lost without a notification")
+        self.update_view(late_records=records)
 
     def _forget_missing_facts(self) -> None:
         run, known = self.stored, self.known

@@ -37,7 +37,7 @@ class ObjectServer:
         self._cluster = cluster
         self._rng = rng
         self._displaced_contents: list[bytes] = []  # by `damage_object`
-        self._written_keys: set[str] = set()
+        self._written_contents: dict[str, bytes] = {}  # by key, deleted objects included
         self._verified_keys: set[str] = set()  # a node has read these to their ends, intact
 
     def find_intact_keys(self, stream: Stream) -> list[str]:
@@ -90,9 +90,12 @@ class ObjectServer:
                 require(stored.key in self._verified_keys, f"{stored.key} was never read back")
 
     async def write_object(self, key: str, content: bytes) -> None:
-        is_replaceable = key == LAYOUT.claim_key or key.endswith(SUMMARY_SUFFIX)
-        self._check(is_replaceable or key not in self._written_keys, f"{key} is written twice")
-        self._written_keys.add(key)
+        if key.endswith(SUMMARY_SUFFIX):  # several replicas can upload one summary
+            is_same = self._written_contents.get(key, content) == content
+            self._check(is_same, f"{key} is written twice, with different bytes")
+        elif key != LAYOUT.claim_key:
+            self._check(key not in self._written_contents, f"{key} is written twice")
+        self._written_contents[key] = content
         await self._send_request("write", self.objects.__setitem__, key, self._transmit(content))
 
     async def read_object(self, key: str) -> AsyncIterator[bytes]:

@@ -2,9 +2,12 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
+from contextlib import AbstractContextManager
+from unittest import mock
 
 from msgspec.structs import replace
 
+from forkline.archives.tier import archive_cache
 from forkline.archives.tier.object_ownership import FOREIGN_OWNER_MESSAGE
 from forkline.errors import CorruptDataError, ForklineError
 from forkline.metadata.group_layout import Layout
@@ -26,6 +29,7 @@ from tests.simulator.reducers import count_records, create_record, decode_archiv
 
 PROGRESS_TIMEOUT_SECONDS = 30.0
 MAX_ATTEMPT_COUNT = 10
+PRODUCTION_RESIDENCE_SECONDS = archive_cache.MIN_RESIDENCE_SECONDS
 RETRYABLE_OUTCOMES = ("unavailable", "no_reply")
 
 
@@ -285,10 +289,20 @@ async def read_run(cluster: Cluster, client: RunClient) -> None:
         require(outcome in expected_outcomes, f"final outcome {outcome}")
 
 
+def use_production_residence() -> AbstractContextManager[object]:
+    """Keep fetched archives in the cache for as long as production does.
+
+    The simulator's shorter value evicts archives during reads. A request that needs several
+    archives can then lose the first before it has the last, in every attempt.
+    """
+    return mock.patch.object(archive_cache, "MIN_RESIDENCE_SECONDS", PRODUCTION_RESIDENCE_SECONDS)
+
+
 async def read_cluster(cluster: Cluster, clients: list[RunClient]) -> None:
     """Once all work is done, every run is readable, the status passes and a backup succeeds."""
     await wait_until_resolved(lambda: find_unfinished_work(cluster))
-    await asyncio.gather(*(read_run(cluster, client) for client in clients))
+    with use_production_residence():
+        await asyncio.gather(*(read_run(cluster, client) for client in clients))
     await wait_for_status(cluster)
     await _repeat_request(cluster, "a backup", ClusterClient(cluster).write_backup)
 

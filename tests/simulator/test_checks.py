@@ -1,0 +1,53 @@
+"""The simulator's checks accept what is correct, and still detect the nearest violation."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from forkline.records.formats.summary_format import SUMMARY_SUFFIX
+from tests.simulator.checker import PromiseViolationError
+from tests.simulator.script import RECORD, Script, run_script
+
+
+def expect_violation(message):
+    if message is None:
+        return contextlib.nullcontext()
+    return pytest.raises(PromiseViolationError, match=message)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "second_content", "message"),
+    [
+        (SUMMARY_SUFFIX, b"first", None),
+        (SUMMARY_SUFFIX, b"", "written twice, with different bytes"),
+        (".other", b"first", "written twice"),
+    ],
+)
+def test_only_a_summary_with_equal_bytes_may_be_written_twice(suffix, second_content, message):
+    async def steps(script: Script) -> None:
+        for content in (b"first", second_content):
+            await script.cluster.bucket.write_object(f"key{suffix}", content)
+
+    with expect_violation(message):
+        run_script(steps)
+
+
+@pytest.mark.parametrize("has_remaining_stream", [True, False])
+def test_late_record_of_two_histories_is_not_excused_without_lost_disks(has_remaining_stream):
+    async def steps(script: Script) -> None:
+        checker, machine = script.checker, script.cluster.machines[0]
+        assert await script.client.seal(machine, True) == "ok"
+        assert await script.client.submit(machine, [RECORD]) == "run_sealed"
+        await asyncio.sleep(1)
+        [(stream_id, opened_at)] = streams = checker.late_record_streams[RECORD]
+        abandoned = frozenset({(stream_id, opened_at + 1)})
+        checker.late_record_streams[RECORD] = (
+            abandoned | streams if has_remaining_stream else abandoned
+        )
+        checker.abandon_lost_facts([])
+        with expect_violation("the export lacks durable late records"):
+            checker.check_late_export(checker.known, [])
+
+    with expect_violation(None if has_remaining_stream else "lost without a notification"):
+        run_script(steps)
