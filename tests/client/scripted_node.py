@@ -42,7 +42,8 @@ def reply_with_problem(status: int, code: str, headers: str = "") -> Handler:
 
 
 def reply_with_stream(*chunks: bytes, is_complete: bool = True) -> Handler:
-    head = b"HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+    head = b"HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n"
+    head += b"Content-Type: application/x-ndjson\r\n\r\n"
     frames = [b"%x\r\n%b\r\n" % (len(chunk), chunk) for chunk in chunks]
     return reply_with(b"".join([head, *frames, b"0\r\n\r\n" if is_complete else b""]))
 
@@ -105,7 +106,7 @@ class ScriptedNode:
 
     def handle(self, request: ReceivedRequest) -> bytes:
         if request.path in ("/healthz", "/readyz"):
-            return encode_reply(200, {})
+            return encode_reply(200, {"status": "ok"})
         if request.path.endswith("/request_id"):
             return encode_reply(200, {"request_id": uuid.uuid4().hex})
         with self._lock:

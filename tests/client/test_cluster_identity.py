@@ -33,7 +33,7 @@ def test_advertised_url_needs_the_same_cluster_id(start_node, own_id, advertised
 
     async def list_urls():
         session = ClientSession([entry.url], ClientOptions(**NO_HEDGING))
-        reply = await session.send(ApiRequest("GET", "/v1/runs/r1"))
+        reply = await session.send(ApiRequest("GET", "/v1/runs/r1", has_document=True))
         session.nodes.add_run(reply.decode_document("", RunInfo))
         await asyncio.gather(*session.nodes._tasks)
         await session.close()

@@ -38,7 +38,9 @@ def answer_request(request):
     if request.method == "POST" and request.path.endswith("/records"):
         return acknowledge(request)
     if request.path.endswith("/records"):
-        return encode_reply(200, b"line\n")
+        return encode_reply(200, b"line\n", "Content-Type: application/x-ndjson\r\n")
+    if request.path.endswith("/pin"):
+        return encode_reply(204, b"")
     return encode_reply(200, msgspec.json.encode(RESULT))
 
 
@@ -123,7 +125,8 @@ def test_slow_seal_is_repeated_only_once_and_its_first_reply_counts(start_node, 
 
 
 def test_export_fails_after_its_connection_is_lost(start_proxy):
-    head = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+    head = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n"
+    head += b"Content-Type: application/x-ndjson\r\n\r\n"
     proxy = start_proxy(reply_with(head + b"2\r\na\n\r\n"))
     with Client(proxy.url, **DEADLINES) as client:
         chunks = client.export_ndjson("r1")

@@ -96,7 +96,7 @@ def test_change_of_state_is_not_hedged_for_being_slower_than_usual(start_node, m
 
     def answer(request):
         time.sleep(0.5 if request.method == "PUT" else 0)
-        return acknowledge(request)
+        return encode_reply(204, b"") if request.method == "PUT" else acknowledge(request)
 
     nodes = [start_node(answer) for _ in range(2)]
     with Client([node.url for node in nodes]) as client:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gzip
+import random
 from collections import Counter
 
 import pytest
@@ -11,7 +12,15 @@ from forkline import AsyncClient, Client, InvalidRecordError, Record, RunSealedE
 from forkline.cli.sources.spool import spool_records
 from forkline.client import batches, record_spool
 from forkline.client.batch_window import BatchWindow, RunRequests
-from forkline.errors import PartsMissingError, RunIncompleteError, UnavailableError
+from forkline.errors import (
+    OverloadedError,
+    PartsMissingError,
+    RunIncompleteError,
+    StorageFullError,
+    UnauthenticatedError,
+    UnavailableError,
+    UnreachableError,
+)
 from forkline.records.formats.partial_format import split_partial
 from forkline.records.ingest import parse_body
 from forkline.schema import StagedPart
@@ -34,9 +43,11 @@ def list_record_ids(worker_ids):
 class FakeRun:
     """Answers requests out of order, and logs the visible records of each worker after each."""
 
-    def __init__(self, lost_commit_count=0):
+    def __init__(self, lost_commit_count=0, rng=None):
+        self._rng = rng
         self.states = [Counter()]
         self.request_kinds = Counter()
+        self.record_ids = set()
         self._parts = []
         self._lost_commit_count = lost_commit_count
 
@@ -48,7 +59,8 @@ class FakeRun:
 
     async def _receive_request(self, kind, body=b"[]"):
         self.request_kinds[kind] += 1
-        for _ in range(self.request_kinds.total() * 7 % 20):
+        delay = self._rng.choice([0, 3, 60]) if self._rng else self.request_kinds.total() * 7 % 20
+        for _ in range(delay):
             await asyncio.sleep(0)
         return list(map(Record.from_stored, parse_body(body)))
 
@@ -68,6 +80,8 @@ class FakeRun:
         self._add_records(record for part_id in part_ids for record in self._parts[int(part_id)])
 
     def _add_records(self, records):
+        records = list(records)
+        self.record_ids.update(record.record_id for record in records)
         self.states.append(self.states[-1] + Counter(record.worker_id for record in records))
 
 
@@ -125,6 +139,46 @@ def test_progress_counts_only_an_acknowledged_prefix(monkeypatch, worker_ids, ma
     run.submit_many(iter(build_inputs(worker_ids)), on_progress=check_progress, concurrency=2)
     assert counts == sorted(counts)
     assert 0 < counts[-2] < counts[-1] == len(worker_ids)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_call_acknowledges_only_committed_records(monkeypatch, seed):
+    """Workers recur at random, in both encodings, and the replies arrive in a random order."""
+
+    def check_progress(count):
+        assert run.record_ids >= set(expected_ids[:count])
+
+    rng = random.Random(seed)
+    for _ in range(100):
+        monkeypatch.setattr(batches, "MAX_BATCH_BYTES", rng.choice([1, 100, 200, 400]))
+        groups = [rng.choice("abcd") * rng.choice([1, 2, 9]) for _ in range(rng.randint(1, 7))]
+        worker_ids = "".join(groups)
+        inputs = build_inputs(worker_ids, rng.choice([0, rng.randint(0, len(worker_ids)), 100]))
+        run, expected_ids = FakeRun(rng.choice([0, 0, 2]), rng), list_record_ids(worker_ids)
+        records, concurrency = rng.choice([iter, iter, list])(inputs), rng.choice([1, 3, 12])
+        record_ids = run.submit_many(records, concurrency=concurrency, on_progress=check_progress)
+        assert record_ids == expected_ids, worker_ids
+        assert run.record_ids == set(expected_ids), worker_ids
+        assert run.states[-1] == Counter(worker_ids)
+
+
+@pytest.mark.parametrize("refused_kind", ["stage", "commit"])
+@pytest.mark.parametrize(
+    "error_class", [OverloadedError, UnreachableError, UnauthenticatedError, StorageFullError]
+)
+@pytest.mark.parametrize("lost_commit_count", [0, 1])
+def test_refusal_after_a_commit_leaves_the_outcome_unknown(
+    monkeypatch, lost_commit_count, error_class, refused_kind
+):
+    class RefusingRun(FakeRun):
+        async def _receive_request(self, kind, body=b"[]"):
+            if kind == refused_kind and not self._lost_commit_count:
+                raise error_class("scripted")
+            return await super()._receive_request(kind, body)
+
+    monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 1)
+    with pytest.raises(UnavailableError if lost_commit_count else error_class, match="scripted"):
+        RefusingRun(lost_commit_count).submit_many(build_inputs("aa"))
 
 
 def test_parts_that_are_lost_before_every_commit_end_the_call(monkeypatch):

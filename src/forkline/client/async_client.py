@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 import itertools
 import tempfile
@@ -67,6 +68,7 @@ from forkline.request_validation import build_run_filter, convert_document
 from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
     ARCHIVE_TYPE,
+    NDJSON_TYPE,
     Acknowledgement,
     CommitRequest,
     MissingWorkers,
@@ -129,6 +131,22 @@ class RunArguments(MethodArguments, total=False):
     auto_seal: bool
     labels: Mapping[str, str]
     partition_count: int | None
+
+
+class _RecordCount(msgspec.Struct):
+    """The count of late records, and a field of every result."""
+
+    record_count: int
+
+
+class _SurveyOutline(msgspec.Struct):
+    """Every field of `SurveySummary` has a default, so any server's JSON object would decode."""
+
+    marked_gaps: list[str]
+
+
+class _SegmentList(msgspec.Struct):
+    segments: list[str]
 
 
 class AsyncClient:
@@ -245,7 +263,7 @@ class AsyncClient:
         """Set `labels` on a run, which may be sealed. None removes a label; the others stay."""
         body = msgspec.json.encode(convert_document({"labels": labels}, RunEdit))
         request = ApiRequest("PATCH", build_run_path(run_id), body, run_id=run_id)
-        return (await self._send_change(request)).decode_document(request.path, RunInfo)
+        return await self._fetch_change(request, RunInfo)
 
     async def delete_run(self, run_id: str) -> None:
         """Delete a run and its records permanently. Its ID cannot be used again."""
@@ -264,7 +282,9 @@ class AsyncClient:
     async def export_result(self, run_id: str) -> bytes:
         """Return the JSON of `get_result` as the cluster sends it."""
         request = ApiRequest("GET", build_run_path(run_id, "/result"), run_id=run_id, is_long=True)
-        return (await self._get_session().send(request)).body
+        reply = await self._fetch_reply(request)
+        reply.decode_document(request.path, _RecordCount)
+        return reply.body
 
     async def begin_restore(
         self, run_id: str, created_at: float, request: RestoredRunRequest
@@ -425,7 +445,7 @@ class AsyncClient:
         request = ApiRequest(
             "POST", build_run_path(run_id, "/seal"), body, run_id=run_id, is_long=True
         )
-        return (await self._send_change(request)).decode_document(request.path, Result)
+        return await self._fetch_change(request, Result)
 
     async def get_explanation(
         self, run_id: str, **options: Unpack[PoolingArguments]
@@ -439,13 +459,15 @@ class AsyncClient:
     async def get_survey(self, run_id: str) -> SurveySummary:
         """Return what a gate must know of the run's records beyond its result."""
         request = ApiRequest("GET", build_run_path(run_id, "/survey"), run_id=run_id, is_long=True)
-        return await self._fetch_document(request, SurveySummary)
+        reply = await self._fetch_reply(request)
+        reply.decode_document(request.path, _SurveyOutline)
+        return reply.decode_document(request.path, SurveySummary)
 
     async def count_late_records(self, run_id: str) -> int:
         """Return the number of distinct records that arrived after the seal."""
         path = build_run_path(run_id, "/late_records/count")
         request = ApiRequest("GET", path, run_id=run_id)
-        return (await self._fetch_document(request, dict[str, int]))["record_count"]
+        return (await self._fetch_document(request, _RecordCount)).record_count
 
     async def compare(
         self, run_id_a: str, run_id_b: str, **options: Unpack[PoolingArguments]
@@ -597,7 +619,7 @@ class AsyncClient:
         path = build_run_path(run_id, "/late_records" if late else "/records")
         flags = ["raw=true"] * raw + ["for_gate=true"] * for_gate
         path += f"?{'&'.join(flags)}" if flags else ""
-        request = ApiRequest("GET", path, run_id=run_id, is_long=True, is_streamed=True)
+        request = ApiRequest("GET", path, run_id=run_id, is_long=True, stream_type=NDJSON_TYPE)
         session = self._get_session()
         reply = await session.send(request)
         async with contextlib.aclosing(session.iterate_lines(reply)) as chunks:
@@ -626,7 +648,7 @@ class AsyncClient:
         request = ApiRequest(
             "GET", f"/v1/cluster/restore?cluster_id={quote(cluster_id)}", is_long=True
         )
-        return (await self._fetch_document(request, dict[str, list[str]]))["segments"]
+        return (await self._fetch_document(request, _SegmentList)).segments
 
     async def restore_segment(self, restoration: SegmentRestoration) -> RestoredSegment:
         """Create those runs of a segment that the cluster lacks."""
@@ -652,7 +674,7 @@ class AsyncClient:
         path = build_run_path(run_id, "/archive") + "?content=roster" * roster
         session = self._get_session()
         reply = await session.send(
-            ApiRequest("GET", path, run_id=run_id, is_long=True, is_streamed=True)
+            ApiRequest("GET", path, run_id=run_id, is_long=True, stream_type=ARCHIVE_TYPE)
         )
         async with contextlib.aclosing(session.iterate_chunks(reply)) as chunks:
             async for chunk in chunks:
@@ -698,8 +720,7 @@ class AsyncClient:
         acceptance = convert_document({"run_ids": run_ids, "all_runs": all_runs}, LossAcceptance)
         body = msgspec.json.encode(acceptance)
         request = ApiRequest("POST", "/v1/cluster/accept_loss", body, is_long=True)
-        reply = await self._send_change(request)
-        return reply.decode_document(request.path, AcceptedLosses).run_ids
+        return (await self._fetch_change(request, AcceptedLosses)).run_ids
 
     async def _fetch_run(self, request: ApiRequest) -> RunInfo:
         run = await self._fetch_document(request, RunInfo)
@@ -708,7 +729,13 @@ class AsyncClient:
         return run
 
     async def _fetch_document(self, request: ApiRequest, document_type: type[T]) -> T:
-        reply = await self._get_session().send(request)
+        return (await self._fetch_reply(request)).decode_document(request.path, document_type)
+
+    async def _fetch_reply(self, request: ApiRequest) -> ApiReply:
+        return await self._get_session().send(dataclasses.replace(request, has_document=True))
+
+    async def _fetch_change(self, request: ApiRequest, document_type: type[T]) -> T:
+        reply = await self._send_change(dataclasses.replace(request, has_document=True))
         return reply.decode_document(request.path, document_type)
 
     async def _send_change(self, request: ApiRequest) -> ApiReply:

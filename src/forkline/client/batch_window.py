@@ -12,9 +12,11 @@ from typing import Any, NamedTuple, TypeVar
 from forkline.client.batches import EMPTY_BATCH, RequestBatch, locate_invalid_record
 from forkline.client.record_spool import ByteSpool
 from forkline.errors import (
+    ForklineError,
     InvalidRecordError,
     InvalidRequestError,
     PartsMissingError,
+    RunDeletedError,
     RunSealedError,
     UnavailableError,
 )
@@ -72,7 +74,9 @@ class BatchWindow:
         self._concurrency = concurrency
         self._window_limit = 1
         self._window: deque[_Request] = deque()
-        self._transactions: dict[str, _Transaction] = {}  # by worker ID, until their commits end
+        # By worker ID, until the last part is added. A worker that recurs gets a new transaction.
+        self._open_transactions: dict[str, _Transaction] = {}
+        self._spools: set[ByteSpool] = set()  # of the transactions whose commits have not ended
         self._added_count = 0
         self._record_ids: list[str] = []  # of the acknowledged prefix of the caller's records
         self._later_record_ids: dict[int, str] = {}  # of the other acknowledged ones, by index
@@ -106,8 +110,9 @@ class BatchWindow:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        while self._transactions:
-            self._transactions.popitem()[1].bodies.close()
+        self._open_transactions.clear()
+        while self._spools:
+            self._spools.pop().close()
 
     def list_tasks(self) -> list[asyncio.Task[Any]]:
         """Return the task of each batch in flight."""
@@ -129,11 +134,13 @@ class BatchWindow:
         self._added_count += len(batch.body_indexes or ()) or batch.record_count or 0
 
     def _start_part(self, worker_id: str, batch: RequestBatch) -> None:
-        if (transaction := self._transactions.get(worker_id)) is None:
-            transaction = self._transactions[worker_id] = _Transaction()
+        transaction = self._open_transactions.pop(worker_id, None) or _Transaction()
+        if not batch.is_last_part:
+            self._open_transactions[worker_id] = transaction
+        self._spools.add(transaction.bodies)
         transaction.bodies.append(batch.body)
         transaction.batches.append(replace(batch, body=b""))
-        self._start_request(batch, self._send_part(worker_id, len(transaction.tasks), batch))
+        self._start_request(batch, self._send_part(transaction, len(transaction.tasks), batch))
         transaction.tasks.append(self._window[-1].task)
 
     async def _submit_batch(self, batch: RequestBatch) -> _Outcome:
@@ -143,15 +150,17 @@ class BatchWindow:
             # The remaining records are still sent, so that every late record is stored.
             return _Outcome([(batch, error.details["record_ids"])], error.late_record_ids)
 
-    async def _send_part(self, worker_id: str, index: int, batch: RequestBatch) -> _Outcome:
+    async def _send_part(
+        self, transaction: _Transaction, index: int, batch: RequestBatch
+    ) -> _Outcome:
         """Stage `batch`. The task of the last part then commits, and acknowledges all parts."""
-        transaction = self._transactions[worker_id]
         transaction.replies[index] = await self._await_timed(self._requests.stage_part(batch))
         if not batch.is_last_part:
             return _Outcome([])
         for task in transaction.tasks[:index]:
             await task
-        with closing(self._transactions.pop(worker_id).bodies):
+        self._spools.remove(transaction.bodies)
+        with closing(transaction.bodies):
             late_record_ids = await self._commit_transaction(transaction)
         parts = enumerate(transaction.batches)
         return _Outcome([(x, transaction.replies[i].record_ids) for i, x in parts], late_record_ids)
@@ -159,16 +168,24 @@ class BatchWindow:
     async def _commit_transaction(self, transaction: _Transaction) -> list[str]:
         """Return the IDs of the late records, once all records of `transaction` are stored."""
         for attempt in range(MAX_COMMIT_ATTEMPTS):
-            for index, batch in enumerate(transaction.batches if attempt else ()):
-                part = replace(batch, body=transaction.bodies.read(index))
-                transaction.replies[index] = await self._requests.stage_part(part)
-            part_ids = [reply.part_id for _, reply in sorted(transaction.replies.items())]
             try:
+                for index, batch in enumerate(transaction.batches if attempt else ()):
+                    part = replace(batch, body=transaction.bodies.read(index))
+                    transaction.replies[index] = await self._requests.stage_part(part)
+                part_ids = [transaction.replies[i].part_id for i in range(len(transaction.batches))]
                 await self._requests.commit_parts(part_ids, transaction.bodies.size)
             except RunSealedError as error:
                 return error.late_record_ids
             except PartsMissingError:
                 continue
+            except ForklineError as error:
+                # `PartsMissingError` also answers the repetition of a commit that has succeeded.
+                if not attempt or isinstance(error, UnavailableError | RunDeletedError):
+                    raise
+                raise UnavailableError(
+                    f"the outcome of a commit to run {self._run_id!r} is unknown, and its "
+                    f"repetition failed: {error}. A retry is safe"
+                ) from error
             return []
         raise UnavailableError(
             f"run {self._run_id!r} lost the parts of a transaction before each of "

@@ -19,8 +19,10 @@ from forkline.client.exchange import (
     RetryScope,
     classify_connect_error,
     classify_exchange_error,
+    classify_foreign_success,
     classify_other_cluster,
     classify_reply,
+    is_expected_success,
 )
 from forkline.client.handshake_budget import LONG_REQUEST_CREDIT, HandshakeBudget, PendingConnection
 from forkline.client.host_resolver import HostResolver
@@ -70,6 +72,10 @@ class ApiReply:
             raise ForklineError(
                 f"{self.url} did not answer {path} with a Forkline document: {error}"
             ) from None
+
+
+class _Health(msgspec.Struct):
+    status: str
 
 
 class _NullableInterval(msgspec.Struct):
@@ -180,7 +186,8 @@ class ConnectionPool:
         """
         try:
             async with asyncio.timeout(timeout_seconds):
-                outcome = await self._send_once(normalize_url(url), ApiRequest("GET", path))
+                request = ApiRequest("GET", path, has_document=True)
+                outcome = await self._send_once(normalize_url(url), request)
         except (TimeoutError, InvalidRequestError):
             return None
         if isinstance(outcome, ApiReply):
@@ -206,9 +213,24 @@ class ConnectionPool:
                 return refusal
             self._unchecked_urls = ()
             outcome = await self._send_once(url, request, on_silence=on_silence)
+        is_anonymous = isinstance(outcome, ApiReply) and not outcome.cluster_id
+        has_content = request.has_document or request.stream_type
+        if is_anonymous and not has_content and not await self._is_header_removed(url):
+            return classify_foreign_success(url, request, 204)
         if isinstance(outcome, ApiReply) and not self.cluster_id:
             self.cluster_id = outcome.cluster_id
         return outcome
+
+    async def _is_header_removed(self, url: str) -> bool:
+        """Return whether `url` leads to a node, through a proxy that removes the cluster's ID.
+
+        Nothing else distinguishes a node's 204 from that of another server.
+        """
+        reply = await self.probe(url, "/healthz", self._options.timeout_seconds)
+        with contextlib.suppress(ForklineError):
+            if reply and not reply.cluster_id:
+                return reply.decode_document("/healthz", _Health).status == "ok"
+        return False
 
     def _needs_handshake(self, url: str) -> bool:
         route = self._routes.get(url)
@@ -315,7 +337,10 @@ class ConnectionPool:
         if connection.status != 429:
             self.handshakes.add_credit(1)
         is_success = connection.status < 300
-        is_streamed = is_success and request.is_streamed
+        if is_success and not is_expected_success(request, connection.status, connection.headers):
+            connection.abort()
+            return classify_foreign_success(url, request, connection.status)
+        is_streamed = is_success and request.stream_type is not None
         while chunks[-1] and not is_streamed:
             chunks.append(await read_chunk())
         # No await follows, so of two concurrent first replies the second is compared.

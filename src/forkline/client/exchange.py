@@ -46,6 +46,9 @@ class ApiRequest:
     """A request that can be repeated and hedged: it commutes with others, or has a `request_id`.
 
     `run_id` selects the preferred nodes. `is_long` marks a request that waits for a reduce.
+
+    A node answers with a stream of the media type `stream_type`, or with a JSON document if
+    `has_document`, and otherwise with 204. Any other 2xx reply is that of another server.
     """
 
     method: str
@@ -54,7 +57,8 @@ class ApiRequest:
     content_type: str = "application/json"
     run_id: str | None = None
     is_long: bool = False
-    is_streamed: bool = False
+    stream_type: str | None = None
+    has_document: bool = False
     request_id: str | None = None
     processing_seconds: float = 0.0  # the node's nominal work beyond that for `body`
 
@@ -105,7 +109,7 @@ class RetryScope(enum.Enum):
 
 @dataclass(frozen=True)
 class AttemptFailure:
-    """An attempt that did not return a 2xx reply. `is_reply` is False if it returned none."""
+    """An attempt without a node's 2xx reply. `is_reply` is False if it returned none."""
 
     error: ForklineError
     retry: RetryScope
@@ -158,6 +162,24 @@ def classify_other_cluster(
     is_refused = status == errors.WrongClusterError.status
     error = errors.WrongClusterError(message) if is_refused else UnavailableError(message)
     return AttemptFailure(error, RetryScope.OTHER_NODE)
+
+
+def is_expected_success(request: ApiRequest, status: int, headers: Mapping[bytes, bytes]) -> bool:
+    """Return whether a 2xx reply has the form of a node's. A document is checked when decoded."""
+    if request.stream_type:
+        media_type = headers.get(b"content-type", b"").partition(b";")[0].strip().lower()
+        return status == 200 and media_type == request.stream_type.encode()
+    return request.has_document or status == 204
+
+
+def classify_foreign_success(url: str, request: ApiRequest, status: int) -> AttemptFailure:
+    """Classify a 2xx reply that no node has sent. A proxy may still have forwarded the request."""
+    error = ForklineError(
+        f"{url} answered {request.method} {request.path} with an HTTP {status} that is not from "
+        "Forkline; check the URL's host, port and path prefix",
+        http_status=status,
+    )
+    return AttemptFailure(error, RetryScope.OTHER_NODE, True)
 
 
 def classify_reply(
