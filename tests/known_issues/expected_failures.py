@@ -1,6 +1,11 @@
 """Markers under which only the checks of this module count as the expected failure."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 import pytest
+
+from forkline.errors import ForklineError
 
 
 class IncorrectBehaviorError(AssertionError):
@@ -11,6 +16,15 @@ def assert_correct(condition: object, observation: object) -> None:
     """Raise `IncorrectBehaviorError` with `observation` unless `condition` holds."""
     if not condition:
         raise IncorrectBehaviorError(observation)
+
+
+@contextmanager
+def expect_no_error(error_type: type[Exception] = ForklineError) -> Iterator[None]:
+    """Raise `IncorrectBehaviorError` if the block raises `error_type`."""
+    try:
+        yield
+    except error_type as error:
+        raise IncorrectBehaviorError(repr(error)) from error
 
 
 def xfail_with_trigger(reason: str, *, condition: bool = True) -> pytest.MarkDecorator:

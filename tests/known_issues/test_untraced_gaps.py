@@ -4,8 +4,8 @@ import pytest
 
 import forkline
 from forkline.errors import ConflictError
-from tests.cli.gate_inputs import BETTER, WORSE, build_records
-from tests.gates.builders import gate_records
+from tests.cli.gate_inputs import BASELINE, BETTER, WORSE, build_records
+from tests.gates.builders import gate_difference, gate_records
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
 
@@ -50,3 +50,16 @@ def test_gate_refuses_a_run_whose_missing_workers_make_branch_sizes_informative(
     else:
         assert 0.4 < gated.interval.lower <= forkline.pool(records).interval.lower
     assert_correct("a branch's size predicts its score" in str(gated), gated)
+
+
+@xfail_with_trigger("the allowance for skewed effects grows if one worker has all three failures")
+def test_gate_covers_three_omitted_tests_of_any_one_worker(has_trigger):
+    omitted_tests = [test for test, score in WORSE.items() if score][:3]
+    records = build_records({test: BETTER[test] for test in BETTER if test not in omitted_tests})
+    baseline, options = build_records(BASELINE), {} if has_trigger else {"branch_depth": 0}
+    lower = gate_difference(records, baseline, **options).interval.lower
+    for index, record in enumerate(records):
+        failed = record | {"scores": record["scores"] | dict.fromkeys(omitted_tests, 0)}
+        filled = [*records[:index], failed, *records[index + 1 :]]
+        filled_lower = forkline.compare(filled, baseline, **options).interval.lower
+        assert_correct(lower < filled_lower + 1e-9, (lower, filled_lower))

@@ -277,7 +277,7 @@ def test_neither_bound_misses_too_often(name: str, trial_count: int) -> None:
 def test_bounds_of_ten_costs_rarely_miss() -> None:
     *miss_rates, _ = measure_design("Log-normal, sigma 2, 1 x 10", 500, seed=0)
 
-    assert max(miss_rates) <= 0.05  # 3.5% plus two standard errors
+    assert max(miss_rates) <= 0.035
 
 
 def test_only_a_fork_that_contradicts_the_assumed_effects_causes_a_warning() -> None:

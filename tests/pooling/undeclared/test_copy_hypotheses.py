@@ -107,7 +107,7 @@ def test_merged_record_with_more_tests_keeps_the_branches_of_its_parts():
     without_last_branch = [*records[:-6], merged]
     interval, parts_interval = pool(without_last_branch).interval, pool(records[:-6]).interval
     declared = pool([record | {"trial": "0"} for record in without_last_branch]).interval
-    assert get_width(parts_interval) <= get_width(interval)
+    assert get_width(parts_interval) <= get_width(interval) < 1.5 * get_width(parts_interval)
     assert get_width(parts_interval) <= get_width(declared) < 1.5 * get_width(parts_interval)
 
     without_ids = [*records[:-6], build_record("merged", scores, "snapshot", "setup")]

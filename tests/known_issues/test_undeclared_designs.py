@@ -1,0 +1,53 @@
+"""Designs whose estimate is biased, or whose interval misses, until the run declares them."""
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from forkline import pool
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.interval_coverage import assert_coverage
+from tests.pooling.means.coverage import MIN_COVERAGE, measure_mean_coverage, summarize_rows
+from tests.pooling.scores.score_builders import build_record, name_scores
+
+
+@xfail_with_trigger("a rerun of a low shard regresses to the mean, and counts like its first run")
+def test_reruns_of_the_worst_shards_do_not_bias_the_estimate(has_trigger):
+    rng, errors = np.random.default_rng(0), []
+    for _ in range(200):
+        difficulties = rng.normal(size=(20, 20))
+        passes = rng.normal(difficulties + rng.normal(0, 0.3, (2, 20, 1))) > 0
+        shards = np.argsort(passes[0].sum(axis=1), kind="stable") if has_trigger else range(20)
+        attempts = [(0, n) for n in range(20)] + [(1, int(n)) for n in shards[:5]]
+        records = [build_record(n, name_scores(passes[k, n].tolist(), 20 * n)) for k, n in attempts]
+        errors.append(pool(records).estimate - 0.5)
+
+    assert_correct(abs(np.mean(errors)) < 3 * stats.sem(errors), np.mean(errors))
+
+
+@xfail_with_trigger("a tag with few values is a cluster only if cluster_by names it")
+def test_few_tagged_clusters_are_covered(has_trigger):
+    tags = name_scores([{"repo": str(index % 6)} for index in range(500)])
+
+    def draw_records(rng):
+        scores = rng.normal(np.resize(rng.normal(0, 0.3, 6), 500))
+        return [build_record(0, name_scores(scores.tolist()), tags=tags)]
+
+    assert_coverage(draw_records, 0, cluster_by=None if has_trigger else "repo")
+
+
+@xfail_with_trigger("the default interval assumes that no fork fails whole")
+@pytest.mark.parametrize("has_scores", [True, False])
+def test_perfect_forks_of_which_a_tenth_fail_whole_are_covered(has_scores, has_trigger):
+    def draw_result(rng):
+        rows = np.repeat(rng.random((16, 1)) > 0.1, 100 if has_scores else 50, axis=1)
+        if not has_scores:
+            return pool(summarize_rows(rows))
+        return pool(
+            build_record(n, name_scores(row, 100 * n), "s", f"f{n}")
+            for n, row in enumerate(rows.tolist())
+        )
+
+    field = "interval" if has_trigger else "distribution_free_interval"
+    coverage = measure_mean_coverage(draw_result, 0.9, field)
+    assert_correct(coverage >= MIN_COVERAGE, coverage)
