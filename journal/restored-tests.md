@@ -32,3 +32,8 @@ Each is back with its original input and bound, as a strict expected failure if 
 | Flat means with unequal tests and observations are compared | A verdict | A refusal | Expected failure |
 
 An expected failure on a width also fails outright above about 1.15 times the measured figure, so the undeclared widths cannot grow unnoticed.
+
+A set of 30 rankings of ten tied runs with random nulls had covered in 87%. It repeats at seed 0. The first 600 trials of that seed, which include those 30, cover in 95.0%, which is the bound.
+No test was added: one that can tell 95% from 90% takes minutes.
+
+The test behind nginx and two tests of process priorities still skip where the machine lacks nginx or that right.
