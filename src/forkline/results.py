@@ -6,6 +6,8 @@ import msgspec
 
 METHOD_VERSION = "forkline/6"  # the method for runs in which some record has only a mean
 SCORE_METHOD_VERSION = "forkline-scores/5"  # the method for runs whose records all have scores
+# From so many values, by Kish's formula, a tag counts as clusters.
+MIN_EFFECTIVE_VALUE_COUNT = 20
 NO_CLUSTERS = "none"  # as `cluster_by`, declares that no tag marks clusters
 
 ScoreModel = Literal["pass_fail", "bounded", "unbounded"]
@@ -121,6 +123,22 @@ class FilledEstimate(msgspec.Struct, frozen=True, kw_only=True):
     new_values_interval: Interval | None = None
 
 
+class FixedTagSizes(msgspec.Struct, frozen=True, kw_only=True):
+    """How near the tags with too few values to count as clusters are to having enough."""
+
+    max_effective_count: float  # of one tag's values, on the planned tests
+    # The fewest further tests with which a tag could have enough. Unscored tests without the tag
+    # are already subtracted, so it may be negative.
+    min_further_test_count: float
+
+
+class ClusterMargins(msgspec.Struct, frozen=True, kw_only=True):
+    """What the clusters of scored records add to an interval of means, below and above it."""
+
+    drawn: tuple[float, float]  # of the tags that have enough values
+    with_fixed: tuple[float, float]  # of all tags
+
+
 class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     """How a run's attempts, null or not, are spread. A gate weighs absent scores by it."""
 
@@ -136,6 +154,7 @@ class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     # its tests are independent.
     group_count: float | None
     critical_value: float  # Student's t for `group_count`, or else for `test_count`
+    cluster_margins: ClusterMargins | None = None  # of means, if some records have tagged scores
 
 
 class WorkerLayout(msgspec.Struct, frozen=True, kw_only=True):
@@ -216,6 +235,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # new tests with these values, and `new_values_interval` for tests with new ones.
     fixed_tags: dict[str, int] = {}
     new_values_interval: Interval | None = None
+    fixed_tag_sizes: FixedTagSizes | None = None  # also of means, with `design.cluster_margins`
     cluster_count: int | None = None  # with `cluster_by`
     tag_conflict_count: int = 0  # (test, tag) pairs with several values, of the options' tags
     undeclared_cluster_tag: str | None = None  # causes `missing_cluster_tag` without `cluster_by`
@@ -403,9 +423,10 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     # The rest is set if both runs use SCORE_METHOD_VERSION. `difference` is then over their common
     # tests, or over all tests if they have none in common. Means set only
     # `distribution_free_interval` and `filled_estimates`.
-    distribution_free_interval: Interval | None = None  # this and the next two are as in `Result`
+    distribution_free_interval: Interval | None = None  # this and the next three are as in `Result`
     fixed_tags: dict[str, int] = {}
     new_values_interval: Interval | None = None
+    fixed_tag_sizes: FixedTagSizes | None = None
     all_tests: ScoreDifference | None = None  # `a.estimate` minus `b.estimate`
     metrics: dict[str, ScoreDifference] = {}  # each metric that has common tests
     # The lowest and the highest difference under the runs' `missing_scores`, as in `Result`.

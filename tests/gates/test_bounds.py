@@ -74,7 +74,10 @@ def convert_to_means(records):
 
 def assert_decides_on_imputed_runs(gated, document):
     lowest, highest = document.filled_estimates or [document] * 2
-    expected = lowest.interval.lower, highest.interval.upper
+    expected = (
+        min(lowest.interval.lower, document.interval.lower),
+        max(highest.interval.upper, document.interval.upper),
+    )
     assert (gated.interval.lower, gated.interval.upper) == expected
 
 

@@ -5,7 +5,7 @@ each bound in closed form; see `_move_bound`.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from statistics import NormalDist
 from typing import Literal
@@ -22,10 +22,13 @@ from forkline.gates.missing_parts import (
     merge_common_tests,
 )
 from forkline.gates.repeated_looks import compute_sequential_interval
+from forkline.gates.unseen_clusters import may_become_clusters
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import Comparison, DesignSummary, FilledEstimate, Interval, Result
 
 IntervalName = Literal["interval", "distribution_free_interval", "new_values_interval"]
+# Further imputed tests, relative to the present ones, move a bound by more than any clusters do.
+_MAX_IMPUTED_TEST_RATIO = 0.5
 
 
 @dataclass(frozen=True)
@@ -41,6 +44,7 @@ class GateInterval:
     random_sides: Sequence[int]  # the runs whose missing scores count as random
     is_sequential: bool  # whether both intervals allow for repeated looks
     notes: Sequence[str]  # further reasons for the width of `interval`
+    missing_test_count: float  # that no record or roster names, whether imputed or waived
 
 
 def compute_gate_interval(
@@ -53,7 +57,7 @@ def compute_gate_interval(
         InvalidRequestError: The document has no distribution-free interval, which `options` choose.
     """
     name = name or ("distribution_free_interval" if options.distribution_free else "interval")
-    gated = _cover_per_test_estimates(_cover_missing_scores(evidence, options, name), evidence)
+    gated = _cover_per_test_estimates(_cover_clusters(evidence, options, name), evidence)
     if evidence.amended_document is None or options.allow_incomplete:
         return gated
     amended = replace(evidence, document=evidence.amended_document)
@@ -66,7 +70,7 @@ def compute_gate_interval(
     if not (extends_workers or gated.parts):
         # A test that only a surplus worker names is not missing from the other side.
         options = msgspec.structs.replace(options, allow_different_tests=True)
-    interval = _cover_missing_scores(amended, options, name).interval
+    interval = _cover_clusters(amended, options, name).interval
     return _include_bounds(gated, interval.lower, interval.upper, notes)
 
 
@@ -76,6 +80,79 @@ def _include_bounds(
     lower, upper = min(gated.interval.lower, lower), max(gated.interval.upper, upper)
     interval = msgspec.structs.replace(gated.interval, lower=lower, upper=upper)
     return replace(gated, interval=interval, notes=[*gated.notes, *notes])
+
+
+def _cover_clusters(
+    evidence: GateEvidence, options: GateOptions, name: IntervalName
+) -> GateInterval:
+    """Return the interval with every tag that counts as clusters, or may in the complete run."""
+    gated, document = _cover_missing_scores(evidence, options, name), evidence.document
+    open_counts = [x.worker_count for n, x in enumerate(evidence.results) if evidence.is_pending(n)]
+    sample_size = min(open_counts) if gated.is_sequential else 0
+
+    def may_lack_values(item: Result | Comparison) -> bool:
+        return may_become_clusters(item.fixed_tag_sizes, gated.missing_test_count, sample_size)
+
+    note = "a tag may have enough values to count as clusters; --cluster-by says whether it does"
+    if not evidence.results[0].metrics:
+        if any(map(may_lack_values, evidence.results)):
+            return _add_cluster_margins(gated, evidence, "with_fixed", note)
+        return _add_cluster_margins(gated, evidence, "drawn", "the clusters of the scored records")
+    if name == "new_values_interval" or not may_lack_values(document):
+        return gated
+    if not document.new_values_interval:
+        raise RunIncompleteError(f"with the missing tests, {note}")
+    interval = _cover_missing_scores(evidence, options, "new_values_interval").interval
+    return _include_bounds(gated, interval.lower, interval.upper, [note])
+
+
+def _add_cluster_margins(
+    gated: GateInterval, evidence: GateEvidence, field: Literal["drawn", "with_fixed"], note: str
+) -> GateInterval:
+    """Widen an interval of means. A side without tags is taken to vary as much as the other."""
+    measured = [get_design(result).cluster_margins for result in evidence.results]
+    if not (largest := max((max(getattr(x, field)) for x in measured if x), default=0.0)):
+        return gated
+    sides = [getattr(item, field) if item else (largest, largest) for item in measured]
+    lowest, highest = evidence.value_range or (-math.inf, math.inf)
+    present, center, shifts = gated.present_interval, evidence.estimate, []
+    margins = center - present.lower, present.upper - center
+    for end, margin in enumerate(margins):
+        added = math.hypot(*(item[end ^ side] for side, item in enumerate(sides)))
+        if gated.is_sequential:  # Repeated looks scale this margin as they do the other one.
+            plain = _get_interval(evidence.document, "interval")
+            added *= (present.upper - present.lower) / ((plain.upper - plain.lower) or math.inf)
+        shifts.append(math.hypot(margin, added) - margin)
+
+    def widen_interval(interval: Interval) -> Interval:
+        lower, upper = interval.lower - shifts[0], interval.upper + shifts[1]
+        return msgspec.structs.replace(
+            interval,
+            lower=min(interval.lower, max(lowest, lower)),
+            upper=max(interval.upper, min(highest, upper)),
+        )
+
+    return replace(
+        gated,
+        interval=widen_interval(gated.interval),
+        present_interval=widen_interval(present),
+        notes=[*gated.notes, note],
+    )
+
+
+def _count_missing_tests(
+    evidence: GateEvidence, parts: Sequence[MissingPart], imputed: Sequence[MissingPart]
+) -> float:
+    """Return how many tests `parts` may add, of which the gate imputes the parts `imputed`."""
+
+    def sum_ratios(items: Iterable[MissingPart]) -> float:
+        return math.fsum(
+            1 / max(1e-9, 1 - item.nominal_share) - 1 for item in items if item.may_add_tests
+        )
+
+    ratio = min(_MAX_IMPUTED_TEST_RATIO, sum_ratios(imputed))
+    ratio += sum_ratios(part for part in parts if part not in imputed)
+    return ratio * max(get_design(result).test_count for result in evidence.results)
 
 
 def _cover_per_test_estimates(gated: GateInterval, evidence: GateEvidence) -> GateInterval:
@@ -178,10 +255,13 @@ def _cover_missing_scores(
     is_waived = {
         "--allow-incomplete": options.allow_incomplete,
         "--repeats planned": options.allow_incomplete,
-        "--allow-different-tests": options.allow_different_tests,
+        "--allow-different-tests": False,
         "--assume-random-order": options.assume_random_order,
     }
-    parts = [part for part in list_missing_parts(evidence, options) if not is_waived[part.option]]
+    all_parts = list_missing_parts(evidence, options)
+    if options.allow_different_tests:  # Those tests are then no part of the suite.
+        all_parts = [part for part in all_parts if part.option != "--allow-different-tests"]
+    parts = [part for part in all_parts if not is_waived[part.option]]
     counted_shares = [_bound_counted_share(evidence, parts, side) for side in range(len(results))]
     missing_shares = [
         1 - (1 - _bound_null_share(evidence, options, side)) * (1 - share)
@@ -195,7 +275,9 @@ def _cover_missing_scores(
         if evidence.is_pending(side) or any(part.side in (side, None) for part in parts)
     ]
     random_sides, notes = _find_random_sides(evidence, missing_shares, pending_sides)
-    parts = merge_common_tests([part for part in parts if part.side not in random_sides])
+    parts = [part for part in parts if part.side not in random_sides]
+    missing_test_count = _count_missing_tests(evidence, all_parts, parts)
+    parts = merge_common_tests(parts)
     shares = [
         _describe_null_scores(evidence, side)
         for side, result in enumerate(results)
@@ -225,9 +307,6 @@ def _cover_missing_scores(
         )
 
     present = select_interval(evidence.estimate, evidence.document)
-    has_clusters = name == "new_values_interval" or any(
-        result.cluster_count or result.undeclared_cluster_tag for result in results
-    )
     bounds = []
     for end in 0, 1:
         center, interval = evidence.estimate, present
@@ -235,8 +314,8 @@ def _cover_missing_scores(
             imputed = evidence.document.filled_estimates[end]
             center, interval = imputed.estimate, select_interval(imputed.estimate, imputed)
         bound = (interval.lower, interval.upper)[end]
-        if has_clusters:  # An imputed score can hide their size trend, and so narrow the interval.
-            bound = max(bound, present.upper) if end else min(bound, present.lower)
+        # Imputed scores can narrow an interval, as when they hide a trend in the sizes of clusters.
+        bound = max(bound, present.upper) if end else min(bound, present.lower)
         bounds.append(_move_bound(center, bound, end, parts, evidence) if parts else bound)
     shares += [MissingShare(description=part.description, share=part.share) for part in parts]
     interval = Interval(lower=bounds[0], upper=bounds[1], confidence=present.confidence)
@@ -252,6 +331,7 @@ def _cover_missing_scores(
         [side for side in (0, 1) if side in random_sides],
         is_sequential,
         notes,
+        missing_test_count,
     )
 
 

@@ -38,6 +38,7 @@ class MissingPart:
     replaced_mean: float | None = None  # of the scores whose weight they take; None if unknown
     is_spread_evenly: bool = False  # they take the same share of every reported test
     unit_weight: float = 0.0  # of the scores that are missing together, relative as `added_weight`
+    may_add_tests: bool = True  # False for further attempts at reported tests
 
     @property
     def share(self) -> float:
@@ -371,7 +372,13 @@ class _RunCounts:
         replaced = 0.0 if self._overlap == 1 else min(added / 2, added / (1 + added))
         return [
             *parts,
-            replace(part, added_weight=added, replaced_share=replaced, replaced_mean=None),
+            replace(
+                part,
+                added_weight=added,
+                replaced_share=replaced,
+                replaced_mean=None,
+                may_add_tests=True,
+            ),
         ]
 
     def _build_attempt_part(self, count: int, option: str) -> MissingPart | None:
@@ -381,7 +388,9 @@ class _RunCounts:
         description = f"{self._input.name} lacks {count:,} attempt{'s' * (count > 1)}"
         result, total = self._result, self._design.pair_count + count
         share = count / total
-        part = MissingPart(description, option, self._side, share, total, replaced_share=share)
+        part = MissingPart(
+            description, option, self._side, share, total, replaced_share=share, may_add_tests=False
+        )
         if result.missing_scores or self._has_own_tests or not result.score_range:
             return part
         # The completed tests have equally many workers, so the present scores count as in `naive`.

@@ -179,6 +179,7 @@ def _select_metric(
         difference=item.difference,
         interval=item.interval,
         distribution_free_interval=None,
+        new_values_interval=None,
         omitted_by_a=omitted_by_a and replace(omitted_by_a, other_mean=None),
         omitted_by_b=omitted_by_b and replace(omitted_by_b, other_mean=None),
         filled_estimates=list(item.filled_estimates),

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
+from forkline.pooling.design.mean_clusters import add_cluster_margins
 from forkline.pooling.design.score_scale import choose_scale
 from forkline.pooling.design.strata import find_weight_error
 from forkline.pooling.means.explanation import explain_means
@@ -341,6 +342,7 @@ def _pool_as_means(columns: RecordColumns, options: PoolingOptions, metric: str)
     reported = _summarize_records(columns, options, metric, first_only)
     run = yield from pool_means(reported, options, metric)
     result = msgspec.structs.replace(run.result, warnings=(*run.result.warnings, *warnings))
+    result = yield from add_cluster_margins(result, columns, options, metric)
     if not (run.has_known_weights or isinstance(score := options.get_missing_score(metric), str)):
         error = (
             f"missing_score needs the weight of each missing score, got {score:g} for means that "

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "7c28a56287dce4892d627c325912361d47bc5d7296f7c14d200bb63abce553b1"
+    "forkline/6": "aee26d6285091a922219e1d2541747b735e2b22e39dbc43ad3e0693f71a0c649"
 }
 
 

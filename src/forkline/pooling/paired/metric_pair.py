@@ -2,11 +2,12 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import product
 
 from msgspec import structs
 
-from forkline.pooling.design.tag_clusters import ClusterTags, find_cluster_tags
+from forkline.pooling.design.tag_clusters import ClusterTags, TaggedTests, find_cluster_tags
 from forkline.pooling.numerics.differences import get_verdict
 from forkline.pooling.paired.paired_fits import HypothesisPair
 from forkline.pooling.paired.run_summary import (
@@ -17,7 +18,12 @@ from forkline.pooling.paired.run_summary import (
 )
 from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds, route_queries
 from forkline.pooling.queries.moment_queries import OWN_RESIDUAL_SUM, WEIGHT
-from forkline.pooling.queries.paired_queries import HoldersQuery
+from forkline.pooling.queries.paired_queries import (
+    HoldersQuery,
+    MatrixName,
+    PairedQuery,
+    PairedTotalsQuery,
+)
 from forkline.pooling.queries.score_queries import Sample
 from forkline.pooling.scores.covered_fits import (
     CoveredFit,
@@ -51,10 +57,21 @@ class MetricPair:
         """The reported scores of all records."""
         return self._pair_hypotheses([side.variants[_REPORTED][0] for side in self.sides])
 
-    def add_cluster_tags(self) -> Rounds["MetricPair"]:
-        """Return this pair with the tags of its common tests that count as clusters."""
-        rounds = find_cluster_tags(self.sample, *(x.traits for x in self.sides))
-        return replace(self, tags=(yield from self.whole_runs.route_queries(rounds)))
+    def add_cluster_tags(self, planned: list[MatrixName]) -> Rounds["MetricPair"]:
+        """Return this pair with the tags of its common tests that count as clusters.
+
+        Each side's matrix in `planned` also has its tests without a score.
+        """
+        scored = [side.matrix for side in self.whole_runs.sides]
+        scored_tests, planned_tests = (
+            TaggedTests(self.sample, partial(PairedQuery, matrices, 0), PairedTotalsQuery)
+            for matrices in (scored, planned)
+        )
+        lacks_scores = any(x.token != y.token for x, y in zip(scored, planned, strict=True))
+        tags = yield from find_cluster_tags(
+            scored_tests, planned_tests if lacks_scores else None, *(x.traits for x in self.sides)
+        )
+        return replace(self, tags=tags)
 
     def cover_difference(
         self,

@@ -83,7 +83,9 @@ def compare_scores(
         pair = MetricPair(
             sides, list(map(list_designs, designs)), sample, options.confidence, ClusterTags()
         )
-        return pair.add_cluster_tags()
+        if name == metric:
+            return pair.add_cluster_tags([a.named_tests, b.named_tests])
+        return pair.add_cluster_tags([side.variants[-1][0].matrix for side in sides])
 
     def compare_metric(name: str) -> Rounds[ScoreDifference | None]:
         return (yield from (yield from pair_metric(name)).compute_difference())
@@ -139,6 +141,7 @@ def compare_scores(
         worker_effects_interval=headline.interval if has_worker_effects else None,
         distribution_free_interval=fit.distribution_free_interval if fit else None,
         fixed_tags=pair.tags.fixed_value_counts,
+        fixed_tag_sizes=pair.tags.fixed_sizes,
         new_values_interval=covered.new_values_interval if covered else None,
         all_tests=all_tests if only_a or only_b else headline,
         metrics=dict(sorted(differences.items())),

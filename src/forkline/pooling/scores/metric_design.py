@@ -20,6 +20,7 @@ from forkline.pooling.design.selection import (
     select_records,
     select_repeats,
 )
+from forkline.pooling.design.tag_clusters import ClusterTags, TaggedTests, find_cluster_tags
 from forkline.pooling.numerics.arrays import Array
 from forkline.pooling.numerics.table_cache import cache_attribute
 from forkline.pooling.queries.evidence_queries import Rounds, RoundsCache, gather_rounds
@@ -122,6 +123,24 @@ class MetricDesign:
         """
         hypotheses = [item.add_planned_records(self.selected) for item in self.hypotheses]
         return replace(self, hypotheses=hypotheses, imputed_score=score)
+
+    def omit_later_repeats(self) -> "MetricDesign":
+        """Return this design, in which only the repeats that the estimate counts are planned."""
+        # No test has fewer than one slot, so no short list then lacks a score.
+        selection = structs.replace(
+            self.selected.planned_selection,
+            repeat_limit=self.selected.repeat_limit,
+            max_attempt_count=1,
+            other=None,
+        )
+        return replace(self, selected=structs.replace(self.selected, planned_selection=selection))
+
+    def find_cluster_tags(self) -> Rounds[ClusterTags]:
+        """Classify the tags of the tests that match the options."""
+        planned = None
+        if self.selected.may_lack_scores:
+            planned = TaggedTests(self.planned_sample.reselect(imputed_score=0.0))
+        return find_cluster_tags(TaggedTests(self.sample), planned, self.scores.traits)
 
     def pair_with(self, other: "MetricDesign") -> "MetricDesign":
         """Return this design for a comparison, in which repeats that both omit are not missing."""

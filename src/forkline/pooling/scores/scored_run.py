@@ -11,7 +11,7 @@ import msgspec
 from forkline.errors import InvalidRequestError
 from forkline.pooling.design.executions import resolve_declarations
 from forkline.pooling.design.strata import find_weight_error
-from forkline.pooling.design.tag_clusters import ClusterTags, find_cluster_tags
+from forkline.pooling.design.tag_clusters import ClusterTags
 from forkline.pooling.queries.evidence_queries import (
     RecordColumns,
     Rounds,
@@ -75,11 +75,18 @@ class PooledMetric:
     lacks_scores: bool
     # Those that are kept: of the reported scores, and of the designs of `impute_range_ends`.
     fits: Sequence[ScoreFit] = ()
+    # The ends of the range for which the first repeats of unequal lists give the further estimate.
+    first_repeat_ends: Sequence[float] = ()
 
     def impute_range_ends(self) -> list[MetricDesign]:
         """Return the designs with the missing scores at each end of the range, if any."""
         ends = self.design.scale.bounds if self.lacks_scores else None
-        return list(map(self.design.impute_scores, ends or ()))
+        return [
+            (
+                self.design.omit_later_repeats() if end in self.first_repeat_ends else self.design
+            ).impute_scores(end)
+            for end in ends or ()
+        ]
 
 
 @dataclass(frozen=True)
@@ -183,10 +190,10 @@ def _build_key(design: MetricDesign) -> Hashable:
 
 def _summarize_metric(
     design: MetricDesign, headline: str, fit: ScoreFit | None, keeps_fit: bool, cache: RoundsCache
-) -> Rounds[tuple[MetricSummary, bool, list[ScoreFit]] | None]:
-    """Return the last three fields of a `PooledMetric`. Invalid weights give no missing share."""
+) -> Rounds[tuple[MetricSummary, bool, list[ScoreFit], list[float]] | None]:
+    """Return the last four fields of a `PooledMetric`. Invalid weights give no missing share."""
     if not fit:
-        tags = yield from find_cluster_tags(design.sample, design.scores.traits)
+        tags = yield from design.find_cluster_tags()
         [covered] = yield from cover_samples(design, [design.sample], ClusterTags(tags.drawn))
         if not covered:
             return None
@@ -206,7 +213,26 @@ def _summarize_metric(
             share = None
     fields = msgspec.structs.asdict(fit.build_summary())
     summary = MetricSummary(**fields, score_model=design.scale.model, missing_share=share)
-    return summary, lacks_scores, [fit] * keeps_fit
+    ends = (yield from _find_first_repeat_ends(design)) if share else []
+    return summary, lacks_scores, [fit] * keeps_fit, ends
+
+
+def _find_first_repeat_ends(design: MetricDesign) -> Rounds[list[float]]:
+    """Return `PooledMetric.first_repeat_ends`.
+
+    Either the short lists omit planned repeats, or the long ones have retries, which may score
+    differently from first attempts. Each end takes the case that moves the estimate further.
+    """
+    bounds, ends = design.scale.bounds, []
+    if not bounds or design.selected.repeat_limit >= design.scores.traits.max_repeat_count:
+        return []
+    for sign, end in zip((-1, 1), bounds, strict=True):
+        first_mean, whole_mean = yield from gather_rounds(
+            compute_sample_mean(item.planned_sample.reselect(imputed_score=end))
+            for item in (design.omit_later_repeats(), design)
+        )
+        ends += [end] * (sign * (first_mean - whole_mean) > 0)
+    return ends
 
 
 def _measure_missing_scores(pooled: PooledMetric) -> Rounds[MissingScores | None]:
@@ -234,7 +260,7 @@ def _measure_missing_scores(pooled: PooledMetric) -> Rounds[MissingScores | None
 def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
     options, design, detail = run.options, run.designs[run.metric], Detail.BRANCH_EFFECTS
     metrics = yield from pool_metrics(run, [*run.designs][:-1], cache)
-    tags = yield from find_cluster_tags(design.sample, design.scores.traits)
+    tags = yield from design.find_cluster_tags()
     [covered] = yield from cover_samples(design, [design.sample], tags, detail)
     if not covered:
         raise InvalidRequestError(
@@ -272,6 +298,7 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
         distribution_free_interval=fit.distribution_free_interval,
         new_values_interval=covered.new_values_interval,
         fixed_tags=tags.fixed_value_counts,
+        fixed_tag_sizes=tags.fixed_sizes,
         disagreement=statistics.disagreement,
         naive=statistics.naive,
         distinct_evidence=statistics.distinct_evidence,

@@ -1,0 +1,82 @@
+"""Measures the clusters of the scored records in a run that is pooled as means.
+
+The method for means reads no tags. Without these margins, one record with only a mean, or a
+baseline of means, would let a gate take the tests of a repository for independent.
+"""
+
+import math
+from statistics import NormalDist
+
+import numpy as np
+from msgspec.structs import replace
+
+from forkline.pooling.design.tag_clusters import TaggedTests, find_cluster_tags
+from forkline.pooling.numerics.arithmetic import compute_critical_value
+from forkline.pooling.numerics.arrays import hash_array
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
+from forkline.pooling.queries.score_queries import Executions, Grouping, Sample, ScoreSelection
+from forkline.results import ClusterMargins, Result
+from forkline.schema import PoolingOptions
+
+# Records with only a mean may have other values of a tag. If they have many times the tests of the
+# scored records, any tag could then have enough, so they count for at most this share of those.
+_MAX_UNTAGGED_RATIO = 0.5
+
+
+def add_cluster_margins(
+    result: Result, columns: RecordColumns, options: PoolingOptions, metric: str
+) -> Rounds[Result]:
+    """Return the `result` of `columns` with `design.cluster_margins` and `fixed_tag_sizes`."""
+    column = columns.metrics.by_name.get(metric)
+    if not (column and result.design and result.distinct_evidence):
+        return result
+    scored = TaggedTests(_select_scored_records(columns, metric, options.cluster_by))
+    planned = TaggedTests(scored.sample.reselect(imputed_score=0.0))
+    tags = yield from find_cluster_tags(scored, planned, column.traits)
+    if not tags.variances:
+        return result
+    test_count = yield from scored.count_tests()
+    mean_count = float(columns.sample_counts[columns.metrics.test_counts == 0].sum(dtype=float))
+    untagged_ratio = mean_count / column.traits.scored_test_count
+    # The interval of means already has the variance of independent tests.
+    error = result.distinct_evidence.standard_error
+    sampling_variance = error * error * (1 + untagged_ratio)
+
+    def compute_margins(names: list[str]) -> tuple[float, float]:
+        variance = math.fsum(max(0.0, tags.variances[x] - sampling_variance) for x in names)
+        return _skew_margin(compute_critical_value(options.confidence) * variance**0.5, result)
+
+    margins = ClusterMargins(
+        drawn=compute_margins(tags.drawn), with_fixed=compute_margins(tags.drawn + tags.fixed)
+    )
+    if sizes := tags.fixed_sizes:
+        untagged_count = test_count * min(untagged_ratio, _MAX_UNTAGGED_RATIO)
+        sizes = replace(sizes, min_further_test_count=sizes.min_further_test_count - untagged_count)
+    design = replace(result.design, cluster_margins=margins)
+    return replace(result, design=design, fixed_tag_sizes=sizes)
+
+
+def _select_scored_records(columns: RecordColumns, metric: str, cluster_by: str | None) -> Sample:
+    """Each record is its own trial, because a record with only a mean has no slots to share."""
+    columns = columns.with_placeholders or columns
+    trials = np.arange(len(columns.estimates), dtype=np.int32)
+    zeros, flags = np.zeros_like(trials), np.zeros(len(trials), np.bool_)
+    digest = b"means" + hash_array(columns.record_ids)
+    executions = Executions(trials, zeros, zeros - 1, flags, flags, flags, digest)
+    positions = np.flatnonzero((columns.metrics.test_counts > 0) & ~columns.is_placeholder)
+    grouping = Grouping.from_groups(positions, zeros[positions], ScoreSelection(executions))
+    return Sample(metric, grouping, {}, cluster_by)
+
+
+def _skew_margin(margin: float, result: Result) -> tuple[float, float]:
+    """Effects are normal on the probit scale, so the margin toward the middle of a range grows."""
+    assert result.estimate is not None
+    lowest, highest = result.score_range or (0.0, 0.0)
+    if not lowest < result.estimate < highest:
+        return margin, margin
+    width, normal = highest - lowest, NormalDist()
+    rate = min(max((result.estimate - lowest) / width, 1e-9), 1 - 1e-9)
+    center = normal.inv_cdf(rate)
+    step = margin / width / normal.pdf(center)
+    below, above = rate - normal.cdf(center - step), normal.cdf(center + step) - rate
+    return max(margin, width * below), max(margin, width * above)
