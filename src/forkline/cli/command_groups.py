@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import typer
 
+from forkline.cli.argument_checks import CheckedCommand
 from forkline.cli.exit_codes import ExitCode
 from forkline.cli.method_selection import join_range_arguments
 from forkline.cli.options import expand_option_groups
@@ -21,7 +22,7 @@ def build_group(help_text: str, **commands: Callable[..., None]) -> typer.Typer:
         context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
     )
     for name, command in commands.items():
-        group.command(name.replace("_", "-"))(expand_option_groups(command))
+        group.command(name.replace("_", "-"), cls=CheckedCommand)(expand_option_groups(command))
     return group
 
 

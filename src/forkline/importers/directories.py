@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
-from forkline.errors import InvalidRecordError
+from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.importers.agents.harnesses import find_job_reader, list_json_keys
 from forkline.importers.file_reader import is_inspect_json
 from forkline.importers.model.file_errors import name_file_in_errors
@@ -79,6 +79,8 @@ def list_siblings(directory: Path) -> tuple[list[Path], list[Path]]:
 
 def expand_directory(path: str | Path) -> list[str | Path]:
     """Return the logs, or else the tables and record files, below `path`; or the file `path`."""
+    if path == "":  # `Path` would take it for the working directory
+        raise InvalidRequestError("a path must not be empty, got ''")
     if str(path) == "-" or not Path(path).is_dir():
         return [path]
     paths = list(_iterate_data_files(Path(path)))

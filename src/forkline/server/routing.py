@@ -18,6 +18,9 @@ from forkline.tokens import Permission
 ContextT = TypeVar("ContextT")
 
 UNMATCHED_ROUTE_NAME = "unmatched"
+# A run ID can hold "+", but no space. The empty text is the first page, any ID, and no named run.
+_RUN_ID_PARAMETERS = ("cursor", "prefix", "runs")
+_REPEATABLE_PARAMETERS = ("where", "label")
 
 
 class NoParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -73,20 +76,32 @@ def match_route(
 
 
 def parse_query(query: str, query_type: type[msgspec.Struct]) -> Any:
-    """Return `query` as a `query_type`. A parameter with an empty value counts as absent.
+    """Return `query` as a `query_type`.
 
-    `where` and `label` can be repeated; of any other parameter, the last value counts.
+    Raises:
+        InvalidRequestError: A parameter is unknown, has no value, or has two. A gate that ignored
+            it could pass.
     """
     if not query and query_type is NoParameters:
         return query_type()
-    pairs = parse_qsl(query)
-    parameters: dict[str, object] = dict(pairs)
-    for name, value in dict(pairs).items():
-        if name in ("cursor", "prefix", "runs"):  # a run ID can hold "+", but no space
-            parameters[name] = value.replace(" ", "+")
-        elif name in ("where", "label"):
-            parameters[name] = [item for key, item in pairs if key == name]
+    parameters: dict[str, Any] = {}
+    for name, text in parse_qsl(query, keep_blank_values=True):
+        value = text.replace(" ", "+") if name in _RUN_ID_PARAMETERS else text
+        if not value and name not in _RUN_ID_PARAMETERS:
+            raise InvalidRequestError(f"invalid query {query!r}: {name!r} has no value", field=name)
+        if name in _REPEATABLE_PARAMETERS:
+            parameters.setdefault(name, []).append(value)
+        elif parameters.setdefault(name, value) != value:
+            message = (
+                f"invalid query {query!r}: {name!r} is both {parameters[name]!r} and {value!r}"
+            )
+            raise InvalidRequestError(message, field=name)
     try:
-        return msgspec.convert(parameters, query_type, strict=False)
+        parsed = msgspec.convert(parameters, query_type, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"invalid query {query!r}: {error}") from None
+    for name, value in parameters.items():
+        if getattr(parsed, name) is None:  # msgspec converts the text "null"
+            message = f"invalid query {query!r}: {name!r} needs a value, got {value!r}"
+            raise InvalidRequestError(message, field=name)
+    return parsed
