@@ -64,7 +64,7 @@ class MetadataPoller:
         runs, revision = await self._registry.list_active_runs()
         runs = [run for run in runs if run.has_replica(self._replica.name)]
         await self._witness.observe_runs(runs)
-        await self._require_later_history(runs, revision)
+        await self._require_later_history(runs, revision, cursor_revision)
         streams = [stream for run in runs for stream in self.list_logged_streams(run)]
         self._replica.streams.apply_active_streams(streams, revision)
         ended_ids = self.active_runs.keys() - {run.run_id for run in runs}
@@ -131,7 +131,7 @@ class MetadataPoller:
     async def _apply_notifications(self, notifications: list[Notification], revision: int) -> None:
         runs = await self._read_runs(notifications)
         await self._witness.observe_runs(runs)
-        await self._require_later_history(runs, revision)
+        await self._require_later_history(runs, revision, self._cursor_revision)
         for run in runs:
             self._apply_streams(run)
             self._track_run(run)
@@ -189,13 +189,16 @@ class MetadataPoller:
         else:
             raise UnavailableError(f"the notification cursor of {name} has changed")
 
-    async def _require_later_history(self, runs: Iterable[Run], revision: int) -> None:
+    async def _require_later_history(
+        self, runs: Iterable[Run], revision: int, commit_revision: int
+    ) -> None:
         """Raise `NodeRestartError` if the table would take new streams for retired ones.
 
-        The store has then lost only writes that no client was told of.
+        `runs` were listed at `revision`, after this process had committed at `commit_revision`.
+        A listing from before that commit can lack fences, even if the store is healthy by now.
         """
         table = self._replica.streams
-        if revision < table.applied_revision or any(
+        if revision < max(table.applied_revision, commit_revision) or any(
             run.revision <= table.applied_revision and stream.stream_id not in table.states
             for run in runs
             for stream in self.list_logged_streams(run)

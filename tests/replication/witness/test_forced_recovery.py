@@ -277,6 +277,36 @@ def test_recovery_serves_a_complete_group_without_another_and_merges_that_later(
     simulate(steps, node_count=6)
 
 
+@pytest.mark.parametrize("is_begun_by_operator", [False, True])
+def test_options_of_a_recovery_do_not_apply_to_a_later_one(is_begun_by_operator):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_sealed_run(first)
+        cluster.replace_store(EMPTY_STORE)
+        first.settings = replace(first.settings, allow_missing_nodes=True)
+        restart_to_recover(first)
+        await asyncio.sleep(10)
+        await start_machines(cluster.machines)
+        assert cluster.metadata.is_in_order()
+
+        # The supervisor of `first` still has the settings with which it was started.
+        third.kill_node()
+        cluster.replace_store(EMPTY_STORE)
+        if is_begun_by_operator:
+            restart_to_recover(second)
+            await asyncio.sleep(1)
+        first.kill_replica()
+        first.start()
+        await asyncio.sleep(30)
+        assert not cluster.metadata.is_in_order()
+        restart_to_recover(third)
+        await asyncio.sleep(10)
+        await start_machines(cluster.machines)
+        assert cluster.metadata.is_in_order()
+
+    simulate(steps)
+
+
 def test_node_with_recover_metadata_does_not_exit_in_a_forced_recovery():
     async def steps(cluster):
         first, second, third = cluster.machines

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Node, decode_value
-from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, RUNS_PREFIX
+from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, RUNS_PREFIX, Registry
 from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.witness.store_witness import Witness
@@ -247,12 +247,19 @@ def test_snapshot_from_before_the_seal_gives_no_second_one(is_deleted):
     check_race(steps, "witness_any_value")
 
 
-def test_replica_that_lists_its_streams_from_a_snapshot_acknowledges_nothing_after_the_seal():
-    """The snapshot replaces the store after the start has compared the store with the disk."""
+@pytest.mark.parametrize("is_store_put_back", [False, True])
+def test_replica_that_lists_its_streams_from_a_snapshot_acknowledges_nothing_after_the_seal(
+    is_store_put_back,
+):
+    """The snapshot replaces the store after the start has compared the store with the disk.
+
+    If `is_store_put_back`, it answers only the listing, and the replica's first poll fails.
+    """
 
     async def steps(script: Script) -> None:
         cluster, (informed, restarted, uninformed) = script.cluster, script.list_replicas()
         snapshot = cluster.metadata.take_image()
+        listings = []
         client = RunClient(cluster, "later", RunConfig())
         for machine in cluster.machines:
             assert await client.create_run(machine) == "ok"
@@ -268,6 +275,26 @@ def test_replica_that_lists_its_streams_from_a_snapshot_acknowledges_nothing_aft
             cluster.replace_store(snapshot)
             return revision
 
+        async def list_from_snapshot(registry: Registry) -> tuple[list, int]:
+            current = cluster.metadata.take_image()
+            cluster.replace_store(snapshot)
+            listings.append(([], cluster.metadata.revision))
+            cluster.replace_store(current)
+            return listings[-1]
+
+        if is_store_put_back:
+            failure = UnavailableError("scripted")
+            with (
+                mock.patch.object(Registry, "list_active_runs", list_from_snapshot),
+                mock.patch.object(MetadataPoller, "poll_notifications", side_effect=failure),
+            ):
+                await script.restart(restarted)
+                await asyncio.sleep(0.2)
+                script.unblock(partition)
+                assert await client.submit(uninformed, [create_record("later", 1)]) != "ok"
+            assert listings
+            script.unblock(*blockages)
+            return
         with mock.patch.object(MetadataPoller, "_claim_cursor", claim_cursor_and_restore):
             await script.restart(restarted)
             await asyncio.sleep(0.2)

@@ -1,6 +1,7 @@
 """Everything that a replica process does, on whatever disk and network it is given."""
 
 import asyncio
+import dataclasses
 import logging
 
 from msgspec.structs import replace
@@ -78,6 +79,11 @@ async def run_replica_node(
     Raises:
         SupersededError: another process has the node's name. This one must not be restarted.
     """
+    if host.commit_memory.get_epoch():
+        # The node has begun an epoch on a store in order since the operator started it. The options
+        # were for that start, and must not begin a later recovery or give up its disks.
+        settings = replace(context.settings, recover_metadata=False, allow_missing_nodes=False)
+        context = dataclasses.replace(context, settings=settings)
     image = read_image(host)
     directory_id, store, archives = await load_storage(context, log)
     node = replace(node, directory_id=directory_id)
