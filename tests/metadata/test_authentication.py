@@ -185,3 +185,50 @@ def test_client_logs_in_again_after_a_closed_connection() -> None:
         assert (gateway.login_count, gateway.transaction_count) == (3, 1)
 
     asyncio.run(run_scenario())
+
+
+def test_login_that_was_given_before_authentication_works_with_client_certificates(
+    tmp_path: Path,
+) -> None:
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    settings = []
+    for common_name in "node-1", None:
+        path = tmp_path / f"{common_name}.pem"
+        certificate = authority.issue_cert("127.0.0.1", common_name=common_name)
+        certificate.private_key_and_cert_chain_pem.write_to_path(path)
+        settings.append(TlsSettings(certificate_file=str(path), ca_file=str(tmp_path / "ca.pem")))
+
+    async def write_across_enabling(urls) -> None:
+        async with connect_store(urls, tls=settings[1], login=ROOT, timeout_seconds=30) as store:
+            await store.commit({KEY: 0}, {KEY: b"before"})
+            enable_authentication(urls, settings[1], ROOT)
+            assert (await store.get(KEY)).value == b"before"
+
+    with run_metadata(tmp_path, "etcd", tls=settings[0]) as metadata:
+        asyncio.run(write_across_enabling(metadata.urls))
+        with pytest.raises(MetadataAccessError, match="set --metadata-user"):
+            asyncio.run(write_key(metadata.urls, settings[1]))
+
+
+@pytest.mark.parametrize("failure", ["hang", "denied", "internal"])
+def test_token_is_dropped_after_any_failure_with_one_login(failure: str) -> None:
+    login_count = 0
+
+    async def answer_as_member(request):
+        nonlocal login_count
+        if request.path == AUTHENTICATE_PATH:
+            login_count += 1
+            return build_reply(7, token=str(login_count))
+        if request.headers.get("Authorization") != "1":
+            return await answer_request(request)
+        if failure == "hang":  # as a restored member does for a token of a later Raft index
+            await asyncio.Event().wait()
+        return build_refusal(*{"denied": (403, "permission denied")}.get(failure, (500, "other")))
+
+    async def read_twice(store):
+        await asyncio.gather(*(store.get(KEY) for _ in range(20)), return_exceptions=True)
+        return await asyncio.gather(*(store.get(KEY) for _ in range(20)))
+
+    assert all(run_with_members([answer_as_member], read_twice, login=ROOT))
+    assert login_count == 2

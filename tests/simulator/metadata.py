@@ -131,6 +131,12 @@ class SimulatedStore:
     async def read_usage(self) -> StoreUsage | None:
         return self._server.usage
 
+    def get_refusal(self) -> None:
+        """The simulated store has no logins."""
+
+    async def list_failing_urls(self) -> list[str]:
+        return []
+
     async def compact(self) -> None:
         """The simulated store keeps no superseded revisions."""
 

@@ -11,12 +11,15 @@ from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata import authentication, etcd_messages
 from forkline.metadata.etcd_messages import EtcdResponse
 from forkline.metadata.member_connections import ConnectError, MemberConnections
+from forkline.metadata.member_health import HEALTH_TIMEOUT_SECONDS, MemberHealth
 from forkline.metadata.quota import RAISE_QUOTA_ADVICE
 from forkline.settings import MetadataLogin, TlsSettings
 from forkline.utils.concurrency import HedgedCalls, discard_outcome
 from forkline.utils.tls import create_client_context
 
 HEDGE_DELAY_SECONDS = 0.25  # doubles after each round over the endpoints
+# A hedge that another member overtakes is cancelled sooner, and must not cost a password check.
+HUNG_REQUEST_SECONDS = 1.0
 QUOTA_ERROR_TEXT = "database space exceeded"
 LARGE_MESSAGE_ERROR_TEXT = "received message larger than max"
 # States of one member, which have status 400 from etcd 3.6 on.
@@ -75,8 +78,16 @@ class Endpoints:
             {
                 # A member without a leader then fails at once instead of holding the request.
                 "Grpc-Metadata-hasleader": "true",
+                # Without it, etcd takes the name in its gateway's certificate for the user's.
+                "Accept": "*/*",
                 etcd_messages.CREDENTIAL_HEADER: etcd_messages.derive_credential(secret),
             },
+        )
+        self.health = MemberHealth(
+            self.urls,
+            lambda url: self._send_request(
+                url, etcd_messages.HEALTH_PATH, None, HEALTH_TIMEOUT_SECONDS
+            ),
         )
         self._login = login
         # By URL, so that a paused member delays no other. A member forgets tokens on a restart.
@@ -92,7 +103,7 @@ class Endpoints:
         that is merely slow still succeeds.
         """
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + self._timeout_seconds
+        deadline = (started_at := loop.time()) + self._timeout_seconds
         first_index = self.urls.index(self.preferred_url)
         errors: dict[str, EndpointError] = {}
         async with HedgedCalls[EtcdResponse, str]() as attempts:
@@ -110,6 +121,7 @@ class Endpoints:
                         errors[url] = error
                     else:
                         self.preferred_url = url
+                        self.health.record_success()
                         return response
                 if self._have_all_failed(errors, (EndpointDownError, MetadataAccessError)):
                     break
@@ -122,9 +134,11 @@ class Endpoints:
                 if loop.time() >= deadline:
                     break
         causes = "; ".join(str(errors.get(url, f"{url}: no reply")) for url in self.urls)
-        if self._have_all_failed(errors, (MetadataAccessError,)):
-            raise MetadataAccessError(f"the metadata store refuses this node ({causes})")
-        raise UnavailableError(f"the metadata store is unavailable ({causes})")
+        failure = UnavailableError(f"the metadata store is unavailable ({causes})")
+        if is_refused := self._have_all_failed(errors, (MetadataAccessError,)):
+            failure = MetadataAccessError(f"the metadata store refuses this node ({causes})")
+        self.health.record_failure(failure, started_at, is_refused)
+        raise failure
 
     def _is_store_replaced(self, errors: dict[str, EndpointError]) -> bool:
         """Whether most members, or all that are up, have another history. One may be silent."""
@@ -141,22 +155,27 @@ class Endpoints:
     async def send_once(
         self, url: str, path: str, request: msgspec.Struct, timeout_seconds: float | None = None
     ) -> EtcdResponse:
-        """Send `request` to the member at `url`, without a retry."""
-        minimum_revision = self._highest_revision
+        """Send `request` to the member at `url`, without a retry.
+
+        After a failure, the next request logs in again. A member need not say that the token is
+        the cause: it can close the connection (etcd-io/etcd#15256), and after a restore it holds
+        the request until its Raft index has reached that of the token.
+        """
+        minimum_revision, loop = self._highest_revision, asyncio.get_running_loop()
         post = functools.partial(self._send_request, url, path, request, timeout_seconds)
         token = await self._get_token(url)
+        sent_at = loop.time()
         try:
             status, body = await post(token)
-        except EndpointClosedError:
-            # Some releases answer an expired token like this (etcd-io/etcd#15256). A crash looks
-            # the same, so the request is not repeated here; the next one logs in again.
-            self._discard_token(url, token)
+            if self._login and _is_token_rejection(token, status, body):
+                # etcd checks the token before it applies a request, so any may be repeated.
+                self._discard_token(url, token)
+                status, body = await post(token := await self._get_token(url))
+            response = _decode_response(url, status, body)
+        except (EndpointError, asyncio.CancelledError) as error:
+            if isinstance(error, EndpointError) or loop.time() - sent_at >= HUNG_REQUEST_SECONDS:
+                self._discard_token(url, token)
             raise
-        if self._login and status != 200 and _is_token_rejection(body):
-            # etcd checks the token before it applies a request, so any request may be repeated.
-            self._discard_token(url, token)
-            status, body = await post(await self._get_token(url))
-        response = _decode_response(url, status, body)
         if path in (etcd_messages.RANGE_PATH, etcd_messages.TXN_PATH):
             self._check_header(url, response.header, minimum_revision)
         return response
@@ -201,7 +220,8 @@ class Endpoints:
     def _discard_token(self, url: str, token: str) -> None:
         """Forget `token`, unless a concurrent caller has already replaced it."""
         task = self._token_requests.get(url)
-        if task and task.done() and not task.exception() and task.result() == token:
+        is_granted = task and task.done() and not (task.cancelled() or task.exception())
+        if task and is_granted and task.result() == token:
             del self._token_requests[url]
 
     async def _fetch_token(self, url: str, login: MetadataLogin) -> str:
@@ -228,11 +248,16 @@ class Endpoints:
         """Close the connections."""
         for token_request in self._token_requests.values():
             token_request.cancel()
+        await self.health.close()
         await self._connections.close()
 
 
-def _is_token_rejection(body: bytes) -> bool:
-    return any(text.encode() in body for text in authentication.TOKEN_REJECTION_TEXTS)
+def _is_token_rejection(token: str, status: int, body: bytes) -> bool:
+    """Whether a new login may help. `token` is empty if authentication was disabled at the last."""
+    if status in (401, 403) and not token:
+        return True
+    texts = authentication.TOKEN_REJECTION_TEXTS
+    return status != 200 and any(text.encode() in body for text in texts)
 
 
 def _decode_response(url: str, status: int, body: bytes) -> EtcdResponse:

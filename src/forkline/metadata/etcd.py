@@ -155,6 +155,13 @@ class EtcdStore:
     async def read_usage(self) -> StoreUsage | None:
         return await self._space.read_usage()
 
+    def get_refusal(self) -> str | None:
+        return self._endpoints.health.refusal
+
+    async def list_failing_urls(self) -> list[str]:
+        endpoints = self._endpoints
+        return await endpoints.health.list_failing_urls() if len(endpoints.urls) > 1 else []
+
     async def compact(self) -> None:
         await self._space.compact()
 

@@ -15,6 +15,7 @@ COMPACTION_PATH = "/v3/kv/compaction"
 ALARM_PATH = "/v3/maintenance/alarm"
 DEFRAGMENT_PATH = "/v3/maintenance/defragment"
 METRICS_PATH = "/metrics"
+HEALTH_PATH = "/health"
 COMPACTED_ERROR_TEXT = "has been compacted"
 # The SQLite server checks this header. etcd ignores it.
 CREDENTIAL_HEADER = "Forkline-Metadata-Credential"

@@ -64,6 +64,12 @@ class KeyValueStore(Protocol):
     async def read_usage(self) -> StoreUsage | None:
         """Return a recent measurement, or None if the store has no quota or does not report it."""
 
+    def get_refusal(self) -> str | None:
+        """Return the last error, if the store is healthy and keeps failing this process's calls."""
+
+    async def list_failing_urls(self) -> list[str]:
+        """Return the members that cannot serve now, if the store has several."""
+
     async def compact(self) -> None:
         """Discard superseded revisions, and lift a quota alarm. Call it every few minutes."""
 

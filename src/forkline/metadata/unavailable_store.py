@@ -14,7 +14,10 @@ class UnavailableStore:
         raise UnavailableError("the replica has resumed without the metadata store")
 
     get = list_prefix = list_range = count_prefix = commit = compact = close = _fail_call
-    require_writable = require_headroom = read_usage = _fail_call
+    require_writable = require_headroom = read_usage = list_failing_urls = _fail_call
+
+    def get_refusal(self) -> None:
+        """This store sends no request that etcd could refuse."""
 
     async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
         yield await self._fail_call()
