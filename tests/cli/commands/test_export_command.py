@@ -43,7 +43,9 @@ def test_failed_export_to_a_pipe_cannot_be_pooled(run_command, stream):
 
 def test_killed_export_cannot_be_pooled(run_command):
     # Without "Connection: close", the node keeps the unfinished stream open.
-    head = b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n"
+    head = (
+        b"HTTP/1.1 200 OK\r\nContent-Type: application/x-ndjson\r\nContent-Length: 1000000\r\n\r\n"
+    )
     line = encode_ndjson(generate_records(1, id_count=1000))
     with ScriptedNode(SEALED_RUN, reply_with(head + line)) as node, open("out", "wb") as output:
         command = [sys.executable, "-m", "forkline", "runs", "export", "r1", "--url", node.url]
