@@ -7,8 +7,9 @@ disks of three. A sealed run then got 404.
 
 **Cause.** The supervisor gives every later child the settings of its own start.
 
-**Fix.** A replica drops both options if its supervisor has begun an epoch, which it does only on a store that is in order. The supervisor's memory already records that epoch. The restarts within
-one recovery precede it, and keep the options. The other permission of a start, `--allow-unclean-upgrade`, is read once, by the supervisor.
+**Fix.** A replica drops both options once a replica under its supervisor has loaded the metadata and served. The restarts within one recovery precede that, and keep the options.
+The first attempt ended them when an epoch began. An existing test showed that a store can still be replaced between that and the first load, and the node then exited instead of recovering it.
+The other permission of a start, `--allow-unclean-upgrade`, is read once, by the supervisor.
 
 **Cost.** An option that is left on no longer recovers a second loss without a restart of the node.
 

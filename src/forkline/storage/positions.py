@@ -13,7 +13,7 @@ from forkline.storage.segment import TableEntry
 
 _FIELD = struct.Struct("<Q")
 _OWNER_OFFSET, _EPOCH_OFFSET, _WITNESS_OFFSET, _ADMISSION_OFFSET = range(0, 32, 8)
-_CAUGHT_UP_OFFSET, _SLOTS_OFFSET = 32, 64
+_CAUGHT_UP_OFFSET, _SERVED_OFFSET, _SLOTS_OFFSET = 32, 40, 64
 _SLOT = struct.Struct("<QI8sIII")  # epoch, then the fields of a `SegmentPosition`
 COMMIT_MEMORY_BYTES = 4096
 # Only segments since the last checkpoint on the disk need a slot.
@@ -97,6 +97,13 @@ class CommitMemory:
 
     def set_caught_up(self, is_caught_up: bool) -> None:
         self._set_field(_CAUGHT_UP_OFFSET, is_caught_up)
+
+    def has_served(self) -> bool:
+        """Whether a replica under this supervisor has accepted a metadata store, and served."""
+        return bool(self._get_field(_SERVED_OFFSET))
+
+    def set_served(self) -> None:
+        self._set_field(_SERVED_OFFSET, True)
 
     def record_position(self, position: SegmentPosition) -> None:
         slot = _SLOT.pack(self.get_epoch(), *msgspec.structs.astuple(position))

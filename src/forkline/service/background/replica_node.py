@@ -79,9 +79,9 @@ async def run_replica_node(
     Raises:
         SupersededError: another process has the node's name. This one must not be restarted.
     """
-    if host.commit_memory.get_epoch():
-        # The node has begun an epoch on a store in order since the operator started it. The options
-        # were for that start, and must not begin a later recovery or give up its disks.
+    if host.commit_memory.has_served():
+        # The options were for the operator's start, which has ended. They must not begin a later
+        # recovery, or give up its disks.
         settings = replace(context.settings, recover_metadata=False, allow_missing_nodes=False)
         context = dataclasses.replace(context, settings=settings)
     image = read_image(host)
@@ -223,6 +223,7 @@ async def _serve_and_maintain(
             reconciler.poller.resume_active_runs(image.active_runs)
         else:
             await retry_until_available(lambda: _load_first_metadata(reconciler))
+            host.commit_memory.set_served()
         homes = lifecycle.runs.homes
         handoffs = Handoffs(homes, replica, witness, Jobs(group))
         summaries = SummaryKeeper(replica, archiver.tier)
