@@ -17,6 +17,22 @@ async def fail_verification(path):
     raise CorruptDataError(f"{path} fails its checksum")
 
 
+def test_installed_archive_is_read_from_the_device(tmp_path):
+    class CachingDisk(LocalDisk):
+        def evict(self, path):
+            cached_paths.discard(self.get_absolute_path(path))
+
+    async def verify_file(path):
+        return STREAM.record_set_digest if path in cached_paths else await fail_verification(path)
+
+    archives = ArchiveStore(CachingDisk(str(tmp_path)))
+    archives.sizes[path := archives.get_path(STREAM.stream_id)] = 1
+    cached_paths = {archives.disk.get_absolute_path(path)}
+    verifier = ArchiveVerifier(archives, SimpleNamespace(verify_archive=verify_file))
+    asyncio.run(verifier.verify_archive(STREAM))
+    assert not archives.has_intact_archive(STREAM.stream_id)
+
+
 def test_scrub_and_concurrent_report_count_one_damaged_archive_once(tmp_path):
     archives = ArchiveStore(LocalDisk(str(tmp_path)))
     asyncio.run(archives.load())

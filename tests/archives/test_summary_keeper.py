@@ -6,6 +6,7 @@ import pytest
 
 from forkline.archives import summary_keeper
 from forkline.records.formats import summary_format
+from forkline.service.cluster_service import ClusterService
 from tests.archives.tier.test_archive_tier import (
     LARGE_CACHE_BYTES,
     get_stream,
@@ -13,6 +14,7 @@ from tests.archives.tier.test_archive_tier import (
     seal_and_upload,
     wait_until,
 )
+from tests.simulator import progress
 from tests.simulator.cluster import RESERVED_DISK_BYTES
 from tests.simulator.disk import CAPACITY_BYTES
 from tests.simulator.object_store import LAYOUT
@@ -93,3 +95,26 @@ def test_node_without_a_bucket_evicts_above_a_limit_and_on_a_full_disk(
 
     monkeypatch.setattr(summary_keeper, limit_name, limit)
     run_script(steps)
+
+
+@pytest.mark.parametrize("is_scrubbed", [False, True])
+def test_damaged_file_is_removed_and_never_uploaded(is_scrubbed):
+    async def steps(script):
+        await seal_and_upload(script)
+        script.cluster.bucket.refused_operations = set() if is_scrubbed else {"write"}
+        expected = await restart_with_summaries(script)
+        if is_scrubbed:
+            await wait_until(lambda: read_summary_objects(script) == expected)
+        machine = script.cluster.machines[0]
+        name = min(expected).rpartition("/")[2]
+        file = machine.file_system.files[f"{summary_format.SUMMARY_DIRECTORY}/{name}"]
+        file.cached = file.durable = file.cached[:-1] + b"?"
+        if is_scrubbed:
+            await progress.run_operation(script.cluster, ClusterService.start_scrub)
+        else:
+            script.cluster.bucket.refused_operations = set()
+            del expected[min(expected)]
+        await wait_until(lambda: count_summary_files(script) == FILE_COUNT - 1)
+        await wait_until(lambda: read_summary_objects(script) == expected)
+
+    run_script(steps, archive_cache_bytes=LARGE_CACHE_BYTES)

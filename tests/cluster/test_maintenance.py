@@ -1,6 +1,8 @@
 """Scrub, deletion, retention, a full disk and a full etcd, on real processes."""
 
 import asyncio
+import contextlib
+import re
 import shutil
 from collections.abc import Callable
 
@@ -45,6 +47,83 @@ def test_scrub_replaces_damaged_and_missing_archives(start_cluster: StartCluster
             "both archives are restored",
         )
         assert client.get_cluster_status().nodes[0].replica.corruption_count == 1
+
+
+@pytest.mark.parametrize(
+    ("pattern", "is_deleted"),
+    [
+        ("witness.sqlite3", True),
+        ("identity.json", False),
+        ("identity.json", True),
+        ("markers/commit.*.*", True),
+        ("log/*.segment", False),
+    ],
+)
+def test_damage_does_not_accumulate_across_scrubs(
+    start_cluster: StartCluster, pattern: str, is_deleted: bool
+) -> None:
+    """Two nodes get the same damage in turn. Without a repair, a restart leaves no majority."""
+
+    def has_scrub_ended() -> bool:
+        status = client.get_cluster_status()
+        return status.is_healthy and not any(node.replica.is_scrubbing for node in status.nodes)
+
+    cluster = start_cluster()
+    with forkline.Client(cluster.urls) as client:
+        client.create_run("run")
+        client.submit_many("run", generate_records(50))
+        for node in cluster.nodes[:2]:
+            wait_until(lambda n=node: any(n.data_directory.glob("log/*.segment")))
+            wait_until(has_scrub_ended)
+            path, epoch = min(node.data_directory.glob(pattern)), read_epoch(client, node.name)
+            if is_deleted:
+                path.unlink()
+            else:  # in the tables of the log, or the node's name
+                with path.open("r+b") as file:
+                    for match in re.finditer(b"run#|node-", file.read()):
+                        file.seek(match.start())
+                        file.write(b"?")
+            wait_until(lambda: start_scrub(client))
+            if "segment" in pattern:
+                wait_until(lambda p=path: not p.exists(), "the segment is replaced")
+            else:
+                wait_until(lambda n=node, e=epoch: read_epoch(client, n.name) > e, "it restarts")
+            wait_until(has_scrub_ended)
+        for index in range(3):
+            cluster.kill_node(index)
+        for node in cluster.nodes:
+            node.start()
+        wait_until_ready(cluster.nodes)
+        assert client.seal("run").record_count == 50
+
+
+def read_epoch(client: forkline.Client, name: str) -> int:
+    return next(node.epoch for node in client.get_cluster_status().nodes if node.name == name)
+
+
+def start_scrub(client: forkline.Client) -> bool:
+    with contextlib.suppress(forkline.UnavailableError):
+        client.start_scrub()
+        return True
+    return False
+
+
+@pytest.mark.parametrize("damage", ["flipped", "truncated", "emptied"])
+def test_download_takes_an_intact_copy_and_starts_a_repair(
+    start_cluster: StartCluster, damage: str
+) -> None:
+    cluster = start_cluster()
+    with forkline.Client(cluster.urls) as client:
+        create_sealed_run(client, "run", generate_records(200))
+        wait_until(lambda: count_archives(cluster) == [1, 1, 1], "every node has the archive")
+    path, node = list_archives(cluster.nodes[0])[0], cluster.nodes[0]
+    wait_until(lambda: send_request(node, "GET", "/v1/runs/run/archive").status_code == 200)
+    intact = path.read_bytes()
+    middle = len(intact) // 2
+    flipped = intact[:middle] + bytes([intact[middle] ^ 1]) + intact[middle + 1 :]
+    path.write_bytes({"flipped": flipped, "truncated": intact[:middle], "emptied": b""}[damage])
+    assert send_request(node, "GET", "/v1/runs/run/archive").content == intact
+    wait_until(lambda: path.read_bytes() == intact, "the archive is restored")
 
 
 def test_scrub_continues_after_damage_in_the_log(start_cluster: StartCluster) -> None:

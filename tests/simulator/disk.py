@@ -218,6 +218,9 @@ class SimulatedDisk:
         else:
             self._file_system.sync_directory(path)
 
+    def evict(self, path: str) -> None:
+        """The simulator damages the cached and the durable bytes of a file alike."""
+
     def resize(self, path: str, size: int) -> None:
         file = self._file_system.files.get(path, File())
         if size - len(file.cached) > self._file_system.free_bytes:

@@ -195,6 +195,9 @@ class SimulatedTable:
     def verify_structure(self) -> None:
         """The simulated table has no index."""
 
+    def drop_caches(self) -> None:
+        """The simulator does not corrupt the table."""
+
     def read_values(self, keys: Iterable[str]) -> dict[str, bytes]:
         entries = self._load()
         return {key: entries[key] for key in keys if key in entries}

@@ -167,3 +167,35 @@ def test_segment_is_rotated_without_space_for_its_index(tmp_path, monkeypatch):
     monkeypatch.setattr(LocalDisk, "write", write_unless_index)
     asyncio.run(asyncio.wait_for(write_batches(tmp_path, batches), 30))
     assert asyncio.run(reopen_and_read(tmp_path, "a#0")) == batches
+
+
+@pytest.mark.parametrize("target", ["none", "active_table", "full_table", "index", "both"])
+def test_scrub_replaces_a_segment_whose_table_or_index_is_damaged(tmp_path, target):
+    def flip_table(path, segment):
+        content = bytearray(path.read_bytes())
+        content[content.index(segment.salt) + 30] ^= 1
+        path.write_bytes(content)
+
+    async def damage_and_scrub():
+        async with open_store(tmp_path) as (store, _):
+            for batch in batches:
+                store.add(batch)
+            await store.log.flush()
+            segment = store.log.active_segment if "active" in target else store.log.segments[1]
+            if "table" in target or target == "both":
+                flip_table(tmp_path / segment.get_path(), segment)
+            if target in ("index", "both"):
+                flip_table(tmp_path / segment.get_path("index"), segment)
+            await store.scrub_segments()
+            assert store.has_damaged_segments() == (target != "none")
+            await store.compact(max_copy_bytes=10**6)
+            await store.log.recycle_segments(list(store.log.released_segments))
+            await store.scrub_segments()
+            assert not store.has_damaged_segments()
+            return store.log.damaged_batch_count
+
+    batches = [build_batch("a#0", sequence) for sequence in range(10)]
+    assert asyncio.run(damage_and_scrub()) == (target != "none")
+    for path in tmp_path.glob("log/*.index"):
+        path.unlink()
+    assert asyncio.run(reopen_and_read(tmp_path, "a#0")) == batches

@@ -248,3 +248,32 @@ def test_scans_between_writes_and_restarts_find_no_damage(tmp_path, monkeypatch)
             assert list(table.scan(start, end, limit).items()) == items[:limit]
             if step % 170 == 20:
                 table.close()
+
+
+@pytest.mark.parametrize("damaged_text", [b"sealed result", b"SQLite format", b"CREATE TABLE"])
+def test_damage_behind_the_cache_is_found_once_it_is_dropped(tmp_path, damaged_text):
+    def read_from_device(table):
+        table.drop_caches()
+        return table.scan("", "z", 1)
+
+    path = tmp_path / "table"
+    with closing(SqliteTable(path)) as table:
+        table.write({"run": b"sealed result"})
+        assert read_from_device(table) == {"run": b"sealed result"}
+        path.write_bytes(path.read_bytes().replace(damaged_text, damaged_text[::-1]))
+        with pytest.raises(CorruptDataError):
+            read_from_device(table)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_no_write_goes_to_a_deleted_file(tmp_path, is_replaced):
+    path = tmp_path / "table"
+    with closing(SqliteTable(path)) as table:
+        table.write({"a": b"1"})
+        content = path.read_bytes()
+        path.unlink()
+        if is_replaced:
+            path.write_bytes(content)
+        for operation in table.drop_caches, lambda: table.write({"b": b"2"}):
+            with pytest.raises(CorruptDataError, match="deleted or replaced"):
+                operation()

@@ -1,6 +1,7 @@
 """Checking archive files against their checksums and their stream's digest."""
 
 import asyncio
+import functools
 import logging
 
 from forkline.errors import CorruptDataError
@@ -30,14 +31,16 @@ class ArchiveVerifier:
         return self._archives.has_file(stream_id) and stream_id not in self._reverified_ids
 
     async def verify_archive(self, stream: Stream) -> None:
-        """Check the installed archive, and set or clear its mark as damaged."""
+        """Check the installed archive on the device, and set or clear its mark as damaged."""
         stream_id = stream.stream_id
         async with self._verification_lock:
             if not self._archives.has_file(stream_id):
                 return
             was_intact = self._archives.has_intact_archive(stream_id)
+            disk, path = self._archives.disk, self._archives.get_path(stream_id)
+            await disk.run(functools.partial(disk.evict, path))
             try:
-                await self.verify_file(stream, self._archives.get_path(stream_id))
+                await self.verify_file(stream, path)
             except CorruptDataError as error:
                 if was_intact:
                     logger.error("the archive of %s is damaged: %s", stream_id, error)

@@ -45,6 +45,7 @@ class SummaryKeeper:
         self._names: dict[str, set[str]] = {}  # by run ID
         self._total_bytes = 0
         self._queue, self._needs_scan = RunQueue(), asyncio.Event()
+        replica.store.log.scrub_listeners.append(self._scrub_files)
 
     def get_handlers(self) -> Handlers:
         return {ScanSummaries: self.request_scan, FetchSummary: self.fetch_summary}
@@ -144,19 +145,35 @@ class SummaryKeeper:
 
     async def _upload_file(self, tier: ArchiveTier, name: str, file: _SummaryFile) -> None:
         await tier.monitor.wait_until_usable()
-        key, path = (
-            tier.layout.format_summary_key(file.stream_id, name),
-            f"{SUMMARY_DIRECTORY}/{name}",
-        )
+        key = tier.layout.format_summary_key(file.stream_id, name)
         if key not in await tier.store.list_keys(key.rpartition("/")[0]):
-            read = functools.partial(self._disk.read_ranges, path, [(0, file.size_bytes)])
-            [content] = await self._disk.run(read)
+            if (content := await self._read_or_remove_file(name)) is None:
+                return
             await tier.store.write_object(key, content)
         run = await self._context.registry.find_run(get_run_id(file.stream_id))
         if run and run.is_deleted:
             await tier.store.delete_object(key)
         if name in self._files:
             self._files[name] = file._replace(needs_upload=False)
+
+    async def _scrub_files(self) -> None:
+        for name in [name for name in self._files if name.endswith(SUMMARY_SUFFIX)]:
+            await self._read_or_remove_file(name)
+
+    async def _read_or_remove_file(self, name: str) -> bytes | None:
+        """Return the file's content on the device, or remove the file if that is damaged."""
+        disk, path = self._disk, f"{SUMMARY_DIRECTORY}/{name}"
+
+        def read_intact_file() -> bytes | None:
+            disk.evict(path)
+            with suppress(OSError):
+                [content] = disk.read_ranges(path, [(0, disk.get_size(path))])
+                return content if summary_format.is_summary_intact(content) else None
+            return None
+
+        if (content := await disk.run(read_intact_file)) is None:
+            await self._remove_file(name)
+        return content
 
     def _find_own_stream(self, run: Run, file: _SummaryFile) -> Stream | None:
         for stream in () if run.is_deleted else run.streams:

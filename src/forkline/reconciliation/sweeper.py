@@ -31,7 +31,7 @@ logger = logging.getLogger(__name__)
 #   local: the unsettled runs in the node's copy of the metadata.
 #   copies: all runs in that copy.
 #   store: all runs in the metadata store. This also completes the node's copy.
-#   scrub: as `store`, and it verifies every checksum.
+#   scrub: as `store`, and it verifies every file on the device.
 _Sweep = Literal["local", "copies", "store", "scrub"]
 
 
@@ -124,7 +124,7 @@ class Sweeper:
             sweep, loss_count = self.requested_sweeps[0], self._loss_count
             await self._replica.context.directory.refresh()
             if sweep == "scrub":
-                await self._witness.verify_table()
+                await self._scrub_files()
             runs = (
                 self._iterate_copies(sweep)
                 if sweep in ("local", "copies")
@@ -183,6 +183,13 @@ class Sweeper:
             logger.error("%d archives were removed or resized, such as %s", len(paths), paths[0])
             self._note_possible_loss()  # a sweep that began meanwhile has missed some of them
             self.request_sweep("local")
+
+    async def _scrub_files(self) -> None:
+        """Read from the device every file that is no run's archive."""
+        await self._witness.verify_table()
+        await self._replica.store.scrub_segments()
+        for scrub_files in self._replica.store.log.scrub_listeners:
+            await scrub_files()
 
     async def _scrub_run(self, run: Run) -> None:
         for stream in () if run.is_deleted else run.streams:

@@ -16,6 +16,7 @@ from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.streams import StreamTable
 from forkline.rpc.node_context import NodeContext
 from forkline.storage.log import Log
+from forkline.storage.name_marker import MARKER_DIRECTORY
 from forkline.storage.positions import SegmentPosition
 from forkline.utils.concurrency import MAX_RETRY_DELAY_SECONDS
 
@@ -76,6 +77,7 @@ class Checkpointer:
         self._revision = 0  # of the stored checkpoint; 0: unknown
         self._marked_number = 0  # of the segment in the disk's commit marker; 0: none in this epoch
         log.commit_listeners.append(self._record_commit)
+        log.scrub_listeners.append(self._scrub_files)
 
     async def run(self) -> NoReturn:
         """Write at once when an idle log changes, and at most once an interval after that."""
@@ -114,6 +116,10 @@ class Checkpointer:
             self._streams.adopt_history(history)
         if released_segments and not is_final:
             await self._log.recycle_segments(released_segments)
+
+    async def _scrub_files(self) -> None:
+        if not await self._local_checkpoint.scrub_files():
+            self._log.report_damaged_file(MARKER_DIRECTORY)  # the next start writes them again
 
     async def _record_commit(self, positions: list[SegmentPosition]) -> None:
         """Record the log's new end on the disk, with a checkpoint if a new segment has begun.

@@ -2,20 +2,24 @@
 
 import asyncio
 from collections.abc import AsyncGenerator
+from contextlib import aclosing
 
 from forkline.archives.archive_uploads import InstallUpload, WriteUpload
+from forkline.archives.archive_verifier import check_archive_digest
 from forkline.backup_schema import ArchivedRunRestoration, UploadedArchive
 from forkline.errors import (
     ConflictError,
     CorruptDataError,
+    ForklineError,
     InvalidRequestError,
     RunExistsError,
     UnavailableError,
 )
 from forkline.metadata.group_layout import HomeGroup
 from forkline.metadata.model import Run, Stream, StreamKind
+from forkline.records.formats.archive_format import StreamVerifier
 from forkline.replication.replica import FETCH_TIMEOUT_SECONDS
-from forkline.replication.replica_messages import Locate, Location, ReadArchive
+from forkline.replication.replica_messages import Locate, Location, ReadArchive, ReportCorruption
 from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, PeerRequest
 from forkline.service.cluster_identity import mark_restored_copy
@@ -42,13 +46,7 @@ async def locate_archive(lifecycle: Lifecycle, run_id: str, kind: StreamKind) ->
     error = UnavailableError(f"no replica has the archive of {stream.stream_id!r}")
     for name in sorted(stream.replicas, key=lambda name: name != context.settings.name):
         try:
-            request = Locate(stream, {}, ())
-            while (
-                await context.transport.call(
-                    Endpoint(name), request, Location, FETCH_TIMEOUT_SECONDS
-                )
-            ).is_fetching:
-                pass
+            await _wait_for_archive(context, name, stream)
         except UnavailableError as failure:
             error = failure
         else:
@@ -59,15 +57,55 @@ async def locate_archive(lifecycle: Lifecycle, run_id: str, kind: StreamKind) ->
 async def iterate_archive(
     context: NodeContext, name: str, stream: Stream
 ) -> AsyncGenerator[bytes, None]:
-    offset = 0
-    while True:
-        request = ReadArchive(stream.stream_id, offset, CHUNK_BYTES)
-        chunk = await context.transport.call(Endpoint(name), request, bytes, FETCH_TIMEOUT_SECONDS)
-        if chunk:
-            yield chunk
-        if len(chunk) < CHUNK_BYTES:
+    """Yield the archive file of the node `name`, or else of another replica.
+
+    The replicas' files differ, so one that fails after its first chunk ends the download.
+    """
+    errors = []
+    for source in sorted(stream.replicas, key=lambda other: other != name):
+        async with aclosing(_read_verified_file(context, source, stream)) as chunks:
+            try:
+                first_chunk = await anext(chunks)
+            except UnavailableError as error:
+                errors.append(f"{source}: {error}")
+                continue
+            yield first_chunk
+            async for chunk in chunks:
+                yield chunk
             return
-        offset += len(chunk)
+    raise UnavailableError(f"no replica has an intact archive ({'; '.join(errors)})")
+
+
+async def _wait_for_archive(context: NodeContext, name: str, stream: Stream) -> None:
+    """Wait while the node fetches the archive from the object store."""
+    request, call = Locate(stream, {}, ()), context.transport.call
+    while (await call(Endpoint(name), request, Location, FETCH_TIMEOUT_SECONDS)).is_fetching:
+        pass
+
+
+async def _read_verified_file(
+    context: NodeContext, name: str, stream: Stream
+) -> AsyncGenerator[bytes, None]:
+    """Yield the node's file. Raise before the chunk that ends a damaged frame, or a wrong file."""
+    verifier, offset, call = StreamVerifier(), 0, context.transport.call
+    await _wait_for_archive(context, name, stream)
+    try:
+        while True:
+            request = ReadArchive(stream.stream_id, offset, CHUNK_BYTES)
+            chunk = await call(Endpoint(name), request, bytes, FETCH_TIMEOUT_SECONDS)
+            verifier.add_bytes(chunk)
+            if len(chunk) < CHUNK_BYTES:
+                check_archive_digest(stream, verifier.get_digest())
+                if chunk:
+                    yield chunk
+                return
+            yield chunk
+            offset += len(chunk)
+    except UnavailableError:
+        raise
+    except ForklineError as error:  # a read error too
+        call(Endpoint(name), ReportCorruption(stream.stream_id), object, FETCH_TIMEOUT_SECONDS)
+        raise UnavailableError(f"the archive of {stream.stream_id!r} is damaged: {error}") from None
 
 
 async def write_upload(

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import itertools
+import logging
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import AsyncGenerator, Iterable
 from dataclasses import dataclass, field
@@ -27,6 +28,8 @@ COMPACTION_DELAY_SECONDS = 20.0
 MIN_LIVE_FRACTION = 0.25
 MAX_URGENT_LIVE_FRACTION = 0.98  # of a segment's batch bytes; bounds the write amplification
 IDLE_SEGMENT_SECONDS = 2.0
+
+logger = logging.getLogger(__name__)
 
 
 class _Position(NamedTuple):
@@ -66,6 +69,7 @@ class BatchStore:
         self._live_bytes: Counter[int] = Counter()  # by segment number
         self._written_bytes: Counter[int] = Counter()  # likewise, with the dropped batches
         self._shared_numbers: set[int] = set()  # of the segments that several streams have written
+        self._damaged_numbers: set[int] = set()  # of the segments that have failed a scrub
 
     async def load(self) -> None:
         await self.log.disk.run(functools.partial(self.log.replay, self._index_entries))
@@ -128,10 +132,28 @@ class BatchStore:
         async for _ in self.read_batches(stream_id, self.list_batches(stream_id)):
             pass
 
+    async def scrub_segments(self) -> None:
+        """Read every segment from the device, and have the next compaction replace a damaged one.
+
+        The positions in memory locate a batch whose table is damaged. A restart would lose it, and
+        with it the trust in the whole disk.
+        """
+        for segment in list(self.log.segments.values()):
+            is_known = segment.number in self._damaged_numbers
+            if not (is_known or await self.log.verify_segment(segment)):
+                logger.error("%s is damaged, and will be replaced", segment.get_path())
+                self.log.damaged_batch_count += 1
+                self._damaged_numbers.add(segment.number)
+                if segment is self.log.active_segment:
+                    self.log.rotate_segment()  # its index has the tables from memory
+
+    def has_damaged_segments(self) -> bool:
+        return not self._damaged_numbers.isdisjoint(self.log.segments)
+
     async def compact(
         self, *, max_copy_bytes: int, is_urgent: bool = False, first_number: int = 0
     ) -> None:
-        """Release segments without live batches, and sparse ones that fit in `max_copy_bytes`.
+        """Release empty segments, and sparse or damaged ones that fit in `max_copy_bytes`.
 
         If that frees nothing and `is_urgent`, release the sparsest segment with dropped batches.
         Segments before `first_number` stay as they are.
@@ -140,12 +162,14 @@ class BatchStore:
         for segment in [s for s in self.log.segments.values() if s.number >= first_number]:
             live_bytes = self._live_bytes[segment.number]
             delay_seconds = COMPACTION_DELAY_SECONDS if live_bytes else 0
+            is_due = segment.number in self._damaged_numbers or (
+                live_bytes <= MIN_LIVE_FRACTION * segment.size
+                and now - segment.changed_at >= delay_seconds
+            )
             if segment is self.log.active_segment:
                 if not live_bytes and now - segment.changed_at > IDLE_SEGMENT_SECONDS:
                     self.log.rotate_segment()
-            elif live_bytes <= min(MIN_LIVE_FRACTION * segment.size, max_copy_bytes) and (
-                now - segment.changed_at >= delay_seconds
-            ):
+            elif is_due and live_bytes <= max_copy_bytes:
                 max_copy_bytes -= live_bytes
                 await self._empty_segment(segment)
         # A released segment returns its space only after the next checkpoint.
@@ -195,6 +219,7 @@ class BatchStore:
         if not self._live_bytes[segment.number]:
             del self._live_bytes[segment.number], self._written_bytes[segment.number]
             self._shared_numbers.discard(segment.number)
+            self._damaged_numbers.discard(segment.number)
             await self.log.release_segment(segment)
 
     async def _read_positions(

@@ -63,6 +63,9 @@ class Disk(Protocol):
     def sync(self, path: str) -> None:
         """fsync a file or directory, and evict it from the page cache."""
 
+    def evict(self, path: str) -> None:
+        """Make the next read of the file's synced bytes reach the device, if the file exists."""
+
     def resize(self, path: str, size: int) -> None:
         """Truncate the file, or extend it with allocated blocks. It is not fsynced."""
 
@@ -157,6 +160,11 @@ class LocalDisk:
         with self._open_file(path, os.O_RDONLY) as descriptor:
             os.fsync(descriptor)
             # After a failed fsync, the cache can hold bytes that never reached the disk.
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def evict(self, path: str) -> None:
+        # The caller's read reports why a file cannot be opened.
+        with contextlib.suppress(OSError), self._open_file(path, os.O_RDONLY) as descriptor:
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
     def resize(self, path: str, size: int) -> None:

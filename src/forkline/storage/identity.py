@@ -1,5 +1,6 @@
 """The file that ties a data directory to one node of one cluster, and to a format version."""
 
+import contextlib
 import logging
 import random
 
@@ -74,6 +75,19 @@ def claim_directory(disk: Disk, cluster_id: bytes, node_name: str, rng: random.R
         else:
             _write_identity(disk, expected)
     return found.directory_id
+
+
+def repair_identity(disk: Disk, expected: bytes) -> bool:
+    """Write the identity file again unless the device has `expected`. Return whether it was."""
+    disk.evict(IDENTITY_PATH)
+    with contextlib.suppress(OSError):
+        if disk.read_ranges(IDENTITY_PATH, [(0, MAX_IDENTITY_SIZE)]) == [expected]:
+            return False
+    # In place, because a new inode makes the directory look like a copy.
+    disk.resize(IDENTITY_PATH, len(expected))
+    disk.write(IDENTITY_PATH, 0, [expected])
+    disk.sync(".")
+    return True
 
 
 def _write_identity(disk: Disk, identity: Identity) -> None:

@@ -14,8 +14,13 @@ from typing import NoReturn
 
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.storage.disk import Disk
-from forkline.storage.os_errors import NO_SPACE_ERRNOS
-from forkline.storage.positions import CommitMemory, ReplayedSegment, SegmentPosition
+from forkline.storage.os_errors import NO_SPACE_ERRNOS, TRANSIENT_ERRNOS
+from forkline.storage.positions import (
+    CommitMemory,
+    ReplayedSegment,
+    SegmentPosition,
+    find_lost_entries,
+)
 from forkline.storage.segment import (
     PAGE_SIZE,
     SALT_SIZE,
@@ -84,6 +89,8 @@ class Log:
         self.has_changed = asyncio.Event()  # set when a new checkpoint is due
         # Each receives the positions of every commit, which ends only after they have returned.
         self.commit_listeners: list[Callable[[list[SegmentPosition]], Awaitable[None]]] = []
+        # A scrub calls each to verify the files that belong to the log, such as its checkpoints.
+        self.scrub_listeners: list[Callable[[], Awaitable[None]]] = []
         self.first_new_number = 1  # earlier segments were written by earlier processes
         self.is_closed = False
         self.unsynced_bytes = 0
@@ -100,6 +107,7 @@ class Log:
         self._recycled_files: deque[tuple[float, str]] = deque()  # (time of release, path)
         self._segment_started_at = -math.inf  # event loop time
         self._damaged_segments: list[Segment] = []
+        self._damaged_paths: set[str] = set()  # of those segments, and of other files
         self._queued_operations: list[Callable[[], None]] = []
         self._queued_positions: list[SegmentPosition] = []
         self._queued_waiters: list[asyncio.Future[None]] = []
@@ -193,7 +201,7 @@ class Log:
                 if not waiter.cancelled():
                     waiter.set_result(None)
             self._running_waiters = None
-            if self._damaged_segments:
+            if self._damaged_paths:
                 await self._stop_for_damage()
 
     def rotate_segment(self) -> None:
@@ -243,7 +251,26 @@ class Log:
     def report_damage(self, segment: Segment) -> None:
         """Stop the process. Its next start scans `segment`, and recovers what that lost."""
         self._damaged_segments.append(segment)
+        self.report_damaged_file(segment.get_path())
+
+    def report_damaged_file(self, path: str) -> None:
+        """Stop the process. Its next start classifies the disk again, and scrubs it."""
+        self._damaged_paths.add(path)
         self._has_work.set()
+
+    async def verify_segment(self, segment: Segment) -> bool:
+        """Return whether the device has the segment's durable tables, batches and any index."""
+        is_indexed = segment is not self.active_segment
+        await self.flush()
+        if (position := self.positions.get(segment.number)) is None:
+            return True  # it has been released
+        try:
+            is_intact = await self.disk.run(lambda: self._scan_files(segment, position, is_indexed))
+        except OSError as error:
+            if error.errno in TRANSIENT_ERRNOS:
+                raise UnavailableError(f"cannot read {segment.get_path()}: {error}") from None
+            is_intact = False
+        return is_intact or segment.number not in self.segments
 
     async def close(self) -> None:
         """Refuse further appends, and make the earlier ones durable."""
@@ -286,6 +313,19 @@ class Log:
             logger.warning("skipped %d damaged batches in %s", len(damaged), segment.get_path())
             self.damaged_batch_count += len(damaged)
         return entries, damaged
+
+    def _scan_files(self, segment: Segment, position: SegmentPosition, is_indexed: bool) -> bool:
+        path, index_path = segment.get_path(), segment.get_path("index")
+        self.disk.evict(path)
+        [content] = self.disk.read_ranges(path, [(0, position.size)])
+        entries, damaged = scan_segment(segment.salt, content)
+        scanned = ReplayedSegment([entry.offset for entry in entries], damaged)
+        if find_lost_entries([position], {segment.salt: scanned}) != []:
+            return False
+        self.disk.evict(index_path)
+        # The index repeats the segment's tables, and adds less than a page.
+        [index] = self.disk.read_ranges(index_path, [(0, position.size + PAGE_SIZE)])
+        return not (is_indexed and index) or decode_index(segment.salt, index) is not None
 
     def _start_commit(self) -> _Commit:
         if self.is_closed:
@@ -351,7 +391,7 @@ class Log:
             await self.disk.run(functools.partial(self.disk.remove, segment.get_path("index")))
         marker_path = f"{LOG_DIRECTORY}/{DAMAGE_MARKER_NAME}"
         await self.disk.run(functools.partial(self.disk.write, marker_path, 0, []))
-        paths = sorted({segment.get_path() for segment in self._damaged_segments})
+        paths = sorted(self._damaged_paths)
         raise CorruptDataError(f"checksum failure in {', '.join(paths)}; restarting to recover")
 
 

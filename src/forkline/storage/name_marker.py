@@ -68,6 +68,12 @@ class NameMarker:
             else:
                 self._create_sentinel()
 
+    def is_missing(self) -> bool:
+        """Whether another program has deleted the file of the last write."""
+        with self._lock:
+            name = self._path and self._path.removeprefix(f"{MARKER_DIRECTORY}/")
+            return bool(name) and name not in self._disk.list_names(MARKER_DIRECTORY)
+
     def remove_original(self) -> None:
         self._remove_sentinel()
         paths, self._path = [self._path] if self._path else [], None

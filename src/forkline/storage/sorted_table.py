@@ -67,6 +67,9 @@ class SortedTable(Protocol):
     def verify_structure(self) -> None:
         """Check the whole file at once, including its free pages."""
 
+    def drop_caches(self) -> None:
+        """Open the file as a new process would, so that the next reads reach the device."""
+
     def discard(self) -> None:
         """Leave an empty table for the next process. This object refuses all later operations."""
 
@@ -120,6 +123,7 @@ class SqliteTable:
         keys = sorted(changes)
         rows = [(k, v, _compute_checksum(k, v)) for k in keys if (v := changes[k]) is not None]
         with self._use_connection() as connection:
+            self._require_same_file()
             parameters = [(key,) for key in keys]
             old_rows = _execute_in_pages(connection, _SELECT + " key IN ({})", "?", parameters)
             self._verify_rows(old_rows)
@@ -145,6 +149,16 @@ class SqliteTable:
         with self._use_connection() as connection:
             self._verify_structure(connection)
 
+    def drop_caches(self) -> None:
+        with self._use_connection():
+            self._require_same_file()
+            expected_digest = self._digest
+            os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            self.close()
+            with self._use_connection():
+                if self._digest != expected_digest:
+                    raise CorruptDataError(f"{self._path}: the device has other entries")
+
     def discard(self) -> None:
         with self._lock:
             self._is_discarded = True
@@ -157,6 +171,13 @@ class SqliteTable:
                 self._connection.close()
                 self._connection = None
                 os.close(self._descriptor)
+
+    def _require_same_file(self) -> None:
+        """Raise `CorruptDataError` if the next process would not find the open file."""
+        with suppress(FileNotFoundError):
+            if os.path.samestat(os.fstat(self._descriptor), self._path.stat()):
+                return
+        raise CorruptDataError(f"{self._path}: another program has deleted or replaced the file")
 
     def _verify_rows(self, rows: Iterable[_Row]) -> None:
         """Raise `CorruptDataError` if a row fails its checksum, or the file was overwritten.

@@ -43,8 +43,12 @@ class ArchiveInfo:
     size: int
 
 
+def _derive_seed(offset: int, version: int) -> int:
+    return offset | (version << 56 if version > 2 else 0)
+
+
 def _compute_checksum(payload: Buffer, offset: int, version: int) -> int:
-    return xxhash.xxh3_64_intdigest(payload, seed=offset | (version << 56 if version > 2 else 0))
+    return xxhash.xxh3_64_intdigest(payload, seed=_derive_seed(offset, version))
 
 
 def _pack_frame_header(payload: Buffer, offset: int) -> bytes:
@@ -80,6 +84,64 @@ def find_description(head: bytes) -> bytes | None:
     if _compute_checksum(payload := head[start : start + size], len(HEADER), version) != checksum:
         raise CorruptDataError("the archive's description fails its checksum")
     return payload
+
+
+class StreamVerifier:
+    """Checks the bytes of an archive in order, in constant memory. Raises `CorruptDataError`."""
+
+    def __init__(self) -> None:
+        self._version = 0  # until the header has been read
+        self._offset = 0  # of the next byte
+        self._header = b""  # the bytes so far of the next header
+        self._frame_offsets: list[int] = []  # of the last three frames
+        self._remaining_size = self._checksum = 0  # of the current frame's payload
+        self._hasher = xxhash.xxh3_64()
+        self._tail = b""  # the last bytes, which are the footer's payload at the end
+
+    def add_bytes(self, data: bytes) -> None:
+        self._tail = (self._tail + data[-_FOOTER.size :])[-_FOOTER.size :]
+        view = memoryview(data)
+        while view:
+            header_size = _FRAME_HEADER.size if self._version else len(HEADER)
+            size = self._remaining_size or header_size - len(self._header)
+            part, view = view[:size], view[size:]
+            self._offset += len(part)
+            if self._remaining_size:
+                self._hasher.update(part)
+                self._remaining_size -= len(part)
+                self._check_frame()
+            elif len(header := self._header + part) == header_size:
+                self._header = b""
+                self._read_header(header)
+            else:
+                self._header = header
+
+    def get_digest(self) -> str:
+        """Return the record set digest, if the bytes so far are a whole archive."""
+        offsets = self._frame_offsets
+        is_whole = not (self._remaining_size or self._header) and len(offsets) == 3
+        if not is_whole or offsets[2] != self._offset - _FOOTER_FRAME_SIZE:
+            raise CorruptDataError(f"the archive is truncated at offset {self._offset}")
+        *last_offsets, _, digest = _FOOTER.unpack(self._tail)
+        if last_offsets != offsets[:2]:
+            raise CorruptDataError(f"the archive has no footer at offset {offsets[2]}")
+        return bytes.hex(digest)
+
+    def _read_header(self, header: bytes) -> None:
+        if not self._version:
+            if header not in _VERSIONS_BY_HEADER:
+                raise CorruptDataError(f"the archive's header is {header!r}, expected {HEADER!r}")
+            self._version = _VERSIONS_BY_HEADER[header]
+            return
+        self._frame_offsets = [*self._frame_offsets[-2:], self._offset - len(header)]
+        self._remaining_size, self._checksum = _FRAME_HEADER.unpack(header)
+        self._hasher = xxhash.xxh3_64(seed=_derive_seed(self._frame_offsets[-1], self._version))
+        self._check_frame()
+
+    def _check_frame(self) -> None:
+        if not self._remaining_size and self._hasher.intdigest() != self._checksum:
+            offset = self._frame_offsets[-1]
+            raise CorruptDataError(f"the archive's frame at offset {offset} fails its checksum")
 
 
 class FrameReader:

@@ -37,11 +37,16 @@ def read_summary_stream_id(header: bytes) -> str:
     return header[start : start + size].decode(errors="replace")
 
 
+def is_summary_intact(content: bytes) -> bool:
+    """Return whether `content` has this version and passes its checksum."""
+    checksum = xxh3_64_intdigest(memoryview(content)[_PREFIX.size :])
+    return content.startswith(_PREFIX.pack(_MAGIC, _VERSION, checksum))
+
+
 def unpack_summary(content: bytes, key: bytes) -> memoryview:
     """Return the payload, or raise `CorruptDataError` unless `content` is intact and has `key`."""
     rest = memoryview(content)[_PREFIX.size :]
-    expected = _PREFIX.pack(_MAGIC, _VERSION, xxh3_64_intdigest(rest)) + key
-    if not content.startswith(expected):
+    if not (is_summary_intact(content) and content.startswith(key, _PREFIX.size)):
         name = format_summary_name(key)
         raise CorruptDataError(f"the summary {name} has another version, checksum or key")
     return rest[_NAMES.size + _NAMES.unpack_from(rest)[1] :]

@@ -182,6 +182,25 @@ class LocalCheckpoint:
         claimed_epoch = self._slot.claimed_epoch if self._slot else 0  # a restore repeats epochs
         await self._write_slot(checkpoint, max(checkpoint.epoch, claimed_epoch))
 
+    async def scrub_files(self) -> bool:
+        """Write both slots again unless the device has both. Return whether the markers exist."""
+
+        def has_damaged_slot() -> bool:
+            try:
+                return None in map(self._read_slot, SLOT_PATHS)
+            except OSError:
+                return True
+
+        for marker in self._slot_marker, self._commit_marker:
+            if await self._disk.run(marker.is_missing):
+                return False
+        async with self._write_lock:
+            is_damaged = await self._disk.run(has_damaged_slot)
+        for _ in SLOT_PATHS if is_damaged else ():
+            assert self._slot is not None
+            await self.write(self._slot.checkpoint)
+        return True
+
     async def claim_epoch(self, epoch: int) -> None:
         if self._slot and self._slot.claimed_epoch < epoch:
             await self._write_slot(self._slot.checkpoint, epoch)

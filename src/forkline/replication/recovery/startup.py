@@ -35,7 +35,12 @@ from forkline.rpc.transport import REGISTERED_REPLICA_ROLE, Endpoint
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
 from forkline.storage.disk import Disk
-from forkline.storage.identity import claim_directory
+from forkline.storage.identity import (
+    IDENTITY_PATH,
+    MAX_IDENTITY_SIZE,
+    claim_directory,
+    repair_identity,
+)
 from forkline.storage.log import Log
 from forkline.storage.positions import find_lost_entries
 from forkline.storage.segment import TableEntry
@@ -53,9 +58,17 @@ logger = logging.getLogger(__name__)
 async def load_storage(context: NodeContext, log: Log) -> tuple[str, BatchStore, ArchiveStore]:
     """Return the data directory's ID and its content."""
     disk, name = log.disk, context.settings.name
-    directory_id = await disk.run(
-        functools.partial(claim_directory, disk, context.cluster_id, name, context.rng)
-    )
+
+    def claim_and_read_identity() -> tuple[str, bytes]:
+        directory_id = claim_directory(disk, context.cluster_id, name, context.rng)
+        return directory_id, disk.read_ranges(IDENTITY_PATH, [(0, MAX_IDENTITY_SIZE)])[0]
+
+    async def scrub_identity() -> None:
+        if await disk.run(functools.partial(repair_identity, disk, identity)):
+            log.report_damaged_file(IDENTITY_PATH)  # the next epoch records the file's inode
+
+    directory_id, identity = await disk.run(claim_and_read_identity)
+    log.scrub_listeners.append(scrub_identity)
     store, archives = BatchStore(log), ArchiveStore(disk)
     await store.load()
     await archives.load()

@@ -317,6 +317,9 @@ class WitnessStore:
         await self._run_operation(self._table.verify_structure)
         await self.verify_entries()
 
+    async def drop_caches(self) -> None:
+        await self._run_operation(self._table.drop_caches)
+
     async def verify_entries(self) -> None:
         """Read the whole table, in pages between which other operations can run."""
         start = ""
