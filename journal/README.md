@@ -26,6 +26,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [Choosing the pooling rule](pooling-rule.md)
 - [Resolving the method's weak spots](method-weak-spots.md)
 - [Calibrating each bound of pooled means](bounds-of-means.md)
+- [Workers that share most tests](shared-tests.md)
 - [Trials, retries and rosters for means](declarations-of-means.md)
 - [Copies, shards and unseen zeros in the method for means](copies-of-means.md)
 - [A smaller method for means](smaller-method.md)

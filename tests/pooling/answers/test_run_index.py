@@ -23,6 +23,7 @@ from forkline.pooling.index.kinds import build_fixed_mask
 from forkline.pooling.index.record_chunk import iterate_large_chunks
 from forkline.pooling.numerics.arrays import EXPECTED_GROWTH_FACTOR, GrowingArray, MappingPool
 from forkline.pooling.queries.evidence_queries import DistinctQuery, OverlapQuery
+from forkline.pooling.queries.holder_queries import ID_SHARE_SCALE, HolderRangeQuery
 from forkline.pooling.surveys.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records.canonical import decode_ids, decode_path, join_sections, split_sections
 from forkline.records.encoding import deduplicate_records, encode_record
@@ -87,6 +88,14 @@ def test_answers_for_a_subset_match_the_definition(
         for groups in rng.integers(-1, 2, len(ids)), rng.integers(0, len(ids) or 1, len(ids)):
             expected = weights @ (overlaps * np.equal.outer(groups, groups))
             assert answer(OverlapQuery(view, weights, groups)) == expected.tolist()
+        loads, lowest = rng.integers(-1, 4, len(ids)), int(rng.integers(1, 3))
+        rows = [row if load >= 0 else set() for row, load in zip(ids, loads, strict=True)]
+        held = [[loads[[id_ in other for other in rows]] for id_ in row] for row in rows]
+        held = [[x for x in row if lowest <= len(x) <= lowest + 1] for row in held]
+        assert answer(HolderRangeQuery(view, loads, lowest, lowest + 1)) == [
+            [sum(map(measure, row)) for row in held]
+            for measure in (lambda _: 1, lambda x: ID_SHARE_SCALE // len(x), sum)
+        ]
 
     values, maxima = rng.integers(0, 3, len(chosen)), {}
     for value, record_masks in zip(values, masks, strict=True):

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "aee26d6285091a922219e1d2541747b735e2b22e39dbc43ad3e0693f71a0c649"
+    "forkline/6": "c01b5d994b6d68655140ac0049fa4b8a3ba9c9ae622c05119283d27bee21b9be"
 }
 
 

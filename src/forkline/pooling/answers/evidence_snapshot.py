@@ -24,7 +24,9 @@ from forkline.pooling.queries.evidence_queries import (
     Query,
 )
 from forkline.pooling.queries.holder_queries import (
+    ID_SHARE_SCALE,
     SET_HASH_BITS,
+    HolderRangeQuery,
     LargestSetsQuery,
     NewTestsQuery,
     SetMembersQuery,
@@ -93,6 +95,18 @@ class EvidenceSnapshot:
         offsets = np.where(is_selected, np.searchsorted(query.keys, keys) * self._record_count, -1)
         pair_count = int((keys[is_selected] >> SET_HASH_BITS).sum())
         return query.merge_answers([self._replay.list_holders(positions, offsets, pair_count)])
+
+    def sum_holder_range(self, query: HolderRangeQuery) -> Integers:
+        """Return this partition's part of the answer to `query`. Thread-safe."""
+        weights, positions = self._check_column(query.weights), self._get_view_positions(query.view)
+        positions = np.where(np.append(weights, -1)[positions] >= 0, positions, -1)
+        counts = self._replay.scatter_weights(positions, np.ones_like(weights))
+        is_selected = (query.min_holder_count <= counts) & (counts <= query.max_holder_count)
+        shares = ID_SHARE_SCALE // np.maximum(counts, 1)
+        rows = np.ones_like(counts), shares, self._replay.scatter_weights(positions, weights)
+        return np.array(
+            [self._replay.gather_loads(positions, row * is_selected, len(weights)) for row in rows]
+        )
 
     def find_new_tests(self, query: NewTestsQuery) -> Integers:
         """Return this partition's part of the answer to `query`. Thread-safe."""

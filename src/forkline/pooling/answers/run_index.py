@@ -27,6 +27,7 @@ from forkline.pooling.queries.evidence_queries import (
     RecordColumns,
 )
 from forkline.pooling.queries.holder_queries import (
+    HolderRangeQuery,
     LargestSetsQuery,
     NewTestsQuery,
     SetMembersQuery,
@@ -73,6 +74,8 @@ class RunSnapshot:
             return self.evidence.list_largest_sets(query)
         if isinstance(query, SetMembersQuery):
             return self.evidence.list_set_members(query)
+        if isinstance(query, HolderRangeQuery):
+            return self.evidence.sum_holder_range(query)
         if isinstance(query, NewTestsQuery):
             return self.evidence.find_new_tests(query)
         if isinstance(query, MergedQuery):

@@ -4,15 +4,16 @@ The branches are the first factor, and weight the estimate. The others only wide
 further forks, and the prompts and other IDs that some records share (`context_factors.py`).
 """
 
+import math
 from dataclasses import dataclass, field, replace
 from typing import Any, Literal
 
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.design.sibling_weights import SiblingTree
+from forkline.pooling.design.sibling_weights import MAX_EVEN_DEVIATION, SiblingTree
 from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
-from forkline.pooling.numerics.arrays import Array, Floats, Integers
+from forkline.pooling.numerics.arrays import Array, Floats, Integers, hash_array
 from forkline.pooling.numerics.group_spread import MIN_REPLICATE_COUNT, compute_relevance
 from forkline.pooling.numerics.key_groups import (
     find_first_rows,
@@ -24,6 +25,7 @@ from forkline.pooling.numerics.table_cache import cache_attribute
 from forkline.pooling.queries.evidence_queries import RecordColumns
 from forkline.pooling.queries.score_queries import Executions, Grouping, Sample, ScoreSelection
 from forkline.pooling.structure.branches import find_branch_nodes
+from forkline.pooling.structure.fork_sizes import fit_siblings
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
 # for each distinct lineage or worker, and adds no term; see `fork_sizes.py`.
@@ -31,7 +33,8 @@ FactorKind = Literal["branches", "workers", "fork", "context", "lineages"]
 
 # Workers with this many scores show an effect, however large the one worker beside them is.
 _REPLICATE_SCORE_COUNT = 30
-_MAX_EVEN_WORKER_VARIANCE = 0.001  # of workers' sizes, relative to the mean of their lineage
+# Fewer test sets with several workers each are the parts of a suite, and the workers its seeds.
+_MIN_SHARD_COUNT = 20
 
 
 @dataclass(frozen=True, eq=False)
@@ -63,6 +66,21 @@ class RecordSet:
         """Whether the declarations may keep a score of `columns` from counting."""
         has_trial = (self.columns.trial_indexes >= 0) & ~self.columns.is_placeholder
         return bool(self.executions.ranks.any() or (self.has_shared_trials and has_trial.any()))
+
+    @cache_attribute
+    def distinct_rows(self) -> Integers:
+        """The index of one of a worker's records for each trial and test set."""
+        columns, trials = self.columns, self.executions.trials[self.positions]
+        sets, workers = (
+            columns.test_set_indexes[self.positions],
+            columns.node_indexes[self.positions],
+        )
+        return list_distinct_rows(trials + sets, trials, workers)
+
+    @cache_attribute
+    def shard_nodes(self) -> Integers:
+        """The node of each record's worker, or one node for all executions of a shard."""
+        return _merge_reexecutions(self)
 
     @cache_attribute
     def tree_factors(self) -> list["Factor"]:
@@ -103,13 +121,17 @@ class RecordSet:
         planned = replace(self, positions=positions, all_test_counts=test_counts.copy())
         return planned, planned.select(~self.columns.is_placeholder[positions])
 
-    def find_lineage_factors(self, includes_workers: bool) -> list["Factor"]:
+    def find_lineage_factors(
+        self, includes_workers: bool, test_shares: Array | None
+    ) -> list["Factor"]:
         """Return the factor of the lineages, unless sibling forks are even on every slice.
 
         With `includes_workers`, each worker is a group if the workers of a lineage are uneven.
+        Siblings are even if their test counts are, and their `test_shares` from `sum_test_shares`.
         """
-        if (key := ("lineages", includes_workers)) not in self.derived:
-            self.derived[key] = _find_lineage_factors(self, includes_workers)
+        key = "lineages", includes_workers, None if test_shares is None else hash_array(test_shares)
+        if key not in self.derived:
+            self.derived[key] = _find_lineage_factors(self, includes_workers, test_shares)
         return list(self.derived[key])
 
     def group_equal_tests(self, is_declared: bool) -> Integers:
@@ -144,7 +166,7 @@ class Factor:
     record_groups: Integers
     relevance: float = 1.0  # multiplies the factor's margin
     is_flat: bool = False  # the groups are the workers of one snapshot, and not its forks
-    is_even: bool = False  # sibling lineages have equal numbers of attempts on the whole run
+    is_even: bool = False  # sibling lineages have equal attempts and weights on the whole run
     # The cache of `split_groups`, by the digest of the branches.
     _parts: dict[bytes, "FactorParts"] = field(default_factory=dict, init=False, compare=False)
 
@@ -154,11 +176,19 @@ class Factor:
         return Grouping.from_groups(self.records.positions, self.record_groups, selection)
 
     def is_even_on(self, sample: Sample) -> bool:
-        """Return whether siblings are known to have equal numbers of attempts on `sample`.
+        """Return whether siblings are known to have equal attempts and weights on `sample`."""
+        return self.is_even and _is_whole_run(sample)
 
-        Their weights then differ only because some share their tests, which is no selection.
-        """
-        return self.is_even and not (sample.where or sample.slice_tags or sample.weights)
+    def has_even_attempts(self, sample: Sample) -> bool:
+        """Return whether sibling forks have equal attempts on `sample`, to within a tenth."""
+        records, rows = self.records, self.records.distinct_rows
+        parents = records.columns.node_parents
+        nodes, groups = number_labels(
+            parents[records.columns.node_indexes[records.positions[rows]]]
+        )
+        counts = sum_by_group(groups, records.test_counts[rows].astype(np.float64))
+        siblings = fit_siblings(parents, nodes, counts, np.zeros(len(nodes)))
+        return _is_whole_run(sample) and not siblings.correlations
 
     def split_groups(self, factor: "Factor") -> "FactorParts":
         """Return the intersections of these branches with the groups of `factor`."""
@@ -190,45 +220,82 @@ class FactorParts:
     siblings: SiblingTree | None  # of the parts, if the other factor is that of the lineages
 
 
+def _is_whole_run(sample: Sample) -> bool:
+    return not (sample.where or sample.slice_tags or sample.weights)
+
+
 def rate_minority(labels: Integers, test_counts: Array) -> float:
     """Return `compute_relevance` for the groups of records with equal `labels`."""
     sizes = np.bincount(labels, test_counts)
     return compute_relevance(float(sizes.max() / sizes.sum()), int(np.count_nonzero(sizes)))
 
 
-def _find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Factor]:
+def _find_lineage_factors(
+    records: RecordSet, includes_workers: bool, test_shares: Array | None
+) -> list[Factor]:
     columns, positions = records.columns, records.positions
     if records.branch_depth == 0 or len(positions) < 2:
         return []
     parents, workers = columns.node_parents, columns.node_indexes[positions]
-    # A worker's records of one trial on the same tests count once.
-    trials = records.executions.trials[positions]
-    rows = list_distinct_rows(trials + columns.test_set_indexes[positions], trials, workers)
-    sizes = sum_by_group(workers[rows], records.test_counts[rows].astype(np.float64))
-    if not len(nodes := np.flatnonzero(sizes > 0)):
+    rows = records.distinct_rows
+    if not (counts := records.test_counts[rows].astype(np.float64)).any():
         return []
-    lineages, sizes = parents[nodes], sizes[nodes]
-    lineage_sizes = sum_by_group(lineages, sizes)
-    ratios = sizes * np.bincount(lineages)[lineages] / lineage_sizes[lineages]
-    variance = sum_ordered(np.square(ratios - 1)) / len(ratios)
-    if includes_workers and variance > _MAX_EVEN_WORKER_VARIANCE:
-        return [replace(records.build_factor("lineages", workers), is_flat=True)]
+    all_weights = [counts]
+    if test_shares is not None:
+        all_weights.append(test_shares[positions[rows]].astype(np.float64))
+    if includes_workers:
+        shards = records.shard_nodes
+        # The shares of a shard's workers add up to those of one, but their test counts do not.
+        if any(
+            are_siblings_uneven(parents, nodes[rows], weights)
+            for nodes, weights in zip((workers, shards), all_weights, strict=False)
+        ):
+            return [replace(records.build_factor("lineages", shards), is_flat=True)]
     branches = records.branches
     # A worker that is a branch is a group of its own. Its node has a larger index than its parent.
     labels = np.maximum(parents[workers], branches.labels[branches.record_groups])
     factor = records.build_factor("lineages", labels)
-    sizes = sum_by_group(labels[rows], records.test_counts[rows].astype(np.float64))
-    nodes = np.flatnonzero(sizes > 0)
-    siblings, sums = (
-        SiblingTree.from_nodes(columns, branches.labels, nodes),
-        np.array([sizes[nodes]] * 2),
-    )
-    if siblings.equalize_siblings(sums, np.zeros(len(nodes), np.int32)):
-        return [factor]
+    nodes = np.flatnonzero(sum_by_group(labels[rows], counts) > 0)
+    siblings = SiblingTree.from_nodes(columns, branches.labels, nodes)
+    for weights in all_weights[: 1 if branches.is_flat else None]:
+        sums = np.array([sum_by_group(labels[rows], weights)[nodes]] * 2)
+        if siblings.equalize_siblings(sums, np.zeros(len(nodes), np.int32)):
+            return [factor]
     # Forks with different tests may be uneven on a slice, or on the tests of another run.
     hashes = np.zeros(len(factor.labels), np.int64)
     np.add.at(hashes, factor.record_groups[rows], columns.test_set_hashes[positions[rows]])
     return [replace(factor, is_even=True)] if np.ptp(hashes) and not branches.is_flat else []
+
+
+def _merge_reexecutions(records: RecordSet) -> Integers:
+    """Take siblings with one test set for executions of a shard, unless very many have that set.
+
+    Those are replicates of a suite.
+    """
+    columns, positions, rows = records.columns, records.positions, records.distinct_rows
+    workers, sets = columns.node_indexes[positions], columns.test_set_indexes[positions]
+    record_counts = np.bincount(workers[rows], minlength=len(columns.node_parents))
+    max_count = math.isqrt(np.count_nonzero(record_counts))
+    record_counts[columns.node_parents[1:]] = 0  # A worker that others fork from stays a node.
+    rows = rows[record_counts[workers[rows]] == 1]
+    rows = rows[np.bincount(sets[rows])[sets[rows]] <= max_count]
+    if not len(rows):
+        return workers
+    nodes = np.arange(len(record_counts))
+    firsts = find_first_rows(sets[rows], columns.node_parents[workers[rows]])
+    nodes[workers[rows]] = workers[rows[firsts]]
+    return nodes[workers]
+
+
+def are_siblings_uneven(parents: Integers, leaves: Integers, weights: Floats) -> bool:
+    """Apply the criterion of `equalize_siblings` to the sums of `weights` at their `leaves`."""
+    sizes = sum_by_group(leaves, weights)
+    if not len(nodes := np.flatnonzero(sizes > 0)):
+        return False
+    lineages, sizes = parents[nodes], sizes[nodes]
+    means = sum_by_group(lineages, sizes)[lineages] / np.bincount(lineages)[lineages]
+    moved_share = sum_ordered(np.abs(sizes - means)) / sum_ordered(sizes)
+    return moved_share * math.sqrt(len(sizes)) > MAX_EVEN_DEVIATION
 
 
 def _find_tree_factors(records: RecordSet) -> list[Factor]:
@@ -268,7 +335,13 @@ def _find_tree_factors(records: RecordSet) -> list[Factor]:
     if not is_forked.all() and np.count_nonzero(np.bincount(roots[is_forked])) > 1:
         forks.append(records.build_factor("fork", roots * is_forked))
     branches = records.build_factor(kind, roots, relevance)
-    return [replace(branches, is_flat=kind == "workers" or not is_forked.any()), *forks]
+    is_flat = kind == "workers" or not is_forked.any()
+    # The executions of a shard may share its effect, as they do under one worker ID.
+    if is_flat and branch_depth is None and test_counts.max() > 1:
+        shards = records.build_factor("fork", records.shard_nodes)
+        if _MIN_SHARD_COUNT <= len(shards.labels) < len(branches.labels):
+            forks.append(shards)
+    return [replace(branches, is_flat=is_flat), *forks]
 
 
 def _split_first_fork(nodes: Integers, parents: Integers) -> Integers:

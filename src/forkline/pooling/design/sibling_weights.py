@@ -14,9 +14,9 @@ from forkline.pooling.numerics.arithmetic import compute_median
 from forkline.pooling.numerics.arrays import Array, Floats, Integers
 from forkline.pooling.queries.evidence_queries import RecordColumns
 
-# Weights within this fraction of equal ones count as equal. No ratio of small integers equals it,
-# so rounding does not decide.
-_MAX_EVEN_DEVIATION = 0.1 + 1e-9
+# Weights count as equal if they can bias the estimate by about this fraction of its standard error.
+# No ratio of small integers equals it, so rounding does not decide.
+MAX_EVEN_DEVIATION = 0.1 + 1e-9
 # A worker below this share of the median weight counts in proportion to its weight. Otherwise the
 # noise of one stray score would set the width.
 _MIN_FULL_WORKER_SHARE = 0.25
@@ -70,7 +70,7 @@ class SiblingTree(NamedTuple):
         )
         _compute_multipliers(self.parents, self.is_worker, self.nodes, weights, full_weight, table)
         deviation, shift, ratio = _apply_multipliers(table, self.nodes, branches, sums, branch_sums)
-        if deviation <= _MAX_EVEN_DEVIATION:
+        if deviation <= MAX_EVEN_DEVIATION:
             return None
         return EqualSiblings(branch_sums, shift, ratio, table[self.nodes, _MULTIPLIER])
 
@@ -101,7 +101,7 @@ def _compute_multipliers(
 @compile_kernel
 def _apply_multipliers(table: Any, nodes: Any, branches: Any, sums: Any, branch_sums: Any) -> Any:
     """Return how far the weights are from equal ones, the shift, and the weight ratio."""
-    shift = total = moved_weight = max_deviation = count = 0.0
+    shift = total = moved_weight = count = 0.0
     min_multiplier = math.inf
     for index, node in enumerate(nodes):
         multiplier, weight = table[node, _MULTIPLIER], sums[0, index]
@@ -109,11 +109,9 @@ def _apply_multipliers(table: Any, nodes: Any, branches: Any, sums: Any, branch_
             shift += (multiplier - 1) * sums[1, index]
             count, total = count + 1, total + weight
             moved_weight += weight * abs(multiplier - 1)
-            max_deviation = max(max_deviation, abs(multiplier - 1))
             min_multiplier = min(min_multiplier, multiplier)
             for row in range(len(sums)):
                 branch_sums[row, branches[index]] += multiplier * sums[row, index]
     # The bias is at most a few effects times the weight that moves, and the standard error is at
     # least one effect over the square root of the number of weights.
-    deviation = min(max_deviation, moved_weight / total * math.sqrt(count))
-    return deviation, shift, 1 / min_multiplier
+    return moved_weight / total * math.sqrt(count), shift, 1 / min_multiplier

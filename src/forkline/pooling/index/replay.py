@@ -43,7 +43,11 @@ class LogReplay:
 
     def sum_overlaps(self, positions: Array, weights: Array) -> Array:
         """Return, for each record, the sum over its IDs of the weights of their holders."""
-        loads, sums = self.scatter_weights(positions, weights), np.zeros_like(weights)
+        return self.gather_loads(positions, self.scatter_weights(positions, weights), len(weights))
+
+    def gather_loads(self, positions: Array, loads: Array, record_count: int) -> Array:
+        """Return, for each record, the sum over its IDs of the `loads` of their classes."""
+        sums = np.zeros(record_count, np.int64)
         _gather_loads(self.log, positions, loads * self.class_sizes, sums)
         return sums
 

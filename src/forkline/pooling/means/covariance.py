@@ -5,7 +5,7 @@ m * sqrt(variance_i * variance_j / (k_i * k_j)).
 """
 
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -23,7 +23,16 @@ from forkline.pooling.queries.evidence_queries import (
     Rounds,
     gather_rounds,
 )
+from forkline.pooling.queries.holder_queries import ID_SHARE_SCALE, HolderRangeQuery
 from forkline.records.record_layout import ALL_KINDS_MASK
+
+
+class HolderRangeSums(NamedTuple):
+    """Sums over some IDs of each row."""
+
+    id_counts: Floats
+    shares: Floats  # of the inverse of each ID's holder count
+    overlaps: Floats  # of a vector over each ID's holders
 
 
 @dataclass(frozen=True)
@@ -90,6 +99,19 @@ class View:
         omitted = (counts + np.asarray(self.omitted_counts, np.int64))[order]
         counts[order] = answer[: len(order)] - omitted
         return counts, int(answer[-1] - omitted.sum())
+
+    def sum_holder_range(
+        self, min_holder_count: int, max_holder_count: int, vector: Floats | None = None
+    ) -> Rounds[HolderRangeSums]:
+        """Sum over the IDs that so many rows hold, omitted ones included. `vector` is positive."""
+        weights, scale = np.full(self.record_count, -1), 1.0
+        weights[self.rows] = 0
+        if vector is not None:
+            scale = compute_fixed_point_scale(self.max_size) / sum_ordered(vector)
+            weights[self.rows] = np.ceil(vector * scale)
+        [answer] = yield [HolderRangeQuery(self.mask, weights, min_holder_count, max_holder_count)]
+        counts, shares, overlaps = answer[:, self.rows]
+        return HolderRangeSums(counts.astype(np.float64), shares / ID_SHARE_SCALE, overlaps / scale)
 
     def hash_shared_ids(self) -> Rounds[Integers]:
         """Return equal keys for rows that differ only in IDs that no other row holds."""

@@ -35,15 +35,17 @@ def select_lowest_retries(columns: RecordColumns, rows: Integers) -> Rounds[Inte
         return rows
     trials = number_trials(columns)
     cells = number_pairs(trials, columns.test_set_indexes)
-    rows = rows[_find_lowest(cells[rows], columns.retries[rows])]
+    rows = rows[find_lowest_retries(cells[rows], columns.retries[rows])]
     # The shards of a trial may share tests or differ in `retry`, and those of one worker seldom do.
     groupings = trials, number_pairs(trials, columns.worker_indexes)
     tasks = (_find_superseded(columns, rows, renumber_indexes(item[rows])) for item in groupings)
-    is_superseded: Array = np.any((yield from gather_rounds(tasks)), axis=0)
-    return rows[~is_superseded]
+    is_superseded = np.any((yield from gather_rounds(tasks)), axis=0)
+    # The remaining records of a cell are ties, so one worker's first execution supersedes them all.
+    return np.compress(np.bincount(cells[rows], is_superseded)[cells[rows]] == 0, rows)
 
 
-def _find_lowest(groups: Integers, retries: Integers) -> Array:
+def find_lowest_retries(groups: Integers, retries: Integers) -> Array:
+    """Return which `retries` are the lowest of their group."""
     lowest = np.full(groups.max() + 1, retries.max())
     np.minimum.at(lowest, groups, retries)
     is_lowest: Array = retries == lowest[groups]
@@ -55,7 +57,7 @@ def _find_superseded(columns: RecordColumns, rows: Integers, groups: Integers) -
 
     The overlaps with the test sets of that retry count each test once only if those are disjoint.
     """
-    is_lowest = _find_lowest(groups, columns.retries[rows])
+    is_lowest = find_lowest_retries(groups, columns.retries[rows])
     if is_lowest.all():
         return ~is_lowest
     _, firsts = np.unique(number_pairs(groups, columns.test_set_indexes[rows]), return_index=True)

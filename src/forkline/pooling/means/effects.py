@@ -224,7 +224,20 @@ def _measure_crossed_effect(
     common_count = yield from _bound_common_ids(view, [weights, np.abs(residuals), totals])
     factor = sum_ordered(weights / np.sqrt(view.sizes))
     common = min(common_count * factor * factor, float(totals.min()))
-    cluster_weights = np.clip((totals - common) / (1 - common), weights, 1.0)
+    # The common IDs are a larger part of a smaller unit, so they are subtracted from each overlap.
+    other_counts = view.sizes - common_count
+    factors = (other_counts > 0) / np.sqrt(np.maximum(other_counts, 1))
+
+    def multiply_correlations(vector: Floats, groups: Integers | None = None) -> Rounds[Floats]:
+        """A unit with only the common IDs is a cluster of its own."""
+        image = yield from view.multiply_overlaps(vector, factors, groups)
+        groups = np.zeros_like(branches) if groups is None else groups
+        image -= common_count * factors * sum_by_group(groups, factors * vector)[groups]
+        return np.where(other_counts > 0, image, vector)
+
+    if common_count:
+        totals = yield from multiply_correlations(weights)
+    cluster_weights = np.clip(totals, weights, 1.0)
     largest_count = round(len(weights) * float(cluster_weights.max()))
     is_private = (cluster_weights <= weights + _MIN_CORRELATION / (1 - common)).all()
     if is_private or is_stray_count(len(weights) - largest_count, largest_count):
@@ -233,15 +246,10 @@ def _measure_crossed_effect(
     divisors = 1 - 2 * cluster_weights + sum_ordered(weights * cluster_weights)
     terms = weights * residuals / np.sqrt(np.maximum(divisors, _MIN_CORRELATION))
 
-    def sum_pairs(groups: Integers | None, group_sums: Floats) -> Rounds[float]:
-        image = yield from view.multiply_correlations(terms, groups)
-        common_part = common * sum_ordered(np.square(group_sums))
-        return (sum_ordered(terms * image) - common_part) / (1 - common)
-
-    total = yield from sum_pairs(None, np.array([sum_ordered(terms)]))
+    total = sum_ordered(terms * (yield from multiply_correlations(terms)))
     within = sum_ordered(np.square(terms))
     if np.bincount(branches).max() > 1:
-        within = yield from sum_pairs(branches, sum_by_group(branches, terms))
+        within = sum_ordered(terms * (yield from multiply_correlations(terms, branches)))
     between = total - within
     if between <= _MIN_CORRELATION * abs(total):
         return None, common

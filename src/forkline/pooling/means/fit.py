@@ -11,7 +11,7 @@ import numpy as np
 from forkline.pooling.means.cloned_branches import find_mixed_forks, omit_cloned_branches
 from forkline.pooling.means.copies import list_hypotheses
 from forkline.pooling.means.covariance import build_view
-from forkline.pooling.means.discount import compute_discounts
+from forkline.pooling.means.discount import compute_discounts, list_even_discounts
 from forkline.pooling.means.effects import (
     Effect,
     KindEffects,
@@ -19,6 +19,7 @@ from forkline.pooling.means.effects import (
     measure_kind_effects,
     measure_sample_effect,
 )
+from forkline.pooling.means.execution_shares import compute_set_shares, estimate_overlap_shares
 from forkline.pooling.means.leveling import level_branches
 from forkline.pooling.means.moments import Design, Moments, compute_moments
 from forkline.pooling.means.retries import bound_retries
@@ -73,6 +74,7 @@ class Fit:
     scale: NamedModel
     score_variances: ScoreVariances
     design: Design
+    initial_discounts: Floats  # those of `design`, without the line search
     branch_nodes: Integers  # the tree node of each branch
     moments: Moments
     leveled: Moments  # the weights of the three kinds of effects; usually `moments`
@@ -88,7 +90,7 @@ class Fit:
     floor_error: float  # that of the distinct evidence of `units`
     forks: SiblingFit | None  # with equal weights from the branches down, if forks are uneven
     siblings: SiblingFit | None  # the same from the root down, if weights may predict scores
-    equal_workers: EqualWorkers | None  # if the workers' sample counts may predict their scores
+    equal_workers: list[EqualWorkers]  # if the workers' weights may predict their scores
     attempt_shifts: list[float]  # by which the mean may be lower and higher, given its attempts
     count_weighted: "Fit | None" = None  # if the weights are by precision, and so may be biased
     hypotheses: tuple["Fit", ...] = ()  # with other originals, workers or branches
@@ -130,6 +132,8 @@ class _Setup(NamedTuple):
     design: Design
     relevance: float
     sample_mask: int
+    initial_discounts: Floats
+    even_discounts: list[Floats]  # see `list_even_discounts`
 
 
 def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
@@ -191,7 +195,12 @@ def _fit_units(
     scale = select_score_model(columns, get_estimate_range(options.score_range, options.metric))
     masks = list_sample_masks(columns, units)
     views, loads = yield from select_views(columns, units, masks)
-    discounts = yield from compute_discounts(views[0], loads)
+    shares = yield from compute_set_shares(columns, units)
+    discounts, initial_discounts = yield from compute_discounts(views[0], loads, shares)
+    even_discounts = []
+    if options.branch_depth != 0:
+        overlap_shares = yield from estimate_overlap_shares(columns, units, loads)
+        even_discounts = yield from list_even_discounts(views[0], discounts, shares, overlap_shares)
     score_variances = estimate_score_variances(
         columns, units, scale, discounts * units.sample_counts
     )
@@ -205,7 +214,17 @@ def _fit_units(
     if is_declared_fork(np.flatnonzero(is_branch_node), columns.node_parents):
         relevance = 1.0
     design = Design(units.estimates, variances, discounts, branches, views)
-    setup = _Setup(units, unit_nodes, scale, score_variances, design, relevance, masks[0])
+    setup = _Setup(
+        units,
+        unit_nodes,
+        scale,
+        score_variances,
+        design,
+        relevance,
+        masks[0],
+        initial_discounts,
+        even_discounts,
+    )
     by_count = normalize_weights(discounts * units.sample_counts)
     weights = choose_weights(units, variances, discounts)
     fit = yield from _fit_weights(columns, setup, weights, options)
@@ -225,7 +244,7 @@ def _fit_weights(
     first: Fit | None = None,
 ) -> Rounds[Fit]:
     """A `first` fit with other weights supplies the floor and the test for undeclared sharing."""
-    units, unit_nodes, scale, score_variances, design, relevance, sample_mask = setup
+    units, unit_nodes, scale, score_variances, design, relevance, sample_mask, *_ = setup
     moments = yield from compute_moments(design, weights)
     leveled = yield from level_branches(design, moments)
     kinds = {kind: KIND_MASKS[kind] for kind in GROUPING_KINDS} | {FLAT_KIND: UNSPECIFIED_KIND_MASK}
@@ -258,8 +277,12 @@ def _fit_weights(
     if not scale.bounds:
         sample_count = score_variance / agreement.total_variance
         degrees_of_freedom = count_degrees_of_freedom(units, score_variances, weights, sample_count)
-    forks = siblings = equal_workers = None
+    forks = siblings = None
+    equal_workers = []
     if options.branch_depth != 0:
+        equal_workers = yield from fit_equal_workers(
+            columns.node_indexes[units.rows], units, design, moments, setup.even_discounts
+        )
         forks, siblings = _fit_equal_weights(columns, units, unit_nodes, weights)
         # If only the branches are uneven, their leveled weights already serve as the equal ones.
         if (
@@ -268,12 +291,12 @@ def _fit_weights(
             and [count for _, count in forks.correlations] == [design.branches.max()]
         ):
             forks = None
-        equal_workers = fit_equal_workers(columns.node_indexes[units.rows], units, weights)
     return Fit(
         units=units,
         scale=scale,
         score_variances=score_variances,
         design=design,
+        initial_discounts=setup.initial_discounts,
         branch_nodes=np.flatnonzero(np.bincount(unit_nodes)),
         moments=moments,
         leveled=leveled,

@@ -85,9 +85,9 @@ class IncompleteRun:
         ]
         return RecordSubset(columns, np.flatnonzero(self.is_counted))
 
-    def compute_missing_shares(self, fit: Fit) -> tuple[float, float]:
+    def compute_missing_shares(self, fit: Fit, subset: RecordSubset) -> tuple[float, float]:
         """Return the weight of all imputed scores, and of the reruns alone, in their `fit`."""
-        rows = np.flatnonzero(self.is_counted)[fit.units.records]
+        rows = subset.rows[fit.units.records]
         weights = fit.moments.weights[fit.units.record_units] * fit.units.record_shares
         test_counts = (self.present_test_counts + self.missing_test_counts)[rows]
         share, rerun_share = (

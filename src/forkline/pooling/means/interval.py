@@ -1,5 +1,6 @@
 """Step 10: turn a fit into an interval."""
 
+import itertools
 import math
 from collections.abc import Callable
 from dataclasses import astuple, dataclass, replace
@@ -165,11 +166,6 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
     above = inner.above + fit.relevance * max(0.0, above - inner.above)
     # Selection by score does not bias the means with equal weights for workers or sibling forks.
     alternatives = [(0.0, Margins(below, above))]  # the shift and the margins of each
-    if workers := fit.equal_workers:
-        value = compute_critical_value(confidence)
-        square = value * value * workers.added_variance
-        margins = Margins(math.sqrt(below * below + square), math.sqrt(above * above + square))
-        alternatives.append((workers.shift, margins))
     if forks := fit.forks:
         term = compute_effect_terms(fit, confidence, forks)[0]
         margins = _compute_margins(fit, confidence, mean + forks.shift, variance, term)
@@ -178,6 +174,12 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
         value = compute_critical_value(confidence, siblings.degrees_of_freedom)
         margin = value * math.sqrt(siblings.variance)
         alternatives.append((siblings.shift, Margins(max(below, margin), max(above, margin))))
+    # The sizes of forks and those of their workers can both bias the estimate, so the shifts add.
+    for (shift, margins), workers in itertools.product(alternatives[:], fit.equal_workers):
+        value = compute_critical_value(confidence)
+        square = value * value * workers.added_variance
+        margins = Margins(*(math.sqrt(each * each + square) for each in astuple(margins)))
+        alternatives.append((shift + workers.shift, margins))
     hull = _cover_shifted(alternatives)
     hull = Margins(hull.below + fit.attempt_shifts[0], hull.above + fit.attempt_shifts[1])
     if other := fit.count_weighted:

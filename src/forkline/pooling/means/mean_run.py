@@ -6,7 +6,8 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from forkline.pooling.means.declarations import assign_cells, select_lowest_retries
+from forkline.pooling.means.counted_records import omit_declared_copies, select_first_executions
+from forkline.pooling.means.declarations import assign_cells
 from forkline.pooling.means.fit import Fit, fit_records
 from forkline.pooling.means.imputation import IncompleteRun, ReportedMeans, find_missing_scores
 from forkline.pooling.means.interval import MeanEstimate, compute_estimate
@@ -67,11 +68,11 @@ def pool_means(reported: ReportedMeans, options: MethodOptions, metric: str) -> 
     """
     columns, missing_score = reported.columns, options.get_missing_score(metric)
     has_score = columns.sample_counts > 0
-    rows = yield from select_lowest_retries(columns, np.arange(len(has_score)))
+    rows = yield from select_first_executions(columns, np.arange(len(has_score)))
     present_rows = rows[has_score[rows]]
     # Retries also replace the nulls if every first attempt is null.
     if not len(present_rows) or (missing_score == "random" and not has_score.all()):
-        present_rows = yield from select_lowest_retries(columns, np.flatnonzero(has_score))
+        present_rows = yield from select_first_executions(columns, np.flatnonzero(has_score))
     headline = present = yield from _fit_subset(RecordSubset(columns, present_rows), options)
     null_score = None if isinstance(missing_score, str) else missing_score
     if null_score is not None:
@@ -96,12 +97,13 @@ def pool_means(reported: ReportedMeans, options: MethodOptions, metric: str) -> 
         )
         for end in headline.fit.scale.bounds
     )
-    share, rerun_share = incomplete.compute_missing_shares(imputed[0].fit)
+    share, rerun_share = incomplete.compute_missing_shares(imputed[0].fit, imputed[0].subset)
     missing = msgspec.structs.replace(missing, share=share if null_score is None else rerun_share)
     return _add_imputed_fits(run, missing, [item.fit for item in imputed], options.confidence)
 
 
 def _fit_subset(subset: RecordSubset, options: MethodOptions) -> Rounds[FittedRecords]:
+    subset = omit_declared_copies(subset, options.branch_depth)
     cells = assign_cells(subset.columns, options.branch_depth)
     fit = yield from route_run_queries(subset, fit_records(cells, options))
     return FittedRecords(subset, cells, fit)
@@ -115,7 +117,7 @@ def _fit_imputed(
     if is_in_range and not select_score_model(subset.columns, None).bounds:
         options = msgspec.structs.replace(options, score_range=(0.0, 1.0), missing_score=None)
     fitted = yield from _fit_subset(subset, options)
-    present_part = present, 1 - run.compute_missing_shares(fitted.fit)[0]
+    present_part = present, 1 - run.compute_missing_shares(fitted.fit, fitted.subset)[0]
     return replace(fitted, fit=replace(fitted.fit, present_part=present_part))
 
 

@@ -16,7 +16,11 @@ from forkline.pooling.queries.evidence_queries import (
     RecordColumns,
     Rounds,
 )
-from forkline.pooling.queries.holder_queries import LargestSetsQuery, SetMembersQuery
+from forkline.pooling.queries.holder_queries import (
+    HolderRangeQuery,
+    LargestSetsQuery,
+    SetMembersQuery,
+)
 
 T = TypeVar("T")
 
@@ -79,13 +83,15 @@ class RecordSubset:
                 return structs.replace(query, values=self._expand_column(query.values, -1))
             case OwnerQuery():
                 return structs.replace(query, ranks=self._expand_column(query.ranks, -1))
+            case HolderRangeQuery():
+                return structs.replace(query, weights=self._expand_column(query.weights, -1))
             case LargestSetsQuery():
                 return structs.replace(query, hashes=self._expand_column(query.hashes, 0))
         assert isinstance(query, SetMembersQuery)
         return structs.replace(query, sets=self._expand_query(query.sets))
 
     def _restrict_answer(self, query: Query, answer: Any) -> Any:
-        if isinstance(query, OverlapQuery):
+        if isinstance(query, OverlapQuery | HolderRangeQuery):
             return answer[:, self.rows]
         if isinstance(query, SetMembersQuery):
             sets, members = np.divmod(answer, len(self.source.estimates))

@@ -117,6 +117,10 @@ def describe_workers(
     # Further workers can change weights by precision into weights by count.
     weights = np.maximum(fit.moments.weights, normalize_weights(discounts * sizes))
     own_weights, workers = weights / discounts, columns.worker_indexes[rows]
+    # They can also make the line search gain too little, and the present workers then weigh less.
+    own_weights *= max(
+        1.0, compute_mean(sizes, discounts) / compute_mean(sizes, fit.initial_discounts)
+    )
     if columns.trial_indexes.max() >= 0:  # A worker then has a unit for each of its cells.
         record_weights = sum_by_group(rows, own_weights, len(columns.estimates))
         own_weights = np.r_[own_weights, sum_worker_sizes(columns, record_weights)]

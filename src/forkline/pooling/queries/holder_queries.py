@@ -13,6 +13,7 @@ SET_HASH_BITS = 40
 MAX_SET_COUNT = 2**14
 SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
 MAX_EDGE_COUNT = 2**16  # of the graph that orders tied records
+ID_SHARE_SCALE = 2**32
 
 
 class LargestSetsQuery(MergedQuery, frozen=True):
@@ -36,6 +37,19 @@ class SetMembersQuery(MergedQuery, frozen=True):
     def merge_answers(self, answers: Sequence[Integers]) -> Integers:
         pairs = np.sort(np.concatenate(answers))
         return pairs[np.diff(pairs, prepend=-1) > 0]
+
+
+class HolderRangeQuery(MergedQuery, frozen=True):
+    """Three sums for each record, over its IDs that have a holder count within the given range.
+
+    answer[0] counts those IDs, answer[1] adds ID_SHARE_SCALE // their holder counts, and answer[2]
+    adds the `weights` of their holders. The caller scales `weights` as for an `OverlapQuery`.
+    """
+
+    view: int
+    weights: Integers  # (record_count,); a record with -1 is left out
+    min_holder_count: int
+    max_holder_count: int
 
 
 class NewTestsQuery(MergedQuery, frozen=True):

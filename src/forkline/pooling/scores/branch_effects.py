@@ -117,6 +117,8 @@ def _has_informative_lineages(fit: ScoreFit, margin: float) -> bool:
         return False
     parents, parts = factors[0].records.columns.node_parents, factors[0].split_groups(factors[-1])
     rows = terms.convert_sums(sums.parts[len(factors) - 1])
+    if factors[-1].has_even_attempts(sums.sample):
+        return False  # Private tests set the weights, and no fork was sized by its score.
     nodes = factors[-1].labels[parts.groups[active := np.flatnonzero(rows[queries.WEIGHT] > 0)]]
     nodes, groups = number_labels(parents[nodes] if factors[-1].is_flat else nodes)
     residuals = rows[queries.RESIDUAL_SUM]

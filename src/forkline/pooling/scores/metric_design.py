@@ -21,6 +21,7 @@ from forkline.pooling.design.selection import (
     select_repeats,
 )
 from forkline.pooling.design.tag_clusters import ClusterTags, TaggedTests, find_cluster_tags
+from forkline.pooling.design.worker_shares import sum_test_shares
 from forkline.pooling.numerics.arrays import Array
 from forkline.pooling.numerics.table_cache import cache_attribute
 from forkline.pooling.queries.evidence_queries import Rounds, RoundsCache, gather_rounds
@@ -41,6 +42,7 @@ class Hypothesis:
     scores: MetricScores  # the reported ones
     further_factors: list[Factor]  # that the fork tree does not give
     weighs_workers: bool  # partial copies distort the sizes of workers in all but the smallest
+    test_shares: Array | None  # see `sum_test_shares`
     retry_bounds: RetryBounds | None
     max_copy_counts: Array | None  # see `CopyHypotheses`
     omits_retries: bool  # in place of copies
@@ -50,7 +52,7 @@ class Hypothesis:
 
     @cache_attribute
     def factors(self) -> list[Factor]:
-        lineages = self.records.find_lineage_factors(self.weighs_workers)
+        lineages = self.records.find_lineage_factors(self.weighs_workers, self.test_shares)
         return self.records.tree_factors + self.further_factors + lineages
 
     @cache_attribute
@@ -214,6 +216,10 @@ def find_hypotheses(
     subsets, contexts = copies.subsets + first_records, []
     for records in subsets:
         contexts.append((yield from find_context_factors(records, scores)))
+    may_share_tests = has_shared_tests or is_declared
+    all_shares = yield from gather_rounds(
+        sum_test_shares(records, scores, may_share_tests) for records in subsets
+    )
     min_count = min(len(records.positions) for records in copies.subsets)
     return [
         Hypothesis(
@@ -221,6 +227,7 @@ def find_hypotheses(
             scores,
             hidden_forks.get(records, []) + contexts[index],
             weighs_workers=records in copies.subsets and len(records.positions) == min_count,
+            test_shares=all_shares[index],
             retry_bounds=all_bounds[index] if index < len(all_bounds) else None,
             max_copy_counts=copies.max_copy_counts,
             omits_retries=records in first_records,

@@ -1,0 +1,161 @@
+"""Workers that share most of their tests, and whose evidence may depend on their scores.
+
+Scores are Gaussian with the variance 1 and the true value 0, or else pass above 0.
+"""
+
+import itertools
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from scipy import sparse, stats
+
+from calibration.model import build_incidence
+from forkline.pooling.numerics.arrays import Floats, Integers
+
+
+@dataclass(frozen=True)
+class SharedTests:
+    """A slope is the change of a count for each standard deviation of the worker's effect."""
+
+    worker_count: int = 128
+    fork_count: int = 16  # 0 for workers without forks
+    shared_count: int = 180
+    private_count: int = 20
+    pool_size: int = 0  # if set, each worker draws its shared tests from so many
+    has_fork_pools: bool = False  # each fork has shared tests of its own
+    fork_test_count: int = 0  # further tests that only a fork's workers share
+    worker_stddev: float = 0.5
+    fork_stddev: float = 0.0
+    private_slope: float = 0.0
+    shared_slope: float = 0.0
+    fork_test_slope: float = 0.0
+    correlation: float = 1.0  # of the counts and re-executions with the effects
+    reexecuted_share: float = 0.0  # the shards with the highest effects run again
+    execution_count: int = 2
+    execution_stddev: float = 0.01
+    omitted_count: int = 0  # the most private tests that a further execution lacks
+    keeps_worker_id: bool = False
+    prompt_shares: tuple[float, ...] = ()  # of the workers; the rest have no prompt
+    prompt_stddev: float = 0.0
+    example_counts: tuple[int, int] = (0, 0)  # of a worker, and of the run; they have no effect
+    has_test_prompts: bool = False
+    setup_count: int = 0  # observations that all workers share
+    sibling_observation_count: int = 0  # that pairs of workers share
+    observation_count: int = 0
+    observation_slope: float = 0.0
+    repeat_count: int = 1  # samples of each test, which add no precision
+    is_flat: bool = False
+    is_pass_fail: bool = False
+    has_scores: bool = False
+
+    @property
+    def true_value(self) -> float:
+        return 0.5 if self.is_pass_fail else 0.0
+
+
+class Layout:
+    """One draw of the evidence of a design, and of the effects that it depends on."""
+
+    def __init__(self, design: SharedTests, rng: np.random.Generator) -> None:
+        self.design, self._rng, self._counter = design, rng, itertools.count(1)
+        self.forks = np.arange(design.worker_count) % (design.fork_count or design.worker_count)
+        fork_scores = rng.normal(size=(2, self.forks.max() + 1))
+        self._fork_effects = design.fork_stddev * fork_scores[0]
+        worker_scores = rng.normal(size=(2, design.worker_count))
+        self._worker_effects = design.worker_stddev * worker_scores[0]
+        loadings = np.array([design.correlation, np.sqrt(1 - design.correlation**2)])
+        fork_traits = loadings @ fork_scores
+        traits = design.worker_stddev * (loadings @ worker_scores)
+        traits += design.fork_stddev * fork_traits[self.forks]
+        traits /= np.hypot(design.worker_stddev, design.fork_stddev) or 1.0
+        if not traits.any():
+            traits = worker_scores[1]
+        tests = self._draw_tests(traits, fork_traits)
+        is_reexecuted = traits * np.sign(design.reexecuted_share or 1) > stats.norm.isf(
+            abs(design.reexecuted_share)
+        )
+        repeated = np.repeat(np.flatnonzero(is_reexecuted), design.execution_count - 1)
+        self.shards = np.r_[np.arange(design.worker_count), repeated]
+        omitted_counts = rng.integers(design.omitted_count + 1, size=len(repeated))
+        tests += [
+            tests[shard][: len(tests[shard]) - count]
+            for shard, count in zip(repeated, omitted_counts, strict=True)
+        ]
+        self.tests = tests
+        self.incidence: sparse.csr_array = build_incidence(tests)
+        shares = np.cumsum(design.prompt_shares)
+        self._prompts = np.searchsorted(shares, rng.random(design.worker_count))
+        self._traits = traits
+
+    def _allocate_ids(self, count: float) -> Integers:
+        return (next(self._counter) << 24) + np.arange(max(0, round(count)))
+
+    def _draw_tests(self, traits: Floats, fork_traits: Floats) -> list[Integers]:
+        design, tests = self.design, []
+        pool_size = design.pool_size or design.shared_count + 3 * abs(design.shared_slope)
+        pools = [self._allocate_ids(pool_size) for _ in fork_traits]
+        fork_tests = [
+            self._allocate_ids(design.fork_test_count + design.fork_test_slope * trait)
+            for trait in fork_traits
+        ]
+        for fork, trait in zip(self.forks, traits, strict=True):
+            pool = pools[fork * design.has_fork_pools]
+            count = min(len(pool), round(design.shared_count + design.shared_slope * trait))
+            shared = self._rng.choice(pool, count, False) if design.pool_size else pool[:count]
+            private = self._allocate_ids(design.private_count + design.private_slope * trait)
+            tests.append(np.concatenate([shared, fork_tests[fork], private]))
+        return tests
+
+    def build_records(self, values: list[dict[str, Any]]) -> list[dict[str, Any]]:
+        """Return a record with the evidence of each execution, and the fields in `values`."""
+        design, records = self.design, []
+        setup, examples = map(self._allocate_ids, (design.setup_count, design.example_counts[1]))
+        pairs = [self._allocate_ids(design.sibling_observation_count) for _ in self.forks[::2]]
+        held_examples = [
+            self._rng.choice(examples, design.example_counts[0], False) for _ in self.forks
+        ]
+        for index, (shard, tests) in enumerate(zip(self.shards.tolist(), self.tests, strict=True)):
+            count = design.observation_count + design.observation_slope * self._traits[shard]
+            prompts = [f"p{item}" for item in tests.tolist() * design.has_test_prompts]
+            prompts += [f"e{item}" for item in held_examples[shard].tolist()]
+            if self._prompts[shard] < len(design.prompt_shares):
+                prompts.append(f"system{self._prompts[shard]}")
+            observations = np.concatenate([setup, pairs[shard // 2], self._allocate_ids(count)])
+            evidence = {
+                "test_case": [] if design.has_scores else [f"t{item}" for item in tests.tolist()],
+                "prompt": prompts,
+                "observation": [f"o{item}" for item in observations.tolist()],
+                "base_model": ["model"],
+            }
+            evidence = {kind: ids for kind, ids in evidence.items() if ids}
+            subtree = shard // (design.fork_count or 1)
+            path = [f"f{self.forks[shard]}", *(str(subtree >> level & 1) for level in range(3))]
+            records.append(
+                values[index]
+                | {
+                    "worker_id": f"w{shard if design.keeps_worker_id else index}",
+                    "lineage": ["snapshot", *path * bool(design.fork_count)],
+                    "evidence": [*itertools.chain(*evidence.values())]
+                    if design.is_flat
+                    else evidence,
+                }
+            )
+        return records
+
+    def draw_scores(self) -> Floats:
+        """Return the score of each entry of `incidence`. Each call draws the effects' mean anew."""
+        design, rng = self.design, self._rng
+        worker_effects, fork_effects = (
+            effects - effects.mean() + rng.normal(0, stddev / np.sqrt(len(effects)))
+            for effects, stddev in (
+                (self._worker_effects, design.worker_stddev),
+                (self._fork_effects, design.fork_stddev),
+            )
+        )
+        prompt_effects = np.r_[rng.normal(0, design.prompt_stddev, len(design.prompt_shares)), 0]
+        effects = worker_effects + fork_effects[self.forks] + prompt_effects[self._prompts]
+        effects = rng.normal(effects[self.shards], design.execution_stddev)
+        scores = rng.normal(size=self.incidence.shape[1])[self.incidence.indices]
+        scores += np.repeat(effects, np.diff(self.incidence.indptr))
+        return (scores > 0).astype(np.float64) if design.is_pass_fail else scores

@@ -1,0 +1,79 @@
+"""Siblings are even only if their weights in the estimate are, whatever their test counts."""
+
+import numpy as np
+import pytest
+from scipy import stats
+
+import forkline
+from tests.pooling.means.builders import RecordDict, list_ids
+
+
+def draw_effects(count: int) -> np.ndarray:
+    """Return normal quantiles with the mean 0, in an order that is unrelated to the forks."""
+    return np.random.default_rng(0).permutation(stats.norm.ppf((np.arange(count) + 0.5) / count))
+
+
+def build_worker(
+    shard: int, effect: float, private_count: float, shared_count: float, execution: int = 0
+) -> RecordDict:
+    tests = list_ids("shared", round(shared_count)) + list_ids(f"s{shard}", round(private_count))
+    return {
+        "worker_id": f"w{shard}-{execution}",
+        "lineage": ["root"],
+        "scores": dict.fromkeys(tests, float(effect) + execution * 1e-4),
+    }
+
+
+@pytest.mark.parametrize(
+    ("private_slope", "shared_slope"), [(5, 0), (-5, 0), (5, -5), (0.6, 0)], ids=str
+)
+def test_interval_covers_equal_workers(private_slope: float, shared_slope: float) -> None:
+    effects, private_counts = draw_effects(400), 20 + private_slope * draw_effects(400)
+    shared_counts = 180 + np.rint(private_counts - 20) * (shared_slope / private_slope)
+    rows = zip(effects, np.rint(private_counts), shared_counts, strict=True)
+
+    interval = forkline.pool(build_worker(n, *row) for n, row in enumerate(rows)).interval
+
+    # Student's margin for the workers' mean is 0.098. The last slope moves the estimate by 0.03.
+    assert interval.lower < -0.09
+    assert interval.upper > 0.09
+
+
+def test_reexecuted_shard_is_one_sibling() -> None:
+    effects = draw_effects(400)
+    records = [
+        build_worker(shard, effect, 20 + 5 * effect, 180, execution)
+        for shard, effect in enumerate(effects)
+        for execution in range(1 + (effect > 0.7))
+    ]
+
+    assert forkline.pool(records).interval.lower < -0.09
+
+
+def test_interval_covers_equal_forks_with_equal_test_counts() -> None:
+    effects = draw_effects(100)
+    records = [
+        build_worker(2 * fork + index, effect, 20 + round(6 * effect), 180 - round(6 * effect))
+        | {"lineage": ["root", f"fork-{fork}"]}
+        for fork, effect in enumerate(effects)
+        for index in range(2)
+    ]
+
+    result = forkline.pool(records)
+
+    assert result.interval.lower < -0.18
+    assert "informative_branch_size" not in result.warnings  # A gate would refuse the run.
+
+
+def test_worker_ids_of_reexecutions_do_not_change_the_interval() -> None:
+    records = [
+        build_worker(shard, effect, 20, 180, execution)
+        for shard, effect in enumerate(draw_effects(100))
+        for execution in range(2)
+    ]
+    renamed = [record | {"worker_id": record["worker_id"].split("-")[0]} for record in records]
+
+    interval, expected = (forkline.pool(each).interval for each in (records, renamed))
+
+    assert interval.lower == pytest.approx(expected.lower, rel=0.02)
+    assert interval.upper == pytest.approx(expected.upper, rel=0.02)
