@@ -6,6 +6,7 @@ import time
 from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+from forkline.archives.tier.backup_segments import decode_segment
 from forkline.backup.bucket_store import BucketStore
 from forkline.errors import ObjectStoreError
 from forkline.settings import MIB
@@ -17,18 +18,22 @@ from tests.known_issues.expected_failures import (
 )
 from tests.simulator.client import read_export
 from tests.simulator.cluster import RESERVED_DISK_BYTES
-from tests.simulator.object_store import OPERATIONS
+from tests.simulator.object_store import LAYOUT, OPERATIONS
 from tests.simulator.rolling_replacement import wait_until_ready, wipe_disk
 from tests.simulator.steps import (
+    EMPTY_STORE,
     RUN_ID,
     call_ingress,
     create_run,
     list_paths,
+    recover_store,
     seal_run,
+    start_machines,
     submit_records,
 )
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
+    delete_run,
     get_outcome,
     get_stored_run,
     move_run,
@@ -119,3 +124,37 @@ def test_upload_of_a_backup_may_take_longer_than_the_idle_timeout(
                 BucketStore("s3://bucket/backup").add_file(path, "archive")
         finally:
             server.shutdown()
+
+
+@xfail_with_trigger("nothing tells a reboot of all nodes from copies of their block devices")
+def test_uploads_continue_after_all_nodes_have_rebooted(has_trigger):
+    async def steps(cluster):
+        for machine in cluster.machines:
+            (machine.lose_power if has_trigger else machine.kill_node)()
+        await start_machines(cluster.machines)
+        await create_sealed_run(cluster.machines[0])
+        await asyncio.sleep(5)
+        assert_correct(get_stored_run(cluster).streams[0].stored_object, "nothing is uploaded")
+
+    simulate(steps, archive_cache_bytes=2**30)
+
+
+@xfail_with_trigger("a scrub rewrites no segment of the backup from before a recovery")
+def test_bucket_keeps_no_value_of_a_deleted_run(has_trigger):
+    async def steps(cluster):
+        machine, bucket = cluster.machines[0], cluster.bucket
+        await create_sealed_run(machine)
+        if has_trigger:
+            await recover_store(cluster, EMPTY_STORE)
+            await call_ingress(machine, lambda ingress: ingress.cluster.promote())
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await delete_run(machine)
+        await asyncio.sleep(3)
+        await call_ingress(machine, lambda ingress: ingress.cluster.start_scrub())
+        await asyncio.sleep(5)
+        keys = await bucket.list_keys(LAYOUT.segment_directory)
+        runs = [run for key in keys for run in decode_segment(bucket.objects[key])]
+        assert runs
+        assert_correct(all(run.is_deleted for run in runs), [run.state for run in runs])
+
+    simulate(steps, archive_cache_bytes=2**30)

@@ -1,7 +1,14 @@
 """Gates and comparisons refuse sound input."""
 
+import contextlib
+
+import numpy as np
+import pytest
+
 import forkline
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.cli.gate_inputs import BETTER, build_records, create_run
+from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
+from tests.pooling.scores.score_builders import build_record, name_scores
 
 
 @xfail_with_trigger("fewer samples and more observations by chance look like omitted failures")
@@ -20,3 +27,53 @@ def test_flat_means_with_unequal_tests_and_observations_are_compared(has_trigger
     better = build_side(38, 44, ["log"] if has_trigger else [])
     comparison = forkline.compare(better, build_side(10, 45, []))
     assert_correct(comparison.verdict == "a_higher", comparison.verdict_reason)
+
+
+def get_decision(*runs, **options):
+    try:
+        return forkline.evaluate_gate(*runs, **options).decision
+    except forkline.ForklineError as error:
+        return str(error)
+
+
+@xfail_with_trigger("two of three forks that tie in size and score make any slope exact")
+def test_three_forks_of_which_two_tie_are_not_refused(has_trigger):
+    forks = enumerate([(1, 7), (1, 7 if has_trigger else 6), (4, 9)])
+    workers = [(fork, pass_count) for fork, (size, pass_count) in forks for _ in range(size)]
+    records = [
+        build_record(n, name_scores([test < count for test in range(10)], 10 * n), "s", f"f{fork}")
+        for n, (fork, count) in enumerate(workers)
+    ]
+    decision = get_decision(records, at_least=0.99)
+    assert_correct(decision in ("fail", "inconclusive"), decision)
+
+
+@xfail_with_trigger("costs below 1 look like a rate, for which a bound of 5 would be a percentage")
+def test_small_costs_pass_a_generous_limit(has_trigger):
+    costs = np.random.default_rng(0).uniform(0.06, 0.1, 50) * (1 if has_trigger else 20)
+    decision = get_decision([build_record(0, name_scores(costs.tolist()))], at_most=5)
+    assert_correct(decision == "pass", decision)
+
+
+@xfail_with_trigger("every refusal of a gate on pass@k advises a roster")
+def test_refusal_of_a_pass_rate_with_late_records_names_an_amendment(client, run_id, has_trigger):
+    records = [build_record(n, name_scores([[1, 1]] * 20, 20 * n)) for n in range(3)]
+    create_run(client, run_id, records[:2], **({} if has_trigger else {"expected_workers": 3}))
+    with pytest.raises(forkline.RunSealedError) if has_trigger else contextlib.nullcontext():
+        client.submit_many(run_id, records[2:] if has_trigger else [])
+    with pytest.raises(forkline.RunIncompleteError) as raised:
+        client.evaluate_gate(run_id, at_least=0.5, pass_at_k=2)
+    assert_correct(("amend" if has_trigger else "--roster") in str(raised.value), raised.value)
+
+
+@xfail_with_trigger("a run keeps one copy of a record, so one export's count falls short")
+def test_run_with_two_overlapping_exports_is_whole(client, run_id, has_trigger):
+    records = build_records(BETTER)
+    parts = (records[:12], records[8:]) if has_trigger else (records[:10], records[10:])
+    client.create_run(run_id)
+    for index, part in enumerate(parts):
+        create_run(client, f"{run_id}-{index}", part)
+        client.submit_many(run_id, list(client.export_records(f"{run_id}-{index}")))
+    assert client.seal(run_id).record_count == len(records)
+    with expect_no_error(forkline.RunIncompleteError):
+        assert client.evaluate_gate(run_id, at_least=0.5).decision == "pass"

@@ -16,12 +16,19 @@ from inspect_ai.log import (
     recompute_metrics,
     write_eval_log,
 )
+from inspect_ai.scorer import accuracy, scorer
 
 import forkline
 import forkline.live.inspect_hook
 from forkline.live import inspect_reporter
 from forkline.tokens import create_token
-from tests.importers.inspect_logs import fail_on_request, make_sample, make_samples, scripted
+from tests.importers.inspect_logs import (
+    fail_on_request,
+    make_sample,
+    make_samples,
+    read_score,
+    scripted,
+)
 from tests.known_issues.commands import PASSED, REFUSED
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
@@ -274,3 +281,28 @@ def test_outage_is_reported_under_every_display(refusing_url, tmp_path, has_trig
     )
     output = " ".join((process.stdout + process.stderr).split())
     assert_correct("runs submit" in output, output)
+
+
+@scorer(metrics=[accuracy()])
+def renamed():
+    async def score(state, target):
+        return await read_score(state, target)
+
+    return score
+
+
+@xfail_with_trigger("a run that the hook creates takes the names of the scorers as its metrics")
+def test_suite_with_differently_named_scorers_is_gated_like_its_logs(
+    write_log, report_live, try_on_cluster, client, run_id, has_trigger
+):
+    if not has_trigger:
+        client.create_run(run_id, metric="score")
+    for name, task_scorer in ("a", scripted()), ("b", renamed()):
+        with report_live():
+            write_log(
+                [make_sample([1], f"{name} {n}") for n in range(10)], name=name, scorer=task_scorer
+            )
+    client.seal(run_id)
+    assert try_on_cluster("check", "logs/", "--metric=score", "--at-least=0.7").exit_code == PASSED
+    outcome = try_on_cluster("check", run_id, "--metric=score", "--at-least=0.7")
+    assert_correct(outcome.exit_code == PASSED, outcome)

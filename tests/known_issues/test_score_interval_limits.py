@@ -86,3 +86,18 @@ def test_comparison_covers_twenty_noisier_and_higher_costs(has_trigger):
     design = CostPairDesign(20, 1.2, (1.2 if has_trigger else 0.3, 0.3), 1.3)
     miss_count, _ = measure_design(design, 400, seed=0)
     assert_correct(miss_count <= stats.binom.ppf(0.99, 400, 0.025), miss_count)
+
+
+@xfail_with_trigger("a failure in a small cluster weakens the trend of the scores in the sizes")
+def test_lowering_a_score_raises_no_bound_of_uneven_clusters(has_trigger):
+    sizes = np.array([200, 60, 30, 20, 15, 10, 8, 6, 5, 4] * 2 if has_trigger else [35] * 20)
+    clusters = np.repeat(range(20), sizes)
+    passes = np.random.default_rng(0).random(len(clusters)) < np.where(clusters % 10 < 3, 0.6, 0.95)
+    tags = name_scores([{"repo": str(cluster)} for cluster in clusters])
+    lowered = passes.copy()
+    lowered[np.flatnonzero(passes & (clusters == 9))[0]] = False
+    before, after = (
+        pool([build_record(0, name_scores(row.tolist()), tags=tags)], cluster_by="repo").interval
+        for row in (passes, lowered)
+    )
+    assert_correct(after.lower <= before.lower, (before.lower, after.lower))

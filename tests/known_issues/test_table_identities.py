@@ -66,3 +66,31 @@ def test_export_of_runs_whose_tables_had_a_run_id_column_is_read(
     assert try_on_cluster("runs", "export", "--prefix", run_id, "-o", "runs.parquet")[0] == 0
     outcome = try_on_cluster("check", "runs.parquet", f"--where=run_id={run_id}a", "--at-least=0.5")
     assert_correct(outcome.exit_code == PASSED, outcome.stderr)
+
+
+@xfail_with_trigger("the times of retries are ranked within one command")
+def test_retries_that_are_ordered_by_time_keep_their_order_across_submissions(
+    try_on_cluster, client, run_id, has_trigger
+):
+    paths = [
+        write_table(
+            f"{hour}.csv",
+            "test_id started score",
+            [(f"t{n}", f"2026-01-01T{hour}:00:00", score) for n in range(20)],
+        )
+        for hour, score in [(10, 0), (11, 1)]
+    ]
+    submission = ["runs", "submit", run_id, "--create", "--retry-column=started"]
+    for group in [paths[:1], paths[1:]] if has_trigger else [paths]:
+        exit_code = try_on_cluster(*submission, *group).exit_code
+        assert exit_code == PASSED or (has_trigger and exit_code == REFUSED)
+    estimate = client.seal(run_id).estimate
+    assert_correct(estimate == 0, estimate)
+
+
+@xfail_with_trigger("retries are compared as text")
+def test_two_rows_of_one_retry_are_refused_in_any_spelling(try_command, has_trigger):
+    retries = "1", "01" if has_trigger else "1"
+    rows = [(f"t{n}", 0, retry, score) for n in range(20) for score, retry in enumerate(retries)]
+    outcome = try_command("pool", write_table("a.csv", "test_id trial retry score", rows))
+    assert_correct("have the same test" in outcome.stderr, outcome)

@@ -51,3 +51,14 @@ def test_perfect_forks_of_which_a_tenth_fail_whole_are_covered(has_scores, has_t
     field = "interval" if has_trigger else "distribution_free_interval"
     coverage = measure_mean_coverage(draw_result, 0.9, field)
     assert_correct(coverage >= MIN_COVERAGE, coverage)
+
+
+@xfail_with_trigger("a test's undeclared retries are averaged, and only failures have them")
+def test_retries_of_failures_do_not_bias_the_estimate(has_trigger):
+    passes = np.random.default_rng(0).random((2, 2000)) < 0.5
+    retried = {f"t{test}": bool(passes[1, test]) for test in np.flatnonzero(~passes[0])}
+    records = [build_record(0, name_scores(passes[0].tolist())), build_record(1, retried)]
+    if not has_trigger:
+        records = [item | {"trial": "0", "retry": n} for n, item in enumerate(records)]
+    estimate = pool(records).estimate
+    assert_correct(estimate == pytest.approx(passes[0].mean(), abs=0.01), estimate)
