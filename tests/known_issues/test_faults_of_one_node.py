@@ -16,7 +16,7 @@ from tests.known_issues.expected_failures import (
 )
 from tests.simulator.disk import InjectedDiskError, SimulatedDisk
 from tests.simulator.event_loop import ProcessLoop, Scheduler
-from tests.simulator.reducers import create_record
+from tests.simulator.reducers import count_records, create_record, decode_archive
 from tests.simulator.steps import RUN_ID, call_ingress, create_run, list_paths, submit_records
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
@@ -130,6 +130,15 @@ def test_admission_does_not_wait_for_ever_for_a_paused_reducer(has_trigger):
     assert_correct(has_ended, "it still waits after 30 s")
 
 
+class SimulatedArchiveVerifier(bytearray):
+    """`StreamVerifier` for the simulator's archive format."""
+
+    add_bytes = bytearray.extend
+
+    def get_digest(self):
+        return count_records(decode_archive(bytes(self))).record_set_digest
+
+
 @xfail_with_trigger("a download reads one node's file by its path, which the drain deletes")
 def test_download_of_an_archive_continues_during_a_drain(monkeypatch, has_trigger):
     async def steps(cluster):
@@ -150,4 +159,5 @@ def test_download_of_an_archive_continues_during_a_drain(monkeypatch, has_trigge
         assert_correct(content == expected, f"{len(content)} of {len(expected)} bytes")
 
     monkeypatch.setattr(archive_files, "CHUNK_BYTES", 16)
+    monkeypatch.setattr(archive_files, "StreamVerifier", SimulatedArchiveVerifier)
     simulate(steps, 4)
