@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from forkline.schema import RunConfig, RunLabels, RunRequest
+from forkline.schema import RunConfig, RunInfo, RunLabels, RunRequest
 
 UnixTime = Annotated[float, Meta(ge=0, le=10**11)]
 
@@ -37,7 +37,7 @@ class RunRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 
     created_at: UnixTime
     auto_seal: bool = False
-    lost_disks: Annotated[list[Annotated[str, Meta(max_length=63)]], Meta(max_length=100)] = []
+    lost_disks: Annotated[list[Annotated[str, Meta(max_length=63)]], Meta(max_length=10_000)] = []
     sealed_at: UnixTime | None = None
     result: str | None = None  # the sealed reply, which the run is sealed with byte for byte
     # Of the records, where the result has another: 0.3.0 could seal with the digest of no set.
@@ -73,6 +73,7 @@ class SegmentRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unkno
     cluster_id: ClusterId
     segment: Annotated[str, Meta(pattern=r"^[0-9a-f-]+$", max_length=100)]
     run_ids: list[str] = []  # empty: all
+    skipped_run_ids: list[str] = []  # a newer segment has these, in a state that cannot be restored
 
 
 class RestoredSegment(msgspec.Struct, frozen=True, kw_only=True):
@@ -81,6 +82,8 @@ class RestoredSegment(msgspec.Struct, frozen=True, kw_only=True):
     restored_runs: dict[str, str]  # those that the cluster has now, with their states there
     missing_runs: dict[str, str]  # those whose records the bucket lacks, with their states
     conflicting_runs: dict[str, str]  # those that the cluster has otherwise, with the differences
+    incomplete_run_ids: list[str] = []  # the restored ones whose late records were not all uploaded
+    skipped_sealed_run_ids: list[str] = []  # the skipped ones that this segment could restore
 
 
 UploadId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$")]
@@ -113,6 +116,25 @@ class RunChanges(msgspec.Struct, frozen=True, kw_only=True):
 
     run_ids: list[str] | None  # None: any run may have
     cursor: str
+    cluster_id: str = ""  # empty: the cluster has a release before 0.6.0
+    is_restored_copy: bool = False
+
+
+class RunVersions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What shows whether a request to this cluster has removed a pin, a label or records."""
+
+    pin_version: int = 0  # increases at every pin and unpin
+    label_version: int = 0  # increases at every edit, and can at a restore
+    has_label_edit: bool = False  # a client has sent one to this cluster
+    loss_epochs: dict[str, int] = {}  # by node: the last epoch whose loss an operator accepted
+    lacks_unuploaded_records: bool = False  # a restore from the bucket has omitted late records
+
+
+class VersionedRun(msgspec.Struct, frozen=True, kw_only=True):
+    """The reply to `GET /v1/runs/{run_id}/versions`. Both fields are of one state of the run."""
+
+    run: RunInfo
+    versions: RunVersions
 
 
 class RunContent(msgspec.Struct, frozen=True, kw_only=True):

@@ -23,6 +23,7 @@ from forkline.errors import (
     ConflictError,
     CorruptDataError,
     InvalidRequestError,
+    LimitExceededError,
     NotFoundError,
     RunExistsError,
 )
@@ -62,8 +63,15 @@ def restore_archives(
             records=_upload_archive(client, store, entry, "records", entry.records_digest),
         )
         client.restore_archived_run(run.run_id, request)
-    except (ConflictError, CorruptDataError, InvalidRequestError, NotFoundError, RunExistsError):
-        return False  # an earlier format or release, a lost upload, or a run that exists by now
+    except (
+        ConflictError,
+        CorruptDataError,
+        InvalidRequestError,
+        LimitExceededError,
+        NotFoundError,
+        RunExistsError,
+    ):
+        return False  # an earlier format or release, a lost upload, large labels or an existing run
     return True
 
 

@@ -18,7 +18,8 @@ from typing import Any, Literal, NamedTuple
 import msgspec
 
 from forkline.backup.backup_store import ARCHIVE_DIRECTORY, BackupStore
-from forkline.errors import CorruptDataError
+from forkline.backup_schema import RunVersions
+from forkline.errors import CorruptDataError, ObjectStoreError
 from forkline.records.formats import archive
 from forkline.records.formats.archive_description import ArchiveContent, ArchiveDescription
 from forkline.records.record_layout import RECORD_ID_SIZE
@@ -31,7 +32,8 @@ class ManifestHeader(msgspec.Struct, frozen=True):
     # In version 1, an entry can be behind an earlier one, and lacks `initial_labels`.
     # Version 3 has options of the method that a reader of version 2 would silently drop.
     # Version 4 can be incremental.
-    format_version: Literal[1, 2, 3, 4]
+    # Version 5 has `cluster_id` and `versions`.
+    format_version: Literal[1, 2, 3, 4, 5]
     sha256: str  # of the following lines
     failures: dict[str, str]  # the runs that were not saved from the cluster, with the reasons
     parent: str | None = None  # the name of the manifest that has the other runs
@@ -48,6 +50,9 @@ class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     records_digest: str | None = None
     late_records_digest: str | None = None
     roster_archive_digest: str | None = None  # a restore can use that archive in place of `roster`
+    # Both are absent if the manifest's format, or the cluster's release, is an earlier one.
+    cluster_id: str = ""
+    versions: RunVersions | None = None  # a deleted run has none
 
     @property
     def archive_names(self) -> list[str]:
@@ -62,7 +67,7 @@ class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
 class Manifest(NamedTuple):
     entries: dict[str, RunEntry]  # by run ID
     failures: dict[str, str]  # as in `ManifestHeader`
-    format_version: Literal[1, 2, 3, 4] = 4
+    format_version: Literal[1, 2, 3, 4, 5] = 5
     parent: str | None = None
     cursor: str = ""
 
@@ -77,9 +82,13 @@ def encode_manifest(manifest: Manifest) -> bytes:
 
 
 def write_manifest(store: BackupStore, name: str, manifest: Manifest, *, is_new: bool) -> None:
+    """Raises `ObjectStoreError` unless the store then returns the same bytes."""
     with store.create_temporary_path() as path:
-        path.write_bytes(encode_manifest(manifest))
+        path.write_bytes(content := encode_manifest(manifest))
         store.add_file(path, name, is_new=is_new)
+    with store.open_file(name) as path:
+        if path.read_bytes() != content:
+            raise ObjectStoreError(f"{store.locate_file(name)} differs from what was written")
 
 
 def read_manifest_file(store: BackupStore, name: str) -> Manifest:

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -22,7 +22,7 @@ from forkline.backup.backup_files import (
 from forkline.backup.backup_store import BackupStore, open_backup_store
 from forkline.backup.manifest_order import find_regressions
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
-from forkline.backup_schema import RunChanges
+from forkline.backup_schema import RunChanges, RunVersions
 from forkline.client import Client
 from forkline.errors import (
     ConflictError,
@@ -65,7 +65,7 @@ def write_backup(client: Client, location: str | Path, *, is_full: bool = False)
     store = open_backup_store(location)
     with store.lock():
         earlier_names = list_manifests(store)
-        parent = None if is_full else _read_parent(store, earlier_names)
+        parent, saved_ids = (None, set()) if is_full else _read_parent(store, earlier_names)
         try:
             changes = client.list_changes(parent.cursor if parent else "")
         except NotFoundError:  # the cluster has an earlier release
@@ -73,10 +73,13 @@ def write_backup(client: Client, location: str | Path, *, is_full: bool = False)
         manifest = None
         if parent and changes.run_ids is not None:
             run_ids = dict.fromkeys((*changes.run_ids, *parent.failures))
-            manifest = _save_changed_runs(client, store, run_ids, earlier_names[-1], changes.cursor)
-        manifest = manifest or _save_all_runs(client, store, earlier_names, changes.cursor)
-        number = max(map(get_manifest_number, earlier_names), default=0) + 1
-        write_manifest(store, name := f"manifest-{number:06d}.jsonl", manifest, is_new=True)
+            manifest = _save_changed_runs(client, store, run_ids, earlier_names[-1], changes)
+        if manifest and find_regressions(
+            store, manifest.entries, earlier_names, run_ids=manifest.entries.keys() & saved_ids
+        ):
+            manifest = None  # the cluster has lost something, so every run is compared
+        manifest = manifest or _save_all_runs(client, store, earlier_names, changes)
+        name = _add_manifest(store, manifest, earlier_names)
     run_counts = Counter(entry.state for entry in manifest.entries.values())
     return BackupSummary(
         store.locate_file(name),
@@ -86,22 +89,43 @@ def write_backup(client: Client, location: str | Path, *, is_full: bool = False)
     )
 
 
-def _read_parent(store: BackupStore, names: list[str]) -> Manifest | None:
-    """Return the newest manifest, unless it or one of its ancestors is missing or damaged."""
+def _add_manifest(store: BackupStore, manifest: Manifest, earlier_names: list[str]) -> str:
+    """Write the successor of `earlier_names`, and return its name.
+
+    A bucket has no lock, and only refuses a name that exists. Pruning frees the name of a backup
+    that has overtaken this one, so the later manifests are listed too.
+    """
+    number = max(map(get_manifest_number, earlier_names), default=0) + 1
+    write_manifest(store, name := f"manifest-{number:06d}.jsonl", manifest, is_new=True)
+    later_names = [item for item in list_manifests(store) if get_manifest_number(item) > number]
+    if later_names and read_manifest_file(store, later_names[0]).parent != name:
+        store.remove_file(name)
+        raise ConflictError(f"another backup has written {store.locate_file(later_names[0])}")
+    return name
+
+
+def _read_parent(store: BackupStore, names: list[str]) -> tuple[Manifest | None, set[str]]:
+    """Return the newest manifest, unless it or one of its ancestors is missing or damaged.
+
+    Also return the IDs of the runs in the manifests that were read. Any other run had no open
+    stream at the newest one's cursor, so a cluster that knows that cursor has its saved state.
+    """
     sizes, read_bytes = store.list_files(), 0
     with contextlib.suppress(CorruptDataError, IndexError):
         parent = ancestor = read_manifest_file(store, names[-1])
+        saved_ids = {*parent.entries, *parent.failures}
         while name := ancestor.parent:
             if (read_bytes := read_bytes + sizes.get(name, 0)) > MAX_VERIFIED_MANIFEST_BYTES:
                 older_count = get_manifest_number(name) - get_manifest_number(names[0])
-                return parent if names.index(name) == older_count else None
+                return parent if name in names[older_count:][:1] else None, saved_ids
             ancestor = read_manifest_file(store, name)
-        return parent
-    return None
+            saved_ids.update(ancestor.entries)
+        return parent, saved_ids
+    return None, set()
 
 
 def _save_changed_runs(
-    client: Client, store: BackupStore, run_ids: Iterable[str], parent: str, cursor: str
+    client: Client, store: BackupStore, run_ids: Iterable[str], parent: str, changes: RunChanges
 ) -> Manifest | None:
     """Return None if only a comparison with the earlier entries can tell what to record."""
 
@@ -110,7 +134,8 @@ def _save_changed_runs(
             try:
                 return client.get_run(run_id)
             except RunDeletedError:
-                return next(client.list_runs("deleted", prefix=run_id), None)
+                run = next(client.list_runs("deleted", prefix=run_id), None)
+                return run if run and run.run_id == run_id else None
         return None
 
     runs = []
@@ -118,15 +143,15 @@ def _save_changed_runs(
         if run is None or run.is_restoring:
             return None
         runs.append(run)
-    entries, errors = _save_runs(client, store, runs)
+    entries, errors = _save_runs(client, store, runs, changes.cluster_id)
     if any(run.run_id not in entries and run.run_id not in errors for run in runs):
         return None  # it was deleted meanwhile
     failures = {run_id: str(error) for run_id, error in errors.items()}
-    return Manifest(entries, failures, parent=parent, cursor=cursor)
+    return Manifest(entries, failures, parent=parent, cursor=changes.cursor)
 
 
 def _save_all_runs(
-    client: Client, store: BackupStore, earlier_names: list[str], cursor: str
+    client: Client, store: BackupStore, earlier_names: list[str], changes: RunChanges
 ) -> Manifest:
     restoring_ids: list[str] = []
 
@@ -137,25 +162,38 @@ def _save_all_runs(
             else:
                 yield run
 
-    entries, errors = _save_runs(client, store, iterate_runs())
-    entries |= {run.run_id: RunEntry(run) for run in client.list_runs("deleted")}
+    entries, errors = _save_runs(client, store, iterate_runs(), changes.cluster_id)
+    for run in client.list_runs("deleted"):
+        entries[run.run_id] = RunEntry(run, cluster_id=changes.cluster_id)
     reasons = dict.fromkeys(restoring_ids, "its restore is unfinished; repeat the restore")
     reasons |= {run_id: str(error) for run_id, error in errors.items()}
     failures = {run_id: reason for run_id, reason in reasons.items() if run_id not in entries}
-    regressions = find_regressions(store, entries, earlier_names)
+    regressions = find_regressions(
+        store, entries, earlier_names, is_restored_copy=changes.is_restored_copy
+    )
+    # A restore creates a sealed run in one step, so an interrupted one can leave no run restoring.
+    may_be_restoring = bool(restoring_ids) or changes.is_restored_copy
     for run_id, regression in regressions.items():
         entries.pop(run_id, None)
         failures.setdefault(run_id, regression.reason)
         # The repetition of an interrupted restore takes this manifest.
-        if restoring_ids and regression.earlier_entry and run_id not in errors:
+        if may_be_restoring and regression.earlier_entry and run_id not in errors:
             entries[run_id] = regression.earlier_entry
-    return Manifest(entries, failures, cursor="" if regressions or restoring_ids else cursor)
+    return Manifest(
+        entries, failures, cursor="" if regressions or restoring_ids else changes.cursor
+    )
 
 
 def _save_runs(
-    client: Client, store: BackupStore, runs: Iterable[RunInfo]
+    client: Client, store: BackupStore, runs: Iterable[RunInfo], cluster_id: str
 ) -> tuple[dict[str, RunEntry], dict[str, ForklineError]]:
     errors: dict[str, ForklineError] = {}
+
+    def read_run(run_id: str) -> tuple[RunInfo, RunVersions | None]:
+        if not cluster_id:  # a cluster of an earlier release has no versions
+            return client.get_run(run_id), None
+        reply = client.get_run_versions(run_id)
+        return reply.run, reply.versions
 
     def try_save_run(run: RunInfo) -> RunEntry | None:
         if run.state == "deleted":
@@ -163,17 +201,21 @@ def _save_runs(
         with record_failure(client, run.run_id, errors), contextlib.suppress(RunDeletedError):
             for _ in range(MAX_EXPORT_ATTEMPTS - 1):
                 with contextlib.suppress(_BrokenExportError):
-                    return _save_run(client, store, run)
-                run = client.get_run(run.run_id)
-            return _save_run(client, store, run)
+                    return _save_run(client, store, run.run_id, read_run)
+            return _save_run(client, store, run.run_id, read_run)
         return None
 
     saved = filter(None, map_concurrently(try_save_run, runs))
-    return {entry.run.run_id: entry for entry in saved}, errors
+    return {e.run.run_id: replace(e, cluster_id=cluster_id) for e in saved}, errors
 
 
-def _save_run(client: Client, store: BackupStore, run: RunInfo) -> RunEntry:
-    run_id = run.run_id
+def _save_run(
+    client: Client,
+    store: BackupStore,
+    run_id: str,
+    read_run: Callable[[str], tuple[RunInfo, RunVersions | None]],
+) -> RunEntry:
+    run, versions = read_run(run_id)
     read_roster = client.export_roster if run.planned_entry_count else client.get_roster
     try:
         roster = read_roster(run_id) if run.roster_digest else None
@@ -192,15 +234,18 @@ def _save_run(client: Client, store: BackupStore, run: RunInfo) -> RunEntry:
     if run.state != "sealed":
         digest = _save_records(client, store, run, None, is_late=False)
         # A run that was sealed meanwhile must not be restored as an open one.
-        if (run := client.get_run(run_id)).state != "sealed":
-            return RunEntry(run, None, roster, digest)
+        run, versions = read_run(run_id)
+        if run.state != "sealed":
+            return RunEntry(run, None, roster, digest, versions=versions)
     result = client.export_result(run_id)
     digest = _save_sealed_records(client, store, run, result)
     late_digest = None
     if run.has_late_records:
         late_digest = _save_records(client, store, run, None, is_late=True)
     roster_digest = _download_archive(client, store, run, None, None) if roster else None
-    return RunEntry(run, result.decode(), roster, digest, late_digest, roster_digest)
+    return RunEntry(
+        run, result.decode(), roster, digest, late_digest, roster_digest, versions=versions
+    )
 
 
 def _save_sealed_records(

@@ -1,14 +1,16 @@
 """Whether a manifest has the newest state of every run that the earlier ones name.
 
-A cluster never forgets a run ID, a record, a seal or a deletion. A manifest that does is from
-another cluster, or from an earlier state of this one.
+A cluster never forgets a run ID, a record, a seal or a deletion, and only a client's request
+removes a pin or a label. A manifest that lacks one of those is from another cluster, or from an
+earlier state of this one.
 """
 
 import contextlib
-from collections.abc import Iterator
+import math
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
-from forkline.backup.backup_files import RunEntry, read_manifest, read_saved_ids
+from forkline.backup.backup_files import RunEntry, read_manifest_file, read_saved_ids
 from forkline.backup.backup_store import BackupStore
 from forkline.errors import CorruptDataError
 
@@ -19,14 +21,24 @@ class Regression(NamedTuple):
 
 
 def find_regressions(
-    store: BackupStore, entries: dict[str, RunEntry], earlier_names: list[str]
+    store: BackupStore,
+    entries: dict[str, RunEntry],
+    earlier_names: list[str],
+    *,
+    run_ids: Collection[str] | None = None,
+    is_restored_copy: bool = False,
 ) -> dict[str, Regression]:
-    """Return the runs of which `entries` lack something that an earlier manifest has."""
+    """Return the runs of which `entries` lack something that an earlier manifest has.
+
+    Args:
+        run_ids: The runs to compare. The default is all that the last backup names.
+        is_restored_copy: Whether `entries` are from a restored copy that is not promoted.
+    """
     regressions = {}
-    for name, run_id, earlier in _iterate_last_entries(store, earlier_names):
+    for name, run_id, earlier in _iterate_last_entries(store, earlier_names, run_ids):
         if run_id in regressions:
             continue
-        if problem := _describe_regression(store, entries.get(run_id), earlier):
+        if problem := _describe_regression(store, entries.get(run_id), earlier, is_restored_copy):
             reason = (
                 f"{problem.format(manifest=name)}; if that is lost, or this is another "
                 "cluster, back up into a new directory"
@@ -35,49 +47,138 @@ def find_regressions(
     return regressions
 
 
-def _iterate_last_entries(
-    store: BackupStore, names: list[str]
-) -> Iterator[tuple[str, str, RunEntry | None]]:
-    """Yield the newest entry of each run that the last non-empty manifest names, with its name.
+def describe_missing_content(store: BackupStore, entry: RunEntry, earlier: RunEntry) -> str | None:
+    """Return which result, roster or records of `earlier` the `entry` of the same run lacks.
 
-    An entry of format 1 was compared with no earlier one, so those follow it.
+    Raises:
+        CorruptDataError: an archive of `entry` that must contain one of `earlier` is damaged.
     """
-    pending_names: dict[str, str] = {}  # by run ID
+    if earlier.result not in (None, entry.result):
+        return "the sealed result"
+    run_id = entry.run.run_id
+    for digest, earlier_digest, subject in (
+        (entry.records_digest, earlier.records_digest, "records"),
+        (entry.late_records_digest, earlier.late_records_digest, "late records"),
+    ):
+        earlier_ids: set[str] = set()
+        if digest != earlier_digest:
+            with contextlib.suppress(CorruptDataError):  # a damaged archive restores nothing
+                earlier_ids = read_saved_ids(store, run_id, earlier_digest)
+        if earlier_ids and (lost_ids := earlier_ids - read_saved_ids(store, run_id, digest)):
+            return f"{len(lost_ids)} {subject}"
+    if earlier.roster and not (
+        entry.roster and entry.run.roster_digest == earlier.run.roster_digest
+    ):
+        return "the roster"
+    return None
+
+
+def _iterate_last_entries(
+    store: BackupStore, names: list[str], run_ids: Collection[str] | None
+) -> Iterator[tuple[str, str, RunEntry | None]]:
+    """Yield the newest entry of each run, with the name of its manifest.
+
+    Without `run_ids`, the runs are those that the last non-empty backup names. An entry of format 1
+    was compared with no earlier one, so those follow it.
+    """
+    pending_names = dict.fromkeys(run_ids or (), names[-1] if names else "")  # by run ID
+    # A manifest that records a run's failure can repeat an entry of one that is pruned by now.
+    repeated_entries: dict[str, RunEntry] = {}
+    listed_ids: set[str] = set()
+    is_list_complete = run_ids is not None
     for name in reversed(names):
-        with contextlib.suppress(CorruptDataError):
-            entries, failures, format_version, *_ = read_manifest(store, name)
-            pending_names = pending_names or dict.fromkeys([*entries, *failures], name)
-            for run_id in [run_id for run_id in pending_names if run_id in entries]:
+        if is_list_complete and not pending_names:
+            return
+        try:
+            entries, failures, format_version, parent, _ = read_manifest_file(store, name)
+        except CorruptDataError:
+            continue
+        if not is_list_complete:
+            new_ids = [run_id for run_id in (*entries, *failures) if run_id not in listed_ids]
+            pending_names |= dict.fromkeys(new_ids, name)
+            listed_ids.update(new_ids)
+            is_list_complete = bool(listed_ids) and parent is None
+        for run_id in [run_id for run_id in entries if run_id in pending_names]:
+            if run_id in failures and run_id not in repeated_entries:
+                repeated_entries[run_id], pending_names[run_id] = entries[run_id], name
+            elif run_id not in failures:
+                if repeated_entries.setdefault(run_id, entries[run_id]) != entries[run_id]:
+                    yield pending_names[run_id], run_id, repeated_entries[run_id]
+                del repeated_entries[run_id]
                 if format_version > 1:
                     del pending_names[run_id]
                 yield name, run_id, entries[run_id]
-            if entries and not pending_names:
-                return
-    yield from ((name, run_id, None) for run_id, name in pending_names.items())
+    for run_id, name in pending_names.items():
+        yield name, run_id, repeated_entries.get(run_id)
 
 
 def _describe_regression(
-    store: BackupStore, entry: RunEntry | None, earlier: RunEntry | None
+    store: BackupStore, entry: RunEntry | None, earlier: RunEntry | None, is_restored_copy: bool
 ) -> str | None:
     if entry is None:
         return "the cluster did not list it, although {manifest} names it"
-    if earlier is None or entry.state == "deleted":
+    if earlier is None or earlier.state == entry.state == "deleted":
         return None
     if earlier.state == "deleted":
         return "it exists, although {manifest} has its deletion"
-    if earlier.result not in (None, entry.result):
-        return "it lacks the sealed result that {manifest} has"
-    if set(entry.run.lost_disks) - set(earlier.run.lost_disks):  # an operator accepted a loss
-        return None
-    run_id = entry.run.run_id
-    for digest, earlier_digest in (
-        (entry.records_digest, earlier.records_digest),
-        (entry.late_records_digest, earlier.late_records_digest),
-    ):
-        with contextlib.suppress(CorruptDataError):  # it restores nothing
-            if digest != earlier_digest and (
-                lost_ids := read_saved_ids(store, run_id, earlier_digest)
-                - read_saved_ids(store, run_id, digest)
-            ):
-                return f"it lacks {len(lost_ids)} records that {{manifest}} has"
+    # An entry of a format before 5 does not name its cluster.
+    is_same_cluster = (
+        earlier.cluster_id == entry.cluster_id if earlier.cluster_id else not is_restored_copy
+    )
+    if entry.state == "deleted":
+        if entry.cluster_id and entry.run.created_at != earlier.run.created_at:
+            return "the cluster has deleted another run with its ID than {manifest} has"
+        losses = [_Loss("the content", is_confirmed=True)]
+    else:
+        losses = list(_iterate_losses(store, entry, earlier, is_same_cluster))
+    for subject, is_confirmed in losses:
+        if not is_confirmed:
+            return f"it lacks {subject} that {{manifest}} has"
+        if is_restored_copy and not is_same_cluster:  # its original may still have the run
+            return (
+                f"this restored copy has removed {subject} that {{manifest}} has, which counts "
+                "only after `forkline cluster promote`"
+            )
     return None
+
+
+class _Loss(NamedTuple):
+    subject: str
+    is_confirmed: bool  # whether a request to the cluster of the later entry has caused it
+
+
+def _iterate_losses(
+    store: BackupStore, entry: RunEntry, earlier: RunEntry, is_same_cluster: bool
+) -> Iterator[_Loss]:
+    """Yield what `entry` lacks of `earlier`. Neither is a deletion."""
+    subject = None
+    with contextlib.suppress(CorruptDataError):  # a restore reports that damage
+        subject = describe_missing_content(store, entry, earlier)
+    if subject and (entry.versions or subject != "the roster"):
+        has_result = earlier.result in (None, entry.result)
+        yield _Loss(subject, has_result and _has_accepted_loss(entry, earlier, is_same_cluster))
+    if (versions := entry.versions) is None:
+        return
+    # Versions are comparable only within one cluster. A restore sets `pin_version` to 0 or 1.
+    base = earlier.versions if is_same_cluster else None
+    if earlier.run.is_pinned and not entry.run.is_pinned:
+        is_unpinned = versions.pin_version > (base.pin_version if base else 1)
+        yield _Loss("the pin", is_unpinned or entry.run.may_lack_pin > earlier.run.may_lack_pin)
+    if not earlier.run.labels.items() <= entry.run.labels.items():
+        is_edited = versions.label_version > base.label_version if base else versions.has_label_edit
+        yield _Loss("labels", is_edited)
+
+
+def _has_accepted_loss(entry: RunEntry, earlier: RunEntry, is_same_cluster: bool) -> bool:
+    """Return whether the cluster of `entry` has given up a disk of the run since `earlier`."""
+    has_new_names = bool(set(entry.run.lost_disks) - set(earlier.run.lost_disks))
+    if (versions := entry.versions) is None:
+        return has_new_names
+    earlier_epochs: Mapping[str, float] = {}
+    if is_same_cluster:
+        unknown_epochs = dict.fromkeys(earlier.run.lost_disks, math.inf)
+        earlier_epochs = earlier.versions.loss_epochs if earlier.versions else unknown_epochs
+    if any(epoch > earlier_epochs.get(name, 0) for name, epoch in versions.loss_epochs.items()):
+        return True
+    # A forced recovery of the metadata marks the disks that it gives up with no epoch.
+    return is_same_cluster and has_new_names and not versions.lacks_unuploaded_records

@@ -31,6 +31,7 @@ from forkline.backup_schema import (
     RunContent,
     RunRestoration,
     SegmentRestoration,
+    VersionedRun,
 )
 from forkline.client.batch_window import (
     DEFAULT_CONCURRENCY,
@@ -657,6 +658,11 @@ class AsyncClient:
             "POST", "/v1/cluster/restore", body, is_long=True, processing_seconds=10
         )
         return await self._fetch_document(request, RestoredSegment)
+
+    async def get_run_versions(self, run_id: str) -> VersionedRun:
+        """Return a run with the versions of its pin, labels and losses, which a backup compares."""
+        request = ApiRequest("GET", build_run_path(run_id, "/versions"), run_id=run_id)
+        return await self._fetch_document(request, VersionedRun)
 
     async def list_changes(self, cursor: str = "") -> RunChanges:
         """Return the runs that may have changed since the reply with `cursor`."""

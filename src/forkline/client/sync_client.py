@@ -193,6 +193,7 @@ class Client:
     initialize_cluster = _wrap_method(AsyncClient.initialize_cluster)
     list_segments = _wrap_method(AsyncClient.list_segments)
     restore_segment = _wrap_method(AsyncClient.restore_segment)
+    get_run_versions = _wrap_method(AsyncClient.get_run_versions)
     list_changes = _wrap_method(AsyncClient.list_changes)
     download_archive = _wrap_generator(AsyncClient.download_archive)
     upload_archive = _wrap_method(AsyncClient.upload_archive)

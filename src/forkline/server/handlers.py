@@ -234,6 +234,11 @@ async def restore_segment(backend: Backend, request: HttpRequest, body: bytes) -
     return build_json_response(await backend.runs.restore_segment(restoration))
 
 
+async def get_run_versions(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Get a run with the versions of its pin, labels and losses, which a backup compares."""
+    return build_json_response(await backend.runs.get_run_versions(request.resource_id))
+
+
 async def list_changes(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """List the runs that may have changed since the reply with `cursor`."""
     return build_json_response(await backend.runs.list_changes(request.query.cursor))

@@ -11,6 +11,7 @@ from forkline.backup_schema import (
     RunContent,
     RunRestoration,
     SegmentRestoration,
+    VersionedRun,
 )
 from forkline.cluster_schema import AcceptedLosses, ClusterStatus, LossAcceptance
 from forkline.gates.gate_schema import GateReport
@@ -130,6 +131,8 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
     Route("GET", f"{_RUN}/archive", handlers.download_archive, "read",
           query_type=handlers.ArchiveQuery, media_type=ARCHIVE_TYPE,
           errors=(*_MISSING_RUN, errors.ConflictError)),
+    Route("GET", f"{_RUN}/versions", handlers.get_run_versions, "read",
+          response_type=VersionedRun, errors=_MISSING_RUN),
     Route("GET", "/v1/cluster/changes", handlers.list_changes, "read", needs_all_runs=True,
           query_type=handlers.ChangesQuery, response_type=RunChanges),
     Route("GET", "/v1/runs", handlers.list_runs, "read",
@@ -177,7 +180,7 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
           query_type=handlers.SegmentsQuery, response_type=handlers.SegmentList,
           errors=(errors.NotFoundError, errors.ConflictError)),
     Route("POST", "/v1/cluster/restore", handlers.restore_segment, "admin", needs_all_runs=True,
-          body_type=SegmentRestoration, response_type=RestoredSegment,
+          body_type=SegmentRestoration, max_body_size=MAX_BODY_SIZE, response_type=RestoredSegment,
           errors=(errors.NotFoundError, errors.ConflictError)),
     Route("POST", "/v1/cluster/promote", handlers.promote_cluster, "admin", statuses=(204,)),
     Route("POST", "/v1/cluster/scrub", handlers.start_scrub, "admin", statuses=(204,)),

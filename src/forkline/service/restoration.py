@@ -10,7 +10,13 @@ import hashlib
 import msgspec
 from msgspec.structs import replace
 
-from forkline.backup_schema import RestoreCompletion, RestoreOwner, RunContent, RunRestoration
+from forkline.backup_schema import (
+    RestoreCompletion,
+    RestoreOwner,
+    RunContent,
+    RunRestoration,
+    RunVersions,
+)
 from forkline.errors import ConflictError, InvalidRequestError
 from forkline.metadata.model import Run
 from forkline.records.record_layout import RECORD_ID_SIZE
@@ -112,6 +118,25 @@ async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
         result=(await lifecycle.read_result(run)).decode() if run.result else None,
         is_suspended=run.is_suspended,
         restore_owner=run.restore_owner,
+    )
+
+
+def get_run_versions(run: Run) -> RunVersions:
+    """A restore marks lost disks with the epoch 0, which `loss_epochs` therefore omits."""
+    missing_disks = (run.missing_witnesses, *(stream.missing_disks for stream in run.streams))
+    losses = [
+        *(item for stream in run.streams for item in stream.accepted_losses.items()),
+        *(item for disks in missing_disks if disks for item in disks.epochs.items()),
+    ]
+    return RunVersions(
+        pin_version=run.pin_version,
+        label_version=run.label_version,
+        has_label_edit="labels" in run.request_logs,
+        loss_epochs={n: epoch for n, epoch in sorted(losses) if epoch and n in run.lost_disks},
+        lacks_unuploaded_records=any(
+            s.kind == "late_records" and s.is_abandoned and not any(s.accepted_losses.values())
+            for s in run.streams
+        ),
     )
 
 

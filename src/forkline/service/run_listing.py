@@ -9,12 +9,15 @@ import functools
 from collections.abc import Collection
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from forkline.backup_schema import RunChanges
 from forkline.errors import InvalidRequestError, UnavailableError
 from forkline.metadata.change_log import ChangeCursor, has_mark, read_changes, write_mark
+from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.history import includes_run
-from forkline.metadata.model import Run
+from forkline.metadata.model import Run, format_cluster_id
 from forkline.metadata.registry import Registry
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.listing_index import (
@@ -91,13 +94,20 @@ async def find_changes(
     changes = await read_changes(registry, context.cluster_id, after)
     await confirmed_runs.witness_newest(await registry.find_runs(changes.run_ids[-1:]))
     await confirmed_runs.homes.audit_homes([])
+    unknown_changes = RunChanges(
+        run_ids=None,
+        cursor="",
+        cluster_id=format_cluster_id(context.cluster_id),
+        is_restored_copy=await registry.store.get(RESTORED_COPY_KEY) is not None,
+    )
     if find_lost_homes(await confirmed_runs.homes.get_layout(), await context.directory.refresh()):
-        return RunChanges(run_ids=None, cursor="")  # their runs have `lost_disks` without a commit
+        return unknown_changes  # their runs have `lost_disks` without a commit
     if changes.cursor != after:
         with suppress(MetadataQuotaError):  # the next backup then compares every run
             await write_mark(registry, mark := context.rng.randbytes(8))
     run_ids = sorted({*changes.run_ids, *(run.run_id for run in active_runs)})
-    return RunChanges(
+    return replace(
+        unknown_changes,
         run_ids=run_ids if changes.is_complete else None,
         cursor=f"{changes.cursor.series.hex()}-{changes.cursor.revision}-{mark.hex()}",
     )

@@ -26,6 +26,7 @@ from forkline.backup_schema import (
     RunContent,
     RunRestoration,
     SegmentRestoration,
+    VersionedRun,
 )
 from forkline.cluster_schema import AcceptedLosses, LossAcceptance
 from forkline.errors import (
@@ -67,7 +68,7 @@ from forkline.service.request_guard import (
     RunRequestGuard,
 )
 from forkline.service.request_ids import issue_run_request_id
-from forkline.service.restoration import finish_restore, read_content, restore_run
+from forkline.service.restoration import finish_restore, get_run_versions, read_content, restore_run
 from forkline.service.roster import RosterWriter, omit_restored_roster, require_stored_roster
 from forkline.service.run_listing import find_changes, find_runs
 from forkline.service.submissions import Submissions, build_score_policy
@@ -297,6 +298,11 @@ class RunService:
     async def restore_segment(self, request: SegmentRestoration) -> RestoredSegment:
         attempt = partial(bucket_restore.restore_segment, self._lifecycle, request)
         return await self._retry_attempt(attempt)
+
+    async def get_run_versions(self, run_id: str) -> VersionedRun:
+        run = await self._retry_attempt(partial(self._lifecycle.read_run, run_id))
+        [info] = await describe_runs(self._lifecycle, [run])
+        return VersionedRun(run=info, versions=get_run_versions(run))
 
     async def list_changes(self, cursor: str) -> RunChanges:
         return await self._retry_attempt(

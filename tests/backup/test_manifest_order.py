@@ -1,0 +1,231 @@
+"""A backup succeeds only with all that its parent has, and pruning removes no only copy."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+import forkline
+from forkline.backup import backup_writer, prune_backups, restore_backup, write_backup
+from forkline.backup.backup_files import Manifest, encode_manifest
+from forkline.backup.backup_store import DirectoryStore
+from forkline.backup.manifest_order import find_regressions
+from forkline.backup_schema import RunVersions
+from forkline.errors import ConflictError
+from tests.archives.s3_server import run_s3_server
+from tests.backup.helpers import LATE_RECORDS, RECORDS, InterruptionError, create_run
+from tests.cli.backup_helpers import get_archive_path, read_manifest
+from tests.cluster.helpers import export_raw
+
+REMOVALS = {
+    "the pin": lambda client: client.unpin_run("a"),
+    "labels": lambda client: client.edit_labels("a", {"model": "n"}),
+    "the content": lambda client: client.delete_run("a"),
+}
+
+
+def create_pinned_run(client):
+    create_run(client, "a", labels={"model": "m"})
+    client.pin_run("a")
+
+
+@pytest.mark.parametrize("subject", ["25 records", "the pin", "labels"])
+def test_backup_fails_after_a_return_to_older_disks(start_cluster, tmp_path, subject):
+    """Before the copy, the run has had an unpin and an edit, which must excuse no later loss."""
+    location, directory = tmp_path / "backup", tmp_path / "cluster"
+    cluster = start_cluster(1, data_directory=directory)
+    with forkline.Client(cluster.urls) as client:
+        create_run(client, "a", RECORDS[:5], is_sealed=False)
+        client.pin_run("a")
+        client.unpin_run("a")
+        client.edit_labels("a", {"stage": "draft"})
+        write_backup(client, location)
+    cluster.stop()
+    shutil.copytree(directory, tmp_path / "copy")
+    cluster = start_cluster(1, data_directory=directory)
+    with forkline.Client(cluster.urls) as client:
+        repeat_change = {
+            "25 records": lambda client: client.submit_many("a", RECORDS),
+            "the pin": lambda client: client.pin_run("a"),
+            "labels": lambda client: client.edit_labels("a", {"stage": "final"}),
+        }[subject]
+        repeat_change(client)
+        assert not write_backup(client, location).failures
+    cluster.stop()
+    with forkline.Client(start_cluster(1, data_directory=tmp_path / "copy").urls) as client:
+        for _ in range(2):
+            assert (
+                f"lacks {subject} that manifest-000002"
+                in write_backup(client, location).failures["a"]
+            )
+        with pytest.raises(ConflictError):
+            prune_backups(location, 1)
+        repeat_change(client)
+        assert not write_backup(client, location).failures
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_confirmed_unpin_edit_and_deletion_fail_no_backup(open_client, tmp_path, is_full):
+    client = open_client()
+    create_pinned_run(client)
+    write_backup(client, tmp_path)
+    for remove in REMOVALS.values():
+        remove(client)
+        summary = write_backup(client, tmp_path, is_full=is_full)
+        assert (summary.failures, summary.is_incremental) == ({}, not is_full)
+    assert prune_backups(tmp_path, 1) == (3, 1)
+
+
+@pytest.mark.parametrize("subject", REMOVALS)
+def test_removal_in_a_restored_copy_counts_only_after_its_promotion(open_client, tmp_path, subject):
+    source, target = open_client(), open_client()
+    create_pinned_run(source)
+    write_backup(source, tmp_path)
+    restore_backup(target, tmp_path)
+    REMOVALS[subject](target)
+    assert f"has removed {subject}" in write_backup(target, tmp_path).failures["a"]
+    assert prune_backups(tmp_path, 1) == (1, 0)
+    assert "promote" in write_backup(target, tmp_path).failures["a"]
+    target.promote_cluster()
+    assert not write_backup(target, tmp_path).failures
+    assert not restore_backup(open_client(), tmp_path).restore_errors
+
+
+@pytest.mark.parametrize("subject", ["the pin", "labels"])
+def test_promoted_copy_of_an_earlier_manifest_lacks_later_edits(open_client, tmp_path, subject):
+    source, target = open_client(), open_client()
+    create_run(source, "a", late_records=LATE_RECORDS)
+    restore_backup(target, write_backup(source, tmp_path).manifest_path)
+    target.promote_cluster()
+    source.pin_run("a") if subject == "the pin" else source.edit_labels("a", {"model": "m"})
+    write_backup(source, tmp_path)
+    assert f"lacks {subject}" in write_backup(target, tmp_path).failures["a"]
+
+
+def test_deletion_of_another_clusters_run_with_the_same_id_removes_nothing(open_client, tmp_path):
+    source, other = open_client(), open_client()
+    for client in source, other:
+        create_run(client, "a")
+    other.delete_run("a")
+    write_backup(source, tmp_path)
+    assert "another run" in write_backup(other, tmp_path).failures["a"]
+    with pytest.raises(ConflictError):
+        prune_backups(tmp_path, 1)
+
+
+@pytest.fixture
+def entry_with_late_records(open_client, tmp_path):
+    client = open_client()
+    create_run(client, "a", late_records=LATE_RECORDS)
+    return read_manifest(write_backup(client, tmp_path).manifest_path).entries["a"]
+
+
+def drop_late_records(entry, **fields):
+    run = replace(entry.run, lost_disks=["n"], has_late_records=False)
+    return replace(entry, run=run, late_records_digest=None, **fields)
+
+
+def test_only_a_loss_that_the_cluster_has_accepted_excuses_records(
+    entry_with_late_records, tmp_path
+):
+    entry, store = entry_with_late_records, DirectoryStore(tmp_path)
+    for cluster_id, versions, is_excused in (
+        (entry.cluster_id, RunVersions(), True),  # by a forced recovery of the metadata
+        (entry.cluster_id, RunVersions(lacks_unuploaded_records=True), False),
+        ("other", RunVersions(), False),
+        ("other", RunVersions(loss_epochs={"n": 3}), True),
+    ):
+        entries = {"a": drop_late_records(entry, cluster_id=cluster_id, versions=versions)}
+        assert bool(find_regressions(store, entries, ["manifest-000001.jsonl"])) != is_excused
+
+
+def test_pruning_keeps_records_that_a_manifest_of_0_5_0_has_lost(
+    open_client, entry_with_late_records, tmp_path
+):
+    def add_manifest(number, entry):
+        manifest = Manifest({"a": replace(entry, cluster_id="", versions=None)}, {}, 4)
+        (tmp_path / f"manifest-{number:06d}.jsonl").write_bytes(encode_manifest(manifest))
+
+    entry, messages, target = entry_with_late_records, [], open_client()
+    add_manifest(2, drop_late_records(entry))
+    for _ in range(2):
+        assert prune_backups(tmp_path, 1, messages.append) == (0, 0)
+        assert "lack 3 late records" in messages.pop()
+    restore_backup(target, tmp_path / "manifest-000001.jsonl")
+    assert len(export_raw(target, "a", late=True)) == len(LATE_RECORDS)
+    add_manifest(3, type(entry)(replace(entry.run, state="deleted")))
+    assert (prune_backups(tmp_path, 1, messages.append), messages) == ((2, 2), [])
+
+
+def test_pruning_keeps_an_archive_whose_successor_is_damaged(open_client, tmp_path):
+    source, target = open_client(), open_client()
+    create_run(source, "other")
+    for record_count in 5, 20:
+        create_run(source, "a", RECORDS[:record_count], is_sealed=False)
+        path = write_backup(source, tmp_path).manifest_path
+    get_archive_path(tmp_path, "a", read_manifest(path).entries["a"].records_digest).write_bytes(
+        b""
+    )
+    assert prune_backups(tmp_path, 1) == (0, 0)
+    assert restore_backup(target, tmp_path / "manifest-000001.jsonl").run_counts == {"open": 1}
+    assert len(export_raw(target, "a")) == 5
+    assert not write_backup(source, tmp_path).failures
+    assert prune_backups(tmp_path, 1) == (2, 1)
+
+
+def test_backup_that_is_overtaken_fails_although_pruning_has_freed_its_name(
+    open_client, monkeypatch
+):
+    client, save_runs = open_client(), backup_writer._save_runs
+
+    def save_runs_after_other_backups(*arguments):
+        monkeypatch.setattr(backup_writer, "_save_runs", save_runs)
+        for _ in range(2):
+            write_backup(client, server.url)
+        prune_backups(server.url, 1)
+        return save_runs(*arguments)
+
+    with run_s3_server(monkeypatch) as server:
+        create_run(client, "a")
+        write_backup(client, server.url)
+        monkeypatch.setattr(backup_writer, "_save_runs", save_runs_after_other_backups)
+        with pytest.raises(ConflictError, match="manifest-000003"):
+            write_backup(client, server.url)
+        names = [item["path"] for item in server.store.list_with_delimiter()["objects"]]
+        assert names == ["manifest-000003.jsonl"]
+
+
+def test_restore_that_is_interrupted_between_sealed_runs_can_be_repeated_after_a_backup(
+    open_client, tmp_path, monkeypatch
+):
+    def restore_only_first_run(run_id, restoration):
+        if run_id != "a":
+            raise InterruptionError
+        restore_archived_run(run_id, restoration)
+
+    source, target = open_client(), open_client()
+    for run_id in "ab":
+        create_run(source, run_id)
+    write_backup(source, tmp_path)
+    restore_archived_run = target.restore_archived_run
+    with monkeypatch.context() as patch:
+        patch.setattr(target, "restore_archived_run", restore_only_first_run)
+        with pytest.raises(InterruptionError):
+            restore_backup(target, tmp_path)
+    assert write_backup(target, tmp_path).failures.keys() == {"b"}
+    assert restore_backup(target, tmp_path).run_counts == {"sealed": 2}
+
+
+@pytest.mark.parametrize("character", ["\U0001f600", "\\"])
+def test_runs_with_the_largest_labels_are_restored(open_client, tmp_path, character):
+    source, target = open_client(), open_client()
+    labels, edits = ({f"n{i}": c + character * 1023 for i in range(64)} for c in "ab")
+    create_run(source, "sealed", labels=labels)
+    create_run(source, "late", late_records=LATE_RECORDS, labels=labels)
+    create_run(source, "open", is_sealed=False, labels=labels)
+    create_run(source, "roster", labels=labels, roster=[record["worker_id"] for record in RECORDS])
+    for run in source.list_runs():
+        source.edit_labels(run.run_id, edits)
+    assert not write_backup(source, tmp_path).failures
+    assert not restore_backup(target, tmp_path).restore_errors
+    assert [(run.labels, run.initial_labels) for run in target.list_runs()] == [(edits, labels)] * 4
