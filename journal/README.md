@@ -90,6 +90,7 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [Archives of coded batches](archive-coding.md)
 - [Archives in object storage](archive-tier.md)
 - [Three years of runs](long-history.md)
+- [What deletes an object, a segment or a backup's file](deletions.md)
 
 ## Metadata and recovery
 

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from forkline.archives.tier.backup_segments import decode_segment
+from forkline.archives.tier.backup_segments import decode_segment, parse_segment_name
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_store import MissingObjectError
 from forkline.errors import CorruptDataError, ObjectStoreError
@@ -51,7 +51,8 @@ class ObjectServer:
     def read_backup(self) -> dict[str, Run]:
         """Return the value that a restore would give each run. A damaged segment has none."""
         runs: dict[str, Run] = {}
-        for key in self._list_directory(LAYOUT.segment_directory):
+        keys = self._list_directory(LAYOUT.segment_directory)
+        for key in sorted(keys, key=lambda key: parse_segment_name(key).rank):
             with suppress(CorruptDataError):
                 runs |= {run.run_id: run for run in decode_segment(self.objects[key])}
         return runs

@@ -26,6 +26,7 @@ class BackupSummary:
     failures: dict[str, str]  # the runs that the backup did not save, with the reasons
     restore_errors: dict[str, ForklineError] = field(default_factory=dict)  # by run ID
     is_incremental: bool = False  # `run_counts` then has only the runs that may have changed
+    incomplete_run_ids: list[str] = field(default_factory=list)  # restored without late records
 
 
 @contextmanager

@@ -1,7 +1,8 @@
 """Restoring runs from the metadata that a cluster has left in the object store.
 
-The caller takes the segments from the newest to the oldest. Only an absent run is created, so each
-gets its newest value, and any step can be repeated. No archive is read.
+The caller takes the segments from the newest to the oldest. Only an absent run is created, and
+the caller names those that a newer segment has left absent. So each run gets its newest value or
+none, and any step can be repeated. No archive is read.
 """
 
 import asyncio
@@ -53,6 +54,9 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
     saved_runs = await _read_segment(context, request)
     if run_ids := set(request.run_ids):
         saved_runs = [run for run in saved_runs if run.run_id in run_ids]
+    skipped_ids = set(request.skipped_run_ids)
+    skipped_runs = [run for run in saved_runs if run.run_id in skipped_ids]
+    saved_runs = [run for run in saved_runs if run.run_id not in skipped_ids]
     await lifecycle.runs.homes.audit_homes([])  # so the store has every run of this cluster
     layout, layout_revision = await registry.read_layout()
     if layout.source_groups:  # it may have passed the new runs
@@ -75,6 +79,13 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
         restored_runs={run.run_id: run.state for run in restored_runs},
         missing_runs={key: run.state for key, run in others.items() if key not in stored},
         conflicting_runs={key: text for key, text in differences.items() if text},
+        incomplete_run_ids=[
+            run.run_id
+            for run in saved_runs
+            if run.result and not all(stream.stored_object for stream in run.late_streams)
+            if run.run_id in created_ids or (run.run_id in stored and stored[run.run_id].lost_disks)
+        ],
+        skipped_sealed_run_ids=[r.run_id for r in skipped_runs if r.result and _is_restorable(r)],
     )
 
 

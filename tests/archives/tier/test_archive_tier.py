@@ -2,13 +2,14 @@
 
 import asyncio
 import itertools
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from forkline.archives import run_queue
 from forkline.archives.tier import metadata_backup, object_ownership
-from forkline.archives.tier.backup_segments import SegmentName, encode_segment
+from forkline.archives.tier.backup_segments import SegmentName, decode_segment, encode_segment
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.errors import ObjectStoreError
 from forkline.metadata import change_log
@@ -413,5 +414,181 @@ def test_cluster_that_is_behind_its_claim_replaces_the_segments_of_the_later_sta
         claim = decode_value(bucket.objects[LAYOUT.claim_key], object_ownership.Claim)
         bucket.objects[LAYOUT.claim_key] = encode_value(replace(claim, sequence=10**6))
         await wait_until(lambda: not bucket.read_backup()[script.client.run_id].is_pinned)
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def copy_bucket(cluster):
+    bucket = ObjectServer(cluster, cluster.rng)
+    bucket.objects.update(cluster.bucket.objects)
+    return bucket
+
+
+async def stop_and_start_nodes(script, change, *, is_reboot=False):
+    cluster = script.cluster
+    if is_reboot:
+        await progress.stop_machines(cluster.machines)
+    for machine in cluster.machines:
+        machine.kill_node()
+    await asyncio.sleep(1)
+    change()
+    for machine in cluster.machines:
+        machine.is_offline = False
+        machine.start()
+    await wait_until_ready(cluster, cluster.machines)
+
+
+def test_node_with_the_url_from_before_a_move_writes_nothing_and_fails_the_status():
+    async def steps(script):
+        cluster, first = script.cluster, script.cluster.machines[0]
+        settings, expected_objects = first.settings, {}
+
+        def keep_old_url():
+            first.bucket = copy_bucket(cluster)
+            first.settings = replace(settings, object_store_url="s3://old")
+            expected_objects.update(first.bucket.objects)
+
+        await stop_and_start_nodes(script, keep_old_url)
+        await seal_run(script)
+        await wait_until(lambda: get_stream(script).stored_object)
+        await wait_until(lambda: cluster.bucket.read_backup()[script.client.run_id].result)
+        assert first.bucket.objects == expected_objects
+        assert "--object-store-url" in first.get_status().object_store.error
+        first.bucket, first.settings = cluster.bucket, settings
+        await script.restart(first)
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def test_cluster_that_returns_to_an_outdated_copy_of_its_prefix_writes_nothing():
+    async def steps(script):
+        cluster, outdated = script.cluster, copy_bucket(script.cluster)
+        expected_objects = outdated.objects.copy()
+
+        def use_bucket(bucket):
+            for machine in cluster.machines:
+                machine.bucket = bucket
+
+        await restart_nodes(script)
+        await seal_and_upload(script)
+        await stop_and_start_nodes(script, lambda: use_bucket(outdated))
+        await asyncio.sleep(3)
+        assert outdated.objects == expected_objects
+        assert all("marker" in m.get_status().object_store.error for m in cluster.machines)
+        await stop_and_start_nodes(script, lambda: use_bucket(cluster.bucket))
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("stale_count", [1, 2])
+def test_promotion_is_refused_while_a_node_has_the_originals_endpoint(stale_count):
+    async def steps(script):
+        cluster, stale_machines = script.cluster, script.cluster.machines[:stale_count]
+        await seal_and_upload(script)
+        original = copy_bucket(cluster)
+        expected_claim = original.objects[LAYOUT.claim_key]
+
+        def use_bucket(bucket):
+            for machine in stale_machines:
+                machine.bucket = bucket
+
+        await stop_and_start_nodes(script, lambda: use_bucket(original), is_reboot=True)
+        for machine in cluster.machines:
+            with mock.patch.object(progress, "choose_machine", return_value=machine):
+                assert await progress.run_operation(cluster, ClusterService.promote) == "conflict"
+        assert await script.client.delete_run(machine) == "ok"
+        await asyncio.sleep(3)
+        assert original.objects[LAYOUT.claim_key] == expected_claim
+        assert len(original.list_archive_keys()) == 1
+        await stop_and_start_nodes(script, lambda: use_bucket(cluster.bucket))
+        assert await progress.run_operation(cluster, ClusterService.promote) == "ok"
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def test_node_that_is_down_at_a_promotion_leaves_the_originals_prefix_alone():
+    async def steps(script):
+        cluster, stale = script.cluster, script.cluster.machines[0]
+        await seal_and_upload(script)
+        former_claim = decode_value(
+            cluster.bucket.objects[LAYOUT.claim_key], object_ownership.Claim
+        )
+        await progress.stop_machines(cluster.machines)
+        stale.bucket = copy_bucket(cluster)
+        expected_objects = stale.bucket.objects.copy()
+        for machine in cluster.machines[1:]:
+            machine.is_offline = False
+            machine.start()
+        await asyncio.sleep(3)
+        with mock.patch.dict(cluster.nodes):
+            del cluster.nodes[stale.settings.name]
+            assert await progress.run_operation(cluster, ClusterService.promote) == "ok"
+        await asyncio.sleep(3)
+        claim = decode_value(cluster.bucket.objects[LAYOUT.claim_key], object_ownership.Claim)
+        assert not {*claim.directories} & {*former_claim.directories}
+        stale.is_offline = False
+        stale.start()
+        await wait_until_ready(cluster, [stale])
+        assert await script.client.delete_run(stale) == "ok"
+        await asyncio.sleep(3)
+        assert stale.bucket.objects == expected_objects
+        stale.bucket = cluster.bucket
+        await script.restart(stale)
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("generation_number", [0, 1])
+def test_abandoned_segment_keeps_its_lost_runs_and_hides_no_change(generation_number):
+    """The claim is unchanged, as after a return to disks from less than one renewal ago."""
+
+    async def steps(script):
+        bucket, run_id = script.cluster.bucket, script.client.run_id
+        await seal_and_upload(script)
+        runs = [script.checker.stored, replace(script.checker.stored, run_id="later")]
+        name = SegmentName(generation_number, 10**6, 1).format_name(b"0")
+        segment = {f"{LAYOUT.segment_directory}/{name}": encode_segment(runs)}
+        bucket.refused_operations = {"delete"}
+        await stop_and_start_nodes(script, lambda: bucket.objects.update(segment))
+        assert await script.client.delete_run(script.cluster.machines[0]) == "ok"
+        await wait_until(lambda: bucket.read_backup()[run_id].is_deleted)
+        await asyncio.sleep(3)
+        bucket.refused_operations = set()
+        await wait_until(lambda: not segment.keys() & bucket.objects.keys())
+        await progress.run_operation(script.cluster, ClusterService.start_scrub)
+        await asyncio.sleep(3)
+        keys = [key for key in bucket.objects if key.startswith(LAYOUT.segment_directory)]
+        saved = [run for key in keys for run in decode_segment(bucket.objects[key])]
+        assert [run for run in saved if not run.is_deleted] == runs[1:]
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def test_first_writer_replaces_segments_that_the_bucket_lacks():
+    async def steps(script):
+        objects = script.cluster.bucket.objects
+        await seal_and_upload(script)
+
+        def delete_segments():
+            for key in [key for key in objects if key.startswith(LAYOUT.segment_directory)]:
+                del objects[key]
+
+        await stop_and_start_nodes(script, delete_segments)
+        await wait_until(script.cluster.bucket.read_backup)
+
+    run_script(steps, archive_cache_bytes=0)
+
+
+def test_node_whose_probe_precedes_a_takeover_deletes_no_object(monkeypatch):
+    async def steps(script):
+        bucket = script.cluster.bucket
+        await seal_and_upload(script)
+        with monkeypatch.context() as patch:
+            patch.setattr(ObjectStoreMonitor, "wait_until_usable", lambda _: asyncio.sleep(0))
+            await stop_and_start_nodes(script, lambda: None, is_reboot=True)
+            assert await script.client.delete_run(script.cluster.machines[0]) == "ok"
+            await asyncio.sleep(3)
+            assert len(bucket.list_archive_keys()) == 1
+        assert await progress.run_operation(script.cluster, ClusterService.promote) == "ok"
 
     run_script(steps, archive_cache_bytes=0)

@@ -100,6 +100,8 @@ class ArchiveCache:
         """Remove the stream's file, or raise `ForklineError` if its object is not intact."""
         async with self._eviction_slots:
             self._monitor.require_no_error()
+            if not self._monitor.is_usable and self._archives.has_intact_archive(stream_id):
+                raise UnavailableError("this node may not change the object store, or rely on it")
             try:
                 await self._objects.verify_object(stored)
             except (CorruptDataError, ObjectStoreError):

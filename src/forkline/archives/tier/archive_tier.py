@@ -13,6 +13,7 @@ from forkline.archives.tier.archive_cache import ArchiveCache
 from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.backup_segments import SegmentService
 from forkline.archives.tier.foreign_objects import ForeignObjectCopier
+from forkline.archives.tier.location_check import CheckLocation
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import ObjectOwnership
 from forkline.archives.tier.object_reconciler import CheckUploader, ObjectReconciler
@@ -76,8 +77,9 @@ class ArchiveTier:
         """`Locate` replaces the handler of `Replica`."""
         return {
             ClaimObjects: self.monitor.take_ownership,
+            CheckLocation: self.monitor.check_location,
             Locate: self.locate_stream,
-            **SegmentService(self.store).get_handlers(),
+            **SegmentService(self.store, self.monitor).get_handlers(),
             CheckUploader: self._reconciler.check_uploader,
         }
 

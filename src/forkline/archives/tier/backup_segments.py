@@ -1,5 +1,6 @@
 """The objects that hold a cluster's metadata: their names, content and order."""
 
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -7,17 +8,23 @@ import zstandard
 
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
-from forkline.errors import CorruptDataError
+from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.errors import CorruptDataError, ObjectStoreError
 from forkline.metadata.model import Run, decode_value, encode_value
 from forkline.rpc.transport import Handlers, PeerRequest
 
 
 class SegmentName(NamedTuple):
-    """A segment's name. Of the segments with one run, the last by name has its newest value."""
+    """A segment's name. Of the segments with one run, the last by `rank` has its newest value."""
 
     generation_number: int
     revision: int  # each value includes its run's commits up to this one
-    pass_number: int
+    pass_number: int  # exceeds that of every segment that the bucket had when the pass began
+
+    @property
+    def rank(self) -> tuple[int, int, int]:
+        """A return to older disks lowers the generation and the revision, but never the pass."""
+        return self.pass_number, self.generation_number, self.revision
 
     def format_name(self, nonce: bytes) -> str:
         generation_number, revision, pass_number = self
@@ -47,6 +54,23 @@ def decode_segment(content: bytes) -> list[Run]:
         raise CorruptDataError(f"a segment has no valid runs: {error}") from None
 
 
+async def list_segments(store: ObjectStore, directory: str) -> list[tuple[SegmentName, str]]:
+    """Return the names and the keys, the newest first."""
+    keys = await store.list_keys(directory)
+    segments = [(name, key) for key in keys if (name := parse_segment_name(key))]
+    return sorted(segments, key=lambda item: (item[0].rank, item[1]), reverse=True)
+
+
+async def write_segment(store: ObjectStore, key: str, runs: list[Run]) -> None:
+    """Raises `ObjectStoreError` unless the segment was read back intact."""
+    await store.write_object(key, content := encode_segment(runs))
+    with suppress(CorruptDataError):
+        if await read_whole_object(store, key) == content:
+            return
+    await store.delete_object(key)
+    raise ObjectStoreError(f"the object store has damaged {key!r}")
+
+
 class ListSegments(PeerRequest, frozen=True):
     """Reply: the names of that cluster's segments, the newest first."""
 
@@ -61,19 +85,25 @@ class ReadSegment(PeerRequest, frozen=True):
 
 
 class SegmentService:
-    """Reads segments for the node's ingress processes, which do not open the object store."""
+    """Reads segments for the node's ingress processes, which do not open the object store.
 
-    def __init__(self, store: ObjectStore) -> None:
+    Only a node whose bucket has the cluster's marker can tell that a segment does not exist.
+    """
+
+    def __init__(self, store: ObjectStore, monitor: ObjectStoreMonitor) -> None:
         self._store = store
+        self._monitor = monitor
 
     def get_handlers(self) -> Handlers:
         return {ListSegments: self.list_segments, ReadSegment: self.read_segment}
 
     async def list_segments(self, request: ListSegments) -> list[str]:
-        keys = await self._store.list_keys(ObjectLayout(request.cluster_id).segment_directory)
-        return sorted((k.rpartition("/")[2] for k in keys if parse_segment_name(k)), reverse=True)
+        await self._monitor.require_marker()
+        directory = ObjectLayout(request.cluster_id).segment_directory
+        return [key.rpartition("/")[2] for _, key in await list_segments(self._store, directory)]
 
     async def read_segment(self, request: ReadSegment) -> bytes | None:
+        await self._monitor.require_marker()
         directory = ObjectLayout(request.cluster_id).segment_directory
         try:
             return await read_whole_object(self._store, f"{directory}/{request.name}")

@@ -1,8 +1,7 @@
 """Copying the runs' metadata to the object store, from which a new cluster can restore it.
 
 The changed runs are written every few seconds. A *pass* writes all runs: at first, whenever the
-changes are unknown, and at a scrub. It then deletes the segments of the generation's earlier
-passes. Those of earlier generations stay, because a forced recovery can have lost runs.
+changes are unknown, and at a scrub. `segment_pruner` then deletes what the pass has replaced.
 """
 
 import asyncio
@@ -13,10 +12,11 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from forkline.archives.tier.backup_segments import SegmentName, encode_segment, parse_segment_name
+from forkline.archives.tier.backup_segments import SegmentName, list_segments, write_segment
 from forkline.archives.tier.object_layout import ObjectLayout
-from forkline.archives.tier.object_store import ObjectStore, read_whole_object
+from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.archives.tier.segment_pruner import SegmentPruner
 from forkline.errors import CorruptDataError, ObjectStoreError, UnavailableError
 from forkline.metadata.change_log import ChangeCursor, ChangedRuns, read_changes
 from forkline.metadata.model import Run, decode_value, encode_value
@@ -41,6 +41,7 @@ class BackupPosition(msgspec.Struct, frozen=True):
     last_run_id: str | None = None  # None: the pass has ended
     is_complete: bool = False  # whether an earlier pass makes up for an unfinished one
     covered_at: float = 0.0  # Unix time of `cursor` when last complete; only for the lag at a start
+    newest_name: SegmentName | None = None  # of the bucket's segments, when this was committed
 
 
 class _Tail(NamedTuple):
@@ -69,6 +70,7 @@ class MetadataBackup:
         self._store = store
         self._directory = layout.segment_directory
         self._monitor = monitor
+        self._pruner = SegmentPruner(context, runs, store, self._directory, monitor)
         self._loop = asyncio.get_running_loop()
         self._position, self._revision = (
             BackupPosition(),
@@ -78,6 +80,8 @@ class MetadataBackup:
         self._covered_at: float | None = None  # the bucket has every change from before this time
         self._awaited: tuple[float, ChangeCursor] | None = None  # a later time, and its cursor
         self._is_pass_requested = False
+        self._is_position_verified = False  # against the bucket, since another process changed it
+        self._ended_pass_number: int | None = None  # of the last pass that this process ended
         self._series = b""  # of the last step
         self._tail: _Tail | None = None
         self._pages: AsyncIterator[list[Run]] | None = None  # the rest of the pass
@@ -122,9 +126,13 @@ class MetadataBackup:
         has_changes = needs_pass or changes.run_ids or not changes.is_complete
         if not has_changes and self._position.last_run_id is None:
             self._idle_at = started_at
+        is_own_turn = started_at >= self._idle_at + rank * TAKEOVER_SECONDS
+        if not self._monitor.is_usable:
             return False
-        if started_at < self._idle_at + rank * TAKEOVER_SECONDS or not self._monitor.is_usable:
-            return False
+        if not is_own_turn:
+            return await self._prune_segments(rank, started_at)
+        if not await self._verify_position():
+            changes, has_changes = changes._replace(is_complete=False), True
         if has_changes:
             await self._write_changes(changes, needs_pass)
         pages, self._pages = self._pages, None  # after an error, it may have skipped a page
@@ -134,7 +142,36 @@ class MetadataBackup:
                 break
         self._pages = pages
         self._update_lag(started_at, changes.cursor)
-        return self._position.last_run_id is not None
+        return self._position.last_run_id is not None or await self._prune_segments(
+            rank, started_at
+        )
+
+    async def _verify_position(self) -> bool:
+        """Return whether the bucket's segments end where the position does.
+
+        Later ones can be from a state from which the cluster was put back, and would outrank the
+        next changes. If the position's last one is absent, the bucket is an outdated copy.
+        """
+        if not self._is_position_verified:
+            self._is_position_verified = (
+                await self._find_newest_name() == self._position.newest_name
+            )
+        return self._is_position_verified
+
+    async def _find_newest_name(self) -> SegmentName | None:
+        return next((name for name, _ in await list_segments(self._store, self._directory)), None)
+
+    async def _prune_segments(self, rank: int, started_at: float) -> bool:
+        """Return whether segments remain. Rank 0 also finishes what another process began."""
+        position = self._position
+        if position.last_run_id is not None or (
+            rank and position.pass_number != self._ended_pass_number
+        ):
+            return False
+        while await self._pruner.prune_next_segment(position.pass_number, position.cursor):
+            if self._loop.time() > started_at + INTERVAL_SECONDS:
+                return True
+        return False
 
     def _update_lag(self, read_at: float, cursor: ChangeCursor) -> None:
         stored = self._position.cursor
@@ -160,12 +197,13 @@ class MetadataBackup:
         if (position, get_revision(entry)) != (self._position, self._revision):
             self._position, self._revision = position, get_revision(entry)
             self._idle_at, self._tail, self._pages = self._loop.time(), None, None
+            self._is_position_verified = False
 
     async def _commit_position(self, position: BackupPosition) -> None:
         writes = {POSITION_KEY: encode_value(position)}
         if not (revision := await self._registry.commit({POSITION_KEY: self._revision}, writes)):
             raise UnavailableError("another node has advanced the backup of the metadata")
-        self._position, self._revision = position, revision
+        self._position, self._revision, self._is_position_verified = position, revision, True
 
     async def _write_changes(self, changes: ChangedRuns, needs_pass: bool) -> None:
         position, tail, self._tail = (
@@ -177,12 +215,13 @@ class MetadataBackup:
             self._is_pass_requested, self._pages, tail = False, None, None
             is_complete = position.is_complete and changes.is_complete
             # The pass must also replace those of a later state from which the cluster was put back.
-            names = filter(
-                None, map(parse_segment_name, await self._store.list_keys(self._directory))
-            )
-            number = max([position.pass_number, *(name.pass_number for name in names)]) + 1
+            newest = await self._find_newest_name()
             position = replace(
-                position, pass_number=number, last_run_id="", is_complete=is_complete
+                position,
+                pass_number=max(position.pass_number, newest.pass_number if newest else 0) + 1,
+                last_run_id="",
+                is_complete=is_complete,
+                newest_name=newest,
             )
         if position.is_complete:
             position = replace(position, covered_at=self._context.get_unix_time())
@@ -197,7 +236,8 @@ class MetadataBackup:
                 raise UnavailableError("the metadata store has lost a run that has changed")
             await self._runs.witness_newest(changed)
             runs = ({} if start else kept) | {run.run_id: run for run in changed}
-            new_tail = _Tail(await self._write_segment(position, list(runs.values())), runs)
+            position, key = await self._write_segment(position, list(runs.values()))
+            new_tail = _Tail(key, runs)
         await self._commit_position(position)
         self._tail = new_tail if new_tail and len(new_tail.runs) < MAX_TAIL_RUN_COUNT else None
         if tail and new_tail:
@@ -212,30 +252,20 @@ class MetadataBackup:
             runs += page
         if runs:
             await self._runs.witness_newest(runs)
-            await self._write_segment(self._position, runs)
-            await self._commit_position(replace(self._position, last_run_id=runs[-1].run_id))
+            position, _ = await self._write_segment(self._position, runs)
+            await self._commit_position(replace(position, last_run_id=runs[-1].run_id))
         else:
             await self._runs.homes.audit_homes([])  # a stale store's list would be incomplete
             await self._commit_position(replace(self._position, last_run_id=None, is_complete=True))
-            await self._delete_earlier_passes()
+            self._ended_pass_number = self._position.pass_number
         return pages
 
-    async def _delete_earlier_passes(self) -> None:
-        for key in await self._store.list_keys(self._directory):
-            if (
-                (name := parse_segment_name(key))
-                and name.generation_number == self._registry.generation.number
-                and name.pass_number < self._position.pass_number
-            ):
-                await self._store.delete_object(key)
-
-    async def _write_segment(self, position: BackupPosition, runs: list[Run]) -> str:
+    async def _write_segment(
+        self, position: BackupPosition, runs: list[Run]
+    ) -> tuple[BackupPosition, str]:
+        """Return `position` with the new segment as its newest, and that segment's key."""
         number = self._registry.generation.number
         name = SegmentName(number, position.cursor.revision, position.pass_number)
         key = f"{self._directory}/{name.format_name(self._context.rng.randbytes(8))}"
-        await self._store.write_object(key, content := encode_segment(runs))
-        with suppress(CorruptDataError):
-            if await read_whole_object(self._store, key) == content:
-                return key
-        await self._store.delete_object(key)
-        raise ObjectStoreError(f"the object store has damaged {key!r}")
+        await write_segment(self._store, key, runs)
+        return replace(position, newest_name=name), key

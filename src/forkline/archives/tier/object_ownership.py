@@ -48,6 +48,16 @@ class Claim(msgspec.Struct, frozen=True):
     generation_number: int  # a recovery of the metadata can lose the sequence
     sequence: int
     directories: list[_Directory]
+    # The nodes that were down at a takeover, with their epochs. Until such a node starts again, the
+    # store has its directory in the former owner.
+    absent_epochs: dict[str, int] = {}
+
+
+class ClaimState(NamedTuple):
+    published: Claim | None
+    stored: Claim | None
+    revision: int  # of `stored`
+    is_renewal_due: bool
 
 
 class ObjectOwnership:
@@ -69,8 +79,8 @@ class ObjectOwnership:
         self._changed_at = asyncio.get_running_loop().time()  # of `_published`
         self._listed_nodes: object = None  # `NodeDirectory.nodes` at the last `add_peers`
 
-    async def find_refusal(self) -> str | None:
-        """Renew the claim if that is due. Returns why this node may not write, if it may not."""
+    async def read_own_claim(self) -> ClaimState | None:
+        """Return None if this node is no part of the owner."""
         # In this order, a peer's concurrent renewal leaves the store's claim the later one.
         published, now = await self._read_published(), asyncio.get_running_loop().time()
         if published != self._published:
@@ -83,16 +93,25 @@ class ObjectOwnership:
         ) >= (published.generation_number, published.sequence)
         claims += [stored] if stored and is_current else []
         if published and all(self._directory not in claim.directories for claim in claims):
-            return FOREIGN_OWNER_MESSAGE
+            return None
         is_complete = stored and published and stored.directories == published.directories
-        if not (is_complete and is_current) or now > self._changed_at + RENEWAL_SECONDS:
-            await self._publish_claim([published, stored], 1, revision)
-        return None
+        is_due = not (is_complete and is_current) or now > self._changed_at + RENEWAL_SECONDS
+        return ClaimState(published, stored, revision, is_due)
 
-    async def take_ownership(self) -> None:
+    async def renew_claim(self, state: ClaimState) -> None:
+        if state.is_renewal_due:
+            absent_epochs = state.stored.absent_epochs if state.stored else {}
+            claims = [state.published, state.stored]
+            await self._publish_claim(claims, 1, state.revision, absent_epochs)
+
+    async def take_ownership(self, silent_names: list[str]) -> None:
+        is_owner = await self.read_own_claim() is not None
         published, (stored, revision) = await self._read_published(), await self._read_stored()
+        absent_epochs = {name: self._context.directory.nodes[name].epoch for name in silent_names}
+        if is_owner:
+            absent_epochs = stored.absent_epochs if stored else {}
         step = self._context.rng.randrange(TAKEOVER_STEP, 2 * TAKEOVER_STEP)
-        if not await self._publish_claim([published, stored], step, revision):
+        if not await self._publish_claim([published, stored], step, revision, absent_epochs):
             raise UnavailableError("another node has changed the cluster's claim on its objects")
 
     async def add_peers(self) -> None:
@@ -101,13 +120,17 @@ class ObjectOwnership:
             return
         stored, revision = await self._read_stored()
         if stored and self._directory in stored.directories:
-            claim = msgspec.structs.replace(stored, directories=await self._list_directories())
+            directories = await self._list_directories(stored.absent_epochs)
+            claim = msgspec.structs.replace(stored, directories=directories)
             if claim == stored or await self._commit_claim(claim, revision):
                 self._listed_nodes = nodes
 
-    async def _publish_claim(self, claims: list[Claim | None], step: int, revision: int) -> bool:
+    async def _publish_claim(
+        self, claims: list[Claim | None], step: int, revision: int, absent_epochs: dict[str, int]
+    ) -> bool:
         sequence = max((claim.sequence for claim in claims if claim), default=0) + step
-        claim = Claim(self._registry.generation.number, sequence, await self._list_directories())
+        directories = await self._list_directories(absent_epochs)
+        claim = Claim(self._registry.generation.number, sequence, directories, absent_epochs)
         published, stored = claims
         # The bucket's claim is from a history that the store lacks, and its segments may be too.
         is_new_series = published is not None and (
@@ -126,11 +149,13 @@ class ObjectOwnership:
             writes[SERIES_KEY] = self._context.rng.randbytes(8)
         return bool(await self._registry.commit({CLAIM_KEY: revision}, writes))
 
-    async def _list_directories(self) -> list[_Directory]:
-        nodes = (await self._context.directory.refresh()).values()
-        disks = await asyncio.gather(
-            *(read_checkpoint(self._registry, n.name) for n in nodes if n.membership != "removed")
-        )
+    async def _list_directories(self, absent_epochs: dict[str, int]) -> list[_Directory]:
+        names = [
+            node.name
+            for node in (await self._context.directory.refresh()).values()
+            if node.membership != "removed" and node.epoch != absent_epochs.get(node.name)
+        ]
+        disks = await asyncio.gather(*(read_checkpoint(self._registry, name) for name in names))
         processes = (disk.checkpoint.process for disk in disks if disk.checkpoint)
         return sorted({self._directory, *map(_identify_directory, filter(None, processes))})
 

@@ -87,7 +87,8 @@ class ObjectReconciler:
         return (
             self._replica.archives.has_intact_archive(request.stream_id)
             and run_id in self.queue
-            and not (self._monitor.error or self.queue.errors or self._replica.is_storage_full())
+            and self._monitor.is_usable
+            and not (self.queue.errors or self._replica.is_storage_full())
         )
 
     async def process_run(self, run_id: str) -> None:
@@ -202,6 +203,7 @@ class ObjectReconciler:
 
     async def _delete_objects(self, tombstone: Run) -> None:
         tombstone = await self._runs.confirm_run(tombstone)
+        await self._monitor.require_ownership()
         for stream in tombstone.streams:
             await self._objects.delete_objects(stream)
             self.absent_ids.discard(stream.stream_id)

@@ -2,11 +2,15 @@
 
 import asyncio
 import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import NamedTuple
 
+from forkline.archives.tier.location_check import CheckLocation, compare_locations, get_store_url
 from forkline.archives.tier.object_layout import ObjectLayout
-from forkline.archives.tier.object_ownership import ObjectOwnership
+from forkline.archives.tier.object_ownership import FOREIGN_OWNER_MESSAGE, ObjectOwnership
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
-from forkline.errors import ObjectStoreError, UnavailableError
+from forkline.errors import ConflictError, ObjectStoreError, UnavailableError
 from forkline.replication.replica_messages import ClaimObjects
 from forkline.rpc.node_context import NodeContext
 from forkline.utils.concurrency import repeat_forever
@@ -19,12 +23,21 @@ PEER_CHECK_SECONDS = 0.1
 logger = logging.getLogger(__name__)
 
 
+class _Marker(NamedTuple):
+    store_id: bytes = b""  # empty: the metadata store names no marker yet
+    revision: int = 0
+
+
 class ObjectStoreMonitor:
     """Reads the cluster's marker object and its claim periodically.
 
-    The first node with an object store writes a marker with a random name, and commits that name
-    to the metadata store. A node with another `--object-store-url` finds no marker. It then uploads
-    nothing that its peers could not read, and does not take the cluster's objects for lost.
+    The metadata store names a marker with a random name. A node with another `--object-store-url`
+    finds no marker. It then uploads nothing that its peers could not read, and does not take the
+    cluster's objects for lost.
+
+    A copy of the prefix has the marker too. So a process writes and deletes only once most nodes
+    have its URL, and its bucket has a marker that is newer than the process. Markers are never
+    deleted, because a metadata store that returns to an earlier state names an earlier one.
     """
 
     def __init__(
@@ -40,7 +53,9 @@ class ObjectStoreMonitor:
         self._context = context
         self._store = store
         self._layout = layout
-        self._store_id: bytes | None = None
+        self._marker = _Marker()  # as last read from the metadata store
+        self._initial_store_id: bytes | None = None  # at this process's first read
+        self._has_common_url = False
         self._is_usable = asyncio.Event()
 
     async def run(self) -> None:
@@ -49,8 +64,31 @@ class ObjectStoreMonitor:
             group.create_task(repeat_forever(self._ownership.add_peers, PEER_CHECK_SECONDS))
 
     async def take_ownership(self, request: ClaimObjects) -> None:
-        await self._ownership.take_ownership()
+        """Raises `ConflictError` if a node has another location, which may be the original's."""
+        marker = await self._read_marker()
+        store_id = await self._write_marker()
+        comparison = await compare_locations(
+            self._context, self._layout.format_marker_key(store_id)
+        )
+        if comparison.other_names:
+            raise ConflictError(
+                f"{self._describe_other_urls(comparison.other_names)}; give every node the same "
+                "--object-store-url and endpoint, and promote the cluster again"
+            )
+        await self._commit_marker(store_id, marker)
+        await self._ownership.take_ownership(comparison.silent_names)
+        self._has_common_url = True
         await self.probe_marker()
+
+    async def check_location(self, request: CheckLocation) -> bool:
+        if request.url != get_store_url(self._context):
+            return False
+        try:
+            if request.key is not None:
+                await read_whole_object(self._store, request.key)
+        except (MissingObjectError, ObjectStoreError):
+            return False
+        return True
 
     @property
     def is_usable(self) -> bool:
@@ -65,18 +103,33 @@ class ObjectStoreMonitor:
         if self.error:
             raise ObjectStoreError(self.error)
 
+    async def require_marker(self) -> None:
+        """Raise `UnavailableError` unless this node's bucket has the cluster's marker now."""
+        async with _limit_probe_time():
+            if not (await self._read_marker()).store_id:
+                raise UnavailableError("the cluster has written no marker to its object store yet")
+
+    async def require_ownership(self) -> None:
+        """Raise `UnavailableError` unless this node may delete objects now.
+
+        `is_usable` is as old as the last probe, which can precede a pause of this process.
+        """
+        await self.require_marker()
+        if await self._ownership.read_own_claim() is None:
+            raise ObjectStoreError(FOREIGN_OWNER_MESSAGE)
+
     async def probe_marker(self) -> None:
         """Raise `UnavailableError` unless the object store returns the marker now."""
         try:
-            self._store_id = self._store_id or await self._load_store_id()
-            refusal = await self._read_marker(self._layout.format_marker_key(self._store_id))
+            async with _limit_probe_time():
+                refusal = await self._find_write_refusal(await self._read_marker())
         except ObjectStoreError as error:
             if self.error is None:
                 logger.warning("%s", error)
             self.error = str(error)
             self._is_usable.clear()
             raise
-        except UnavailableError:  # of the metadata store, which reads of objects do not need
+        except UnavailableError:  # of the metadata store or of peers; reads do not need those
             self.error = None
             raise
         self.error, self.write_refusal = None, refusal
@@ -85,29 +138,83 @@ class ObjectStoreMonitor:
         else:
             self._is_usable.set()
 
-    async def _load_store_id(self) -> bytes:
-        registry = self._context.registry
-        if entry := await registry.store.get(STORE_ID_KEY):
-            return entry.value
+    async def _find_write_refusal(self, marker: _Marker) -> str | None:
+        """Replace the marker and renew the claim if that is due, unless this node may not write."""
+        if (claim := await self._ownership.read_own_claim()) is None:
+            return FOREIGN_OWNER_MESSAGE
+        if not self._has_common_url:
+            same_names, other_names, _ = await compare_locations(self._context)
+            if len(other_names) >= len(same_names):
+                return f"{self._describe_other_urls(other_names)}; correct --object-store-url"
+            self._has_common_url = True
+        try:
+            if marker.store_id in (b"", self._initial_store_id):
+                store_id = await self._write_marker()
+                try:
+                    await self._commit_marker(store_id, marker)
+                except UnavailableError:  # a marker that a peer has just committed serves as well
+                    if (await self._read_marker()).store_id == marker.store_id:
+                        raise
+            await self._ownership.renew_claim(claim)
+        except ObjectStoreError as error:  # a bucket that refuses writes can still be read
+            if self.write_refusal != str(error):
+                logger.warning("%s", error)
+            return str(error)
+        return None
+
+    def _describe_other_urls(self, names: list[str]) -> str:
+        settings = self._context.settings
+        return (
+            f"nodes {', '.join(names)} do not read the object store of node {settings.name}, "
+            f"{settings.object_store_url}"
+        )
+
+    async def _write_marker(self) -> bytes:
         store_id = self._context.rng.randbytes(8)
         await self._store.write_object(self._layout.format_marker_key(store_id), b"")
-        if not await registry.commit({STORE_ID_KEY: 0}, {STORE_ID_KEY: store_id}):
-            raise UnavailableError("another node has committed its marker")
         return store_id
 
-    async def _read_marker(self, key: str) -> str | None:
-        """Return the new `write_refusal`."""
+    async def _commit_marker(self, store_id: bytes, previous: _Marker) -> None:
+        conditions = {STORE_ID_KEY: previous.revision}
+        if not await self._context.registry.commit(conditions, {STORE_ID_KEY: store_id}):
+            raise UnavailableError("another node has committed its marker")
+
+    async def _read_marker(self) -> _Marker:
+        """Return the marker that the metadata store names. Raises unless the bucket has it.
+
+        While the metadata store is down, the last known marker shows whether the bucket is too.
+        """
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                await read_whole_object(self._store, key)
-                return await self._ownership.find_refusal()
-        except TimeoutError:
-            raise ObjectStoreError(
-                f"the object store has not answered within {PROBE_TIMEOUT_SECONDS:g} s"
-            ) from None
+            entry = await self._context.registry.store.get(STORE_ID_KEY)
+        except UnavailableError:
+            await self._require_object(self._marker)
+            raise
+        self._marker = marker = _Marker(entry.value, entry.revision) if entry else _Marker()
+        if self._initial_store_id is None:
+            self._initial_store_id = marker.store_id
+        await self._require_object(marker)
+        return marker
+
+    async def _require_object(self, marker: _Marker) -> None:
+        if not marker.store_id:
+            return
+        key = self._layout.format_marker_key(marker.store_id)
+        try:
+            await read_whole_object(self._store, key)
         except MissingObjectError:
             raise ObjectStoreError(
                 f"the object store {self._context.settings.object_store_url} lacks this cluster's "
                 f"marker {key!r}. Correct --object-store-url, or copy the cluster's objects there; "
                 "if they are lost, create an empty object with that key"
             ) from None
+
+
+@asynccontextmanager
+async def _limit_probe_time() -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            yield
+    except TimeoutError:
+        raise ObjectStoreError(
+            f"the object store has not answered within {PROBE_TIMEOUT_SECONDS:g} s"
+        ) from None
