@@ -9,7 +9,12 @@ from msgspec.structs import replace
 
 from forkline.archives import run_queue
 from forkline.archives.tier import metadata_backup, object_ownership
-from forkline.archives.tier.backup_segments import SegmentName, decode_segment, encode_segment
+from forkline.archives.tier.backup_segments import (
+    SegmentName,
+    decode_segment,
+    encode_segment,
+    parse_segment_name,
+)
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.errors import ObjectStoreError
 from forkline.metadata import change_log
@@ -592,3 +597,26 @@ def test_node_whose_probe_precedes_a_takeover_deletes_no_object(monkeypatch):
         assert await progress.run_operation(script.cluster, ClusterService.promote) == "ok"
 
     run_script(steps, archive_cache_bytes=0)
+
+
+def test_segment_of_a_pass_whose_first_step_has_failed_hides_no_change(monkeypatch):
+    async def steps(script):
+        cluster, write_segment, keys = script.cluster, metadata_backup.write_segment, []
+
+        async def write_and_fail(store, key, runs):
+            await write_segment(store, key, runs)
+            keys.append(key)
+            raise ObjectStoreError("injected loss of the reply")
+
+        with monkeypatch.context() as patch:
+            patch.setattr(metadata_backup, "write_segment", write_and_fail)
+            await seal_run(script)
+            await progress.run_operation(cluster, ClusterService.start_scrub)
+            await wait_until(lambda: len({parse_segment_name(k).pass_number for k in keys}) > 1)
+        assert await script.client.delete_run(cluster.machines[0]) == "ok"
+        await wait_until(lambda: cluster.bucket.read_backup()[script.client.run_id].is_deleted)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(simulation.REDUCED_CONSTANTS, (change_log, "MAX_CHANGE_COUNT"), 100)
+        patch.setitem(simulation.REDUCED_CONSTANTS, (metadata_backup, "TAKEOVER_SECONDS"), 100)
+        run_script(steps, archive_cache_bytes=0)

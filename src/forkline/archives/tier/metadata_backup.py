@@ -206,23 +206,11 @@ class MetadataBackup:
         self._position, self._revision, self._is_position_verified = position, revision, True
 
     async def _write_changes(self, changes: ChangedRuns, needs_pass: bool) -> None:
-        position, tail, self._tail = (
-            replace(self._position, cursor=changes.cursor),
-            self._tail,
-            None,
-        )
+        tail, self._tail = self._tail, None
         if needs_pass or not changes.is_complete:
-            self._is_pass_requested, self._pages, tail = False, None, None
-            is_complete = position.is_complete and changes.is_complete
-            # The pass must also replace those of a later state from which the cluster was put back.
-            newest = await self._find_newest_name()
-            position = replace(
-                position,
-                pass_number=max(position.pass_number, newest.pass_number if newest else 0) + 1,
-                last_run_id="",
-                is_complete=is_complete,
-                newest_name=newest,
-            )
+            self._pages, tail = None, None
+            await self._begin_pass(is_complete=self._position.is_complete and changes.is_complete)
+        position = replace(self._position, cursor=changes.cursor)
         if position.is_complete:
             position = replace(position, covered_at=self._context.get_unix_time())
         # These segments sort alike, so none may have an old value of a run that another has.
@@ -242,6 +230,18 @@ class MetadataBackup:
         self._tail = new_tail if new_tail and len(new_tail.runs) < MAX_TAIL_RUN_COUNT else None
         if tail and new_tail:
             await self._store.delete_object(tail.key)
+
+    async def _begin_pass(self, *, is_complete: bool) -> None:
+        """Commit the pass's number before a segment has it.
+
+        Segments rank by that number, so no writer may continue an earlier pass after such a write.
+        It also exceeds the numbers of a later state from which the cluster was put back.
+        """
+        newest, position = await self._find_newest_name(), self._position
+        number = max(position.pass_number, newest.pass_number if newest else 0) + 1
+        position = replace(position, pass_number=number, last_run_id="", newest_name=newest)
+        await self._commit_position(replace(position, is_complete=is_complete))
+        self._is_pass_requested = False
 
     async def _continue_pass(
         self, pages: AsyncIterator[list[Run]] | None, after: str
