@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from forkline.archives.archive_manager import ArchiveManager
 from forkline.archives.summary_keeper import SummaryKeeper
 from forkline.archives.tier.archive_tier import ArchiveTier
+from forkline.archives.tier.location_check import CheckLocation, check_location_without_store
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
@@ -249,6 +250,8 @@ async def _serve_and_maintain(
         if archiver.tier:
             handlers.update(archiver.tier.get_handlers())
             group.create_task(archiver.tier.run())
+        else:
+            handlers[CheckLocation] = check_location_without_store
         async with serve(handlers):
             group.create_task(updates.announce_start())
             saver = ImageSaver(replica, witness, reconciler.poller, host)
