@@ -25,6 +25,7 @@ READ_RUN = {
     "export_late_records",
     "download_archive",
     "count_late_records",
+    "get_run_versions",
     "issue_run_request_id",
 }
 LISTS = {"list_runs", "rank_runs", "find_regressions"}

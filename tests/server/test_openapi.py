@@ -62,6 +62,7 @@ CALLS = [
     ("get", f"{RUN}/records", 200, {}),
     ("get", f"{RUN}/late_records", 200, {}),
     ("get", f"{RUN}/late_records/count", 200, {}),
+    ("get", f"{RUN}/versions", 200, {}),
     ("get", f"{RUN}/survey", 200, {}),
     ("get", f"{RUN}/request_id", 200, {}),
     ("put", f"{RUN}/pin", 204, {}),
