@@ -7,11 +7,12 @@ run's deletion is confirmed in this cluster and location. This is the review of 
 
 | Where | What | Why it loses nothing |
 |---|---|---|
-| `ObjectReconciler._delete_objects` | A deleted run's objects | The tombstone is confirmed, and the marker and the claim were read after it. Only the cluster's own directory is listed |
+| `ObjectReconciler._delete_objects` | A deleted run's objects | The tombstone is confirmed, the marker and the claim were read after it, and no restored cluster has a hold. Only the cluster's own directory is listed |
 | `ArchiveCache.evict_archive` | A node's file | The object was just read back intact, and the node may write to this location |
 | `SegmentPruner._prune_segment` | A segment of an earlier pass | The cluster's confirmed value has all of each run's, or a new segment with the others was read back. Or two reads gave the same damaged bytes |
 | `MetadataBackup._write_changes` | The last segment of changes | This process wrote it, and its successor has all its runs and was read back |
 | `write_segment` | A segment that failed its read-back | The position has not advanced over it |
+| `ObjectHolds` | The node's own hold, or an expired one | The node has no run left to copy, or has not renewed it for a day |
 | `SummaryKeeper` | A damaged summary, or one of a deleted run | A cache |
 | `ObjectOwnership._publish_claim` | Replaces the claim | It holds no data, and the location has the current marker |
 | `prune_backups` | Archives and manifests | A kept entry has the result, the roster and, in an archive that was just verified, the records; or it is that run's deletion. The new base manifest was read back |

@@ -74,6 +74,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has had runs to upload or delete for 30 minutes, now {{ $value }}. Check the bucket."
+      - alert: ForklineRestoredObjectsNotCopied
+        expr: forkline_object_store_has_foreign_objects == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has restored runs whose only objects are the original cluster's. Keep its directory in the bucket."
       - alert: ForklineBucketDamaged
         expr: delta(forkline_object_store_damaged_objects[1h]) > 0
         labels: {severity: critical}

@@ -107,6 +107,19 @@ tests:
           - {labels: '{alertname="ForklineBucketDown", severity="warning"}', value: 1}
           - {labels: '{alertname="ForklineBucketLag", severity="warning"}', value: 1}
 
+  - name: a restored cluster takes 20 minutes to copy its objects
+    interval: 1m
+    input_series:
+      - *node-up
+      - {series: 'forkline_object_store_has_foreign_objects{job="forkline", instance="a"}', values: 1x19 0x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 14m}
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="ForklineRestoredObjectsNotCopied", severity="critical"}', value: 1}
+      - {expr: *firing, eval_time: 21m}
+
   - name: a damaged object alerts for an hour
     interval: 1m
     input_series:

@@ -5,13 +5,17 @@ import os
 import threading
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import httpx
 import pytest
 from moto.moto_server.werkzeug_app import create_backend_app
 from obstore.store import from_url
 from werkzeug.serving import make_server
+
+from forkline.archives.tier.backup_segments import decode_segment
+from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.metadata.model import Run
 
 CREDENTIALS = {
     "AWS_ACCESS_KEY_ID": "DUMMYKEYID",
@@ -44,6 +48,14 @@ class S3Server:
     def list_archive_keys(self) -> list[str]:
         keys = (entry["path"] for entry in self.store.list().collect())
         return sorted(key for key in keys if key.endswith(".archive"))
+
+    def read_saved_runs(self, cluster_id: str) -> list[Run]:
+        """Return the values in all segments of a cluster."""
+        runs = []
+        for entry in self.store.list(ObjectLayout(cluster_id).segment_directory).collect():
+            with suppress(FileNotFoundError):  # it was replaced after the listing
+                runs += decode_segment(bytes(self.store.get(entry["path"]).bytes()))
+        return runs
 
     def _handle_request(self, environment, start_response):
         self.is_responsive.wait()

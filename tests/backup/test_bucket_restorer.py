@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from forkline.archives.tier.backup_segments import SegmentName, decode_segment, encode_segment
+from forkline.archives.tier.backup_segments import SegmentName, encode_segment
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.backup import prune_backups, restore_backup, restore_from_bucket, write_backup
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
@@ -32,14 +32,10 @@ def wait_for_saved_run(bucket, cluster_id, stream_count=1):
     runs = []
 
     def find_run():
-        for key in list_keys(bucket, ObjectLayout(cluster_id).segment_directory):
-            try:
-                saved_runs = decode_segment(bytes(bucket.store.get(key).bytes()))
-            except FileNotFoundError:
-                continue
-            runs.extend(
-                r for r in saved_runs if r.has_stored_objects and len(r.streams) == stream_count
-            )
+        saved_runs = bucket.read_saved_runs(cluster_id)
+        runs.extend(
+            r for r in saved_runs if r.has_stored_objects and len(r.streams) == stream_count
+        )
         return runs
 
     wait_until(find_run)

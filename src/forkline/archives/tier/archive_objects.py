@@ -90,6 +90,13 @@ class ArchiveObjects:
                 await self._archives.install(stream.stream_id, path)
         return StoredObject(key, size_bytes, checksum.digest())
 
+    async def copy_from_peer(self, stream: Stream) -> bool:
+        """Install the archive from another replica's cache. Returns whether one had it."""
+        async with self._transfer.reserve_temporary_path(stream) as path:
+            if is_copied := await self._transfer.copy_archive(stream, path):
+                await self._archives.install(stream.stream_id, path)
+        return is_copied
+
     async def verify_object(self, stored: StoredObject) -> None:
         """Raise `CorruptDataError` unless the object is unchanged. This needs no disk space."""
         checksum = xxh3_64()

@@ -12,8 +12,9 @@ from forkline.archives.tier import metadata_backup
 from forkline.archives.tier.archive_cache import ArchiveCache
 from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.backup_segments import SegmentService
-from forkline.archives.tier.foreign_objects import ForeignObjectCopier
+from forkline.archives.tier.foreign_objects import CheckCopier, ForeignObjectCopier
 from forkline.archives.tier.location_check import CheckLocation
+from forkline.archives.tier.object_holds import ObjectHolds
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import ObjectOwnership
 from forkline.archives.tier.object_reconciler import CheckUploader, ObjectReconciler
@@ -63,12 +64,13 @@ class ArchiveTier:
         objects = ArchiveObjects(replica, store, layout, verifier, transfer)
         ownership = ObjectOwnership(replica.context, store, layout, process)
         self.monitor = monitor = ObjectStoreMonitor(replica.context, store, layout, ownership)
+        holds = ObjectHolds(replica.context, store, layout)
         self._reconciler = ObjectReconciler(
-            replica, runs, producer, objects, monitor, self._follow_attempt
+            replica, runs, producer, objects, monitor, holds, self._follow_attempt
         )
         self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
         self._backup = metadata_backup.MetadataBackup(replica.context, runs, store, layout, monitor)
-        self._copier = ForeignObjectCopier(replica.context, witness, monitor, self._reconciler)
+        self._copier = ForeignObjectCopier(replica, witness, monitor, self._reconciler, holds)
         self.cache = ArchiveCache(
             replica, objects, monitor, jobs, self._reconciler, self._notify_listeners
         )
@@ -79,7 +81,8 @@ class ArchiveTier:
             ClaimObjects: self.monitor.take_ownership,
             CheckLocation: self.monitor.check_location,
             Locate: self.locate_stream,
-            **SegmentService(self.store, self.monitor).get_handlers(),
+            **SegmentService(self.store, self.monitor, self._copier.prepare_restore).get_handlers(),
+            CheckCopier: self._copier.check_copier,
             CheckUploader: self._reconciler.check_uploader,
         }
 

@@ -1,5 +1,6 @@
 """The objects that hold a cluster's metadata: their names, content and order."""
 
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -88,11 +89,20 @@ class SegmentService:
     """Reads segments for the node's ingress processes, which do not open the object store.
 
     Only a node whose bucket has the cluster's marker can tell that a segment does not exist.
+
+    Args:
+        prepare_restore: Receives a cluster's ID before each read of one of its segments.
     """
 
-    def __init__(self, store: ObjectStore, monitor: ObjectStoreMonitor) -> None:
+    def __init__(
+        self,
+        store: ObjectStore,
+        monitor: ObjectStoreMonitor,
+        prepare_restore: Callable[[str], Awaitable[None]],
+    ) -> None:
         self._store = store
         self._monitor = monitor
+        self._prepare_restore = prepare_restore
 
     def get_handlers(self) -> Handlers:
         return {ListSegments: self.list_segments, ReadSegment: self.read_segment}
@@ -104,6 +114,7 @@ class SegmentService:
 
     async def read_segment(self, request: ReadSegment) -> bytes | None:
         await self._monitor.require_marker()
+        await self._prepare_restore(request.cluster_id)
         directory = ObjectLayout(request.cluster_id).segment_directory
         try:
             return await read_whole_object(self._store, f"{directory}/{request.name}")

@@ -1,49 +1,73 @@
 """Giving restored runs objects of their own, which their original cluster cannot delete."""
 
 import asyncio
+import math
+from contextlib import suppress
 
-from forkline.archives.archive_placement import get_replica_rank
+from forkline.archives.archive_placement import rank_replicas
+from forkline.archives.tier.object_holds import ObjectHolds
+from forkline.archives.tier.object_layout import get_owner_id
 from forkline.archives.tier.object_reconciler import ObjectReconciler
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.errors import ForklineError
+from forkline.errors import ForklineError, ObjectStoreError
 from forkline.metadata.model import Run
+from forkline.replication.replica import Replica
 from forkline.replication.witness.store_witness import Witness
-from forkline.rpc.node_context import NodeContext
+from forkline.rpc.transport import PeerRequest, call_replicas
 
 PAGE_SIZE = 200
 MAX_CONCURRENT_COPIES = 4
-QUIET_SECONDS = 10.0  # since the last restored run, so that the copies do not slow the restore
+QUIET_SECONDS = 10.0  # since the first restored run, so that the copies do not slow a short restore
 MAX_RETRY_SECONDS = 60.0
+CHECK_TIMEOUT_SECONDS = 1.0
+
+
+class CheckCopier(PeerRequest, frozen=True):
+    """Reply: whether the node can copy objects now."""
 
 
 class ForeignObjectCopier:
-    """The first replica by rank of a run's primary stream copies all its objects.
+    """Of the replicas of a run's primary stream, the first by rank that can copies its objects.
 
-    The node's index of those runs is durable, so a restart or a new disk continues the work.
+    The node's index of those runs is durable, so a restart or a new disk continues the work. While
+    that index has a run, the node holds the original's objects.
     """
 
     def __init__(
         self,
-        context: NodeContext,
+        replica: Replica,
         witness: Witness,
         monitor: ObjectStoreMonitor,
         reconciler: ObjectReconciler,
+        holds: ObjectHolds,
     ) -> None:
         self.has_foreign_objects = False
         self.error: str | None = None  # of a run that the current or last pass could not copy
-        self._context = context
+        self._replica = replica
+        self._context = replica.context
         self._witness = witness
         self._monitor = monitor
         self._reconciler = reconciler
+        self._holds = holds
         self._loop = asyncio.get_running_loop()
         self._due_at = self._loop.time()
+        self._restored_at = -math.inf  # when a restore last read a segment through this node
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
 
     def track_run(self, run: Run) -> None:
         if run.has_foreign_objects and not run.is_deleted:
-            self.has_foreign_objects = True
-            if run.version == 1:
-                self._due_at = self._loop.time() + QUIET_SECONDS
+            if not self.has_foreign_objects:
+                self.has_foreign_objects, self._due_at = True, self._loop.time() + QUIET_SECONDS
+            self._add_originals(run)
+
+    async def prepare_restore(self, cluster_id: str) -> None:
+        """Hold the objects of `cluster_id` before one of its segments is read."""
+        self._restored_at = self._loop.time()
+        self._holds.add_original(cluster_id)
+        await self._renew_holds()
+
+    async def check_copier(self, request: CheckCopier) -> bool:
+        return self._monitor.is_usable and not self._replica.is_storage_full()
 
     async def copy_objects(self) -> None:
         """Make one pass over the index, if one is due."""
@@ -51,6 +75,10 @@ class ForeignObjectCopier:
         self.has_foreign_objects, last_error = bool(runs), None
         if not runs:
             self.error = None
+            if self._monitor.is_usable and self._loop.time() > self._restored_at + QUIET_SECONDS:
+                await self._holds.release_holds()
+            return
+        await self._renew_holds()
         after, started_at = "", self._loop.time()
         while self._loop.time() >= self._due_at:
             if not (runs := await self._witness.list_foreign_runs(after, PAGE_SIZE)):
@@ -59,16 +87,42 @@ class ForeignObjectCopier:
                 self._due_at = self._loop.time() + min(retry_seconds, MAX_RETRY_SECONDS)
                 return
             await self._monitor.wait_until_usable()
-            errors = await asyncio.gather(*map(self._try_copy, runs))
+            for run in runs:
+                self._add_originals(run)
+            await self._renew_holds()
+            errors = await asyncio.gather(*map(self._try_copy, await self._select_own_runs(runs)))
             last_error = next(filter(None, errors), last_error)
             self.error, after = last_error or self.error, runs[-1].run_id
 
+    def _add_originals(self, run: Run) -> None:
+        for stream in run.streams:
+            if stream.stored_object:
+                self._holds.add_original(get_owner_id(stream.stored_object))
+
+    async def _renew_holds(self) -> None:
+        """A bucket that refuses the hold must stop no restore. The next step tries again."""
+        if self._monitor.is_usable:
+            with suppress(ObjectStoreError):
+                await self._holds.renew_holds()
+
+    async def _select_own_runs(self, runs: list[Run]) -> list[Run]:
+        context, own_name = self._context, self._replica.name
+        streams = (context.directory.reassign_stream(run, run.primary_stream) for run in runs)
+        rankings = [rank_replicas(context, stream) for stream in streams]
+        peer_names = sorted({name for names in rankings for name in names} - {own_name})
+        replies = await call_replicas(
+            context.transport, dict.fromkeys(peer_names, CheckCopier()), bool, CHECK_TIMEOUT_SECONDS
+        )
+        return [
+            run
+            for run, names in zip(runs, rankings, strict=True)
+            if own_name in names and not any(map(replies.get, names[: names.index(own_name)]))
+        ]
+
     async def _try_copy(self, run: Run) -> str | None:
-        stream = self._context.directory.reassign_stream(run, run.primary_stream)
-        if get_replica_rank(self._context, stream) == 0:
-            try:
-                async with self._copy_slots:
-                    await self._reconciler.copy_foreign_objects(run)
-            except ForklineError as error:
-                return f"cannot copy the objects of the restored run {run.run_id!r}: {error}"
+        try:
+            async with self._copy_slots:
+                await self._reconciler.copy_foreign_objects(run)
+        except ForklineError as error:
+            return f"cannot copy the objects of the restored run {run.run_id!r}: {error}"
         return None

@@ -7,15 +7,22 @@ from forkline.metadata.model import StoredObject, format_cluster_id
 LAYOUT_VERSION = 1
 
 
+def get_owner_id(stored: StoredObject) -> str:
+    """Return the ID of the cluster that has uploaded the object."""
+    return stored.key.partition("/")[0]
+
+
 class ObjectLayout:
     """Formats the keys of one cluster's objects.
 
-    Every key is below a directory of the cluster's own, so clusters can share a prefix.
+    Every key has the cluster's ID, so clusters can share a prefix.
     """
 
     def __init__(self, cluster_id: bytes | str) -> None:
         """`cluster_id` is the stored ID as bytes, or the public one as a string."""
         directory = cluster_id if isinstance(cluster_id, str) else format_cluster_id(cluster_id)
+        self.cluster_id = directory
+        self.hold_directory = f"holds/{directory}"  # other clusters write these
         self._root = f"{directory}/v{LAYOUT_VERSION}"
         self.segment_directory = f"{self._root}/runs"
         self.claim_key = f"{self._root}/claim"

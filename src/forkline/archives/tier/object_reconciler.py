@@ -9,6 +9,7 @@ from forkline.archives.archive_placement import get_replica_rank, rank_replicas
 from forkline.archives.archive_producer import ArchiveProducer
 from forkline.archives.run_queue import RunQueue
 from forkline.archives.tier.archive_objects import ArchiveObjects
+from forkline.archives.tier.object_holds import ObjectHolds
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.errors import CorruptDataError, ForklineError, ObjectStoreError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
@@ -32,7 +33,7 @@ class ObjectReconciler:
     """Sets and clears `Stream.stored_object`.
 
     Invariants: an object is committed only after it was read back and verified. It is deleted only
-    for a confirmed tombstone.
+    for a confirmed tombstone, and while no restored cluster holds it.
 
     The field only indexes the stream's directory, which is searched whenever the field is unset. So
     an upload resumes after a crash, and a recovery of the metadata that forgets one loses nothing.
@@ -49,6 +50,7 @@ class ObjectReconciler:
         producer: ArchiveProducer,
         objects: ArchiveObjects,
         monitor: ObjectStoreMonitor,
+        holds: ObjectHolds,
         report_run: Callable[[Run], None],
     ) -> None:
         self.queue = RunQueue()
@@ -60,6 +62,7 @@ class ObjectReconciler:
         self._producer = producer
         self._objects = objects
         self._monitor = monitor
+        self._holds = holds
         self._report_run = report_run
         self._suspect_keys: dict[str, set[str]] = {}  # by run ID: objects whose last read failed
 
@@ -122,11 +125,23 @@ class ObjectReconciler:
                 try:
                     if (stored := await self._objects.find_object(stream)) is None:
                         if not self._replica.archives.has_intact_archive(stream.stream_id):
-                            await self._objects.download_object(stream, foreign.key)
+                            await self._obtain_foreign_archive(run, stream, foreign)
                         stored = await self._objects.upload_archive(stream)
                     await self._commit_object(run, stream, stored)
                 finally:
                     self._report_run(run)
+
+    async def _obtain_foreign_archive(
+        self, run: Run, stream: Stream, foreign: StoredObject
+    ) -> None:
+        """Install the archive from its object, or from a peer's cache if that is unreadable."""
+        try:
+            await self._objects.download_object(stream, foreign.key)
+        except (CorruptDataError, ObjectStoreError):
+            served = self._context.directory.reassign_stream(run, stream)
+            names = tuple(dict.fromkeys((*served.replicas, *stream.replicas)))
+            if not await self._objects.copy_from_peer(replace(stream, replicas=names)):
+                raise
 
     def _needs_object(self, stream: Stream) -> bool:
         """Return whether this replica must upload the stream's archive, or find its earlier upload.
@@ -204,6 +219,7 @@ class ObjectReconciler:
     async def _delete_objects(self, tombstone: Run) -> None:
         tombstone = await self._runs.confirm_run(tombstone)
         await self._monitor.require_ownership()
+        await self._holds.require_no_hold()
         for stream in tombstone.streams:
             await self._objects.delete_objects(stream)
             self.absent_ids.discard(stream.stream_id)

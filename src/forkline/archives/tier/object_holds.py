@@ -1,0 +1,66 @@
+"""A restored cluster's hold on the objects of its original, which then deletes none of them.
+
+A hold expires unless it is renewed, so a copy that was abandoned delays deletions only for a time.
+"""
+
+from contextlib import suppress
+
+import msgspec
+
+from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
+from forkline.errors import CorruptDataError, ObjectStoreError, UnavailableError
+from forkline.metadata.model import decode_value, encode_value
+from forkline.rpc.node_context import NodeContext
+
+HOLD_SECONDS = 24 * 3600.0
+RENEWAL_SECONDS = 600.0
+
+
+class Hold(msgspec.Struct, frozen=True):
+    expires_at: float  # Unix time
+
+
+class ObjectHolds:
+    """Each node writes its own holds, so none needs to know what the others have yet to copy."""
+
+    def __init__(self, context: NodeContext, store: ObjectStore, layout: ObjectLayout) -> None:
+        self._context = context
+        self._store = store
+        self._layout = layout
+        self._renewed_at: dict[str, float] = {}  # Unix time by the original's ID; 0: not written
+
+    def add_original(self, cluster_id: str) -> None:
+        """Have the next `renew_holds` hold the objects of `cluster_id`."""
+        if cluster_id != self._layout.cluster_id:
+            self._renewed_at.setdefault(cluster_id, 0.0)
+
+    async def renew_holds(self) -> None:
+        now = self._context.get_unix_time()
+        for cluster_id, renewed_at in list(self._renewed_at.items()):
+            if abs(now - renewed_at) >= RENEWAL_SECONDS:
+                content = encode_value(Hold(now + HOLD_SECONDS))
+                await self._store.write_object(self._format_key(cluster_id), content)
+                self._renewed_at[cluster_id] = now
+
+    async def release_holds(self) -> None:
+        for cluster_id in list(self._renewed_at):
+            await self._store.delete_object(self._format_key(cluster_id))
+            self._renewed_at.pop(cluster_id, None)
+
+    async def require_no_hold(self) -> None:
+        """Raise `UnavailableError` while a restored cluster needs this cluster's objects."""
+        for key in await self._store.list_keys(self._layout.hold_directory):
+            with suppress(MissingObjectError):
+                content = await read_whole_object(self._store, key)
+                try:
+                    hold = decode_value(content, Hold)
+                except CorruptDataError:
+                    raise ObjectStoreError(f"the hold {key!r} is damaged; delete it") from None
+                if hold.expires_at > self._context.get_unix_time():
+                    raise UnavailableError(f"a restored cluster has the hold {key!r}")
+                await self._store.delete_object(key)
+
+    def _format_key(self, cluster_id: str) -> str:
+        name = f"{self._layout.cluster_id}-{self._context.settings.name}"
+        return f"{ObjectLayout(cluster_id).hold_directory}/{name}"
