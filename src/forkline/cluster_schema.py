@@ -34,7 +34,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     damaged_run_count: int = 0  # those of the blocked runs whose majority of disks is damaged
     is_caught_up: bool = True  # it holds its share of the data, so another node may be wiped
     catch_up_stream_count: int = 0  # archives and open runs that it must copy before that
-    may_hold_last_copy: bool = False  # of an archive whose other replicas were removed
+    may_hold_last_copy: bool = False  # after removals, or after the replication factor has risen
     missing_archive_count: int  # runs with sealed records that this node should hold and does not
     has_checked_archives: bool = True  # false until it has compared all runs with its disk
     is_stale: bool = False  # no comparison with etcd and its peers for 10 s, so it may lack more

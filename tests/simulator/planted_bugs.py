@@ -15,7 +15,10 @@ from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run
 from forkline.metadata.registry import Registry
 from forkline.reconciliation.catch_up import CatchUp
+from forkline.reconciliation.copy_comparison import CopyComparison
+from forkline.reconciliation.deficits import DeficitFinder
 from forkline.reconciliation.reconciler import Reconciler
+from forkline.reconciliation.redundancy_check import RedundancyCheck
 from forkline.reduce.streams.local_storage import LocalStorage
 from forkline.replication import checkpoints, quorum_reader
 from forkline.replication.disks import disk_history
@@ -223,7 +226,31 @@ def ignore_lost_batches() -> Patch:
 
 @register_bug
 def pass_readiness_without_archives() -> Patch:
-    return mock.patch.object(CatchUp, "is_caught_up", True)
+    """A probe would find the missing archives by itself, so it is not told of them either."""
+    return mock.patch.multiple(CatchUp, is_caught_up=True, list_missing_copies=lambda *_: {})
+
+
+@register_bug
+def ignore_deficits() -> Patch:
+    return mock.patch.multiple(
+        DeficitFinder, find_deficit=lambda _: None, may_hold_last_copy=lambda _: False
+    )
+
+
+@register_bug
+def count_removed_nodes_as_holders() -> Patch:
+    def classify_peers(original, check, *arguments):
+        peers, names = original(check, *arguments), check._context.directory.list_removed_names()
+        return peers._replace(failed=peers.failed.difference(names))
+
+    return wrap_method(RedundancyCheck, "_classify_peers", classify_peers)
+
+
+@register_bug
+def pass_readiness_without_poll() -> Patch:
+    return mock.patch.object(
+        CopyComparison, "_fetch_recent_streams", mock.AsyncMock(return_value=[])
+    )
 
 
 @register_bug

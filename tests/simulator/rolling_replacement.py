@@ -3,29 +3,17 @@
 import asyncio
 import math
 
-from forkline.errors import ForklineError
 from tests.simulator import progress
 from tests.simulator.checker import require
-from tests.simulator.client import start_request
-from tests.simulator.cluster import Cluster, Ingress, Machine
+from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import list_process_names
 from tests.simulator.network import Blockage
+from tests.simulator.readiness_checks import is_node_ready
 from tests.simulator.workload import Workload
 
 PROBE_INTERVAL_SECONDS = 0.05
 MAX_COPY_DELAY_SECONDS = 2.0
 MAX_TRAFFIC_SECONDS = 0.5
-
-
-async def is_node_ready(cluster: Cluster, machine: Machine) -> bool:
-    async def check_ready(ingress: Ingress) -> str:
-        try:
-            await ingress.cluster.check_ready()
-        except ForklineError as error:
-            return error.code
-        return "ok"
-
-    return await start_request(cluster, machine, check_ready, "check_ready") == "ok"
 
 
 async def wait_until_ready(cluster: Cluster, machines: list[Machine]) -> None:

@@ -44,6 +44,7 @@ from tests.simulator.checker import require
 from tests.simulator.cluster import Cluster, ClusterOptions
 from tests.simulator.faults import FaultInjector
 from tests.simulator.missing_nodes import MissingNodesOperator
+from tests.simulator.readiness_checks import monitor_readiness
 from tests.simulator.reducers import split_records
 from tests.simulator.rolling_replacement import replace_disks, wait_until_ready
 from tests.simulator.schedule import FaultSchedule
@@ -120,6 +121,10 @@ ROLLING_REPLACEMENT_PROBABILITY = 0.08
 UNCHECKED_REMOVAL_PROBABILITY = 0.3  # 0.2.0 removed a run's majority without a refusal
 EARLY_REPLACEMENT_PROBABILITY = 0.3  # nodes replace each other after a few missed pings
 OBJECT_STORE_SEED_INTERVAL = 4  # every such seed has an object store
+# Every such seed probes readiness only at its end, because a probe makes its node poll and repair.
+UNPROBED_SEED_INTERVAL = 3
+MAX_PROBE_INTERVAL_SECONDS = 0.8
+MAX_FAULT_PROBE_INTERVAL_SECONDS = 0.15
 MAX_SEED_SECONDS = 1000.0
 # The weight of each node count and replication factor.
 CLUSTER_SHAPES = {(3, 3): 15, (4, 3): 4, (5, 3): 3, (5, 5): 7, (6, 3): 2, (6, 5): 3}
@@ -172,7 +177,8 @@ def run_seed(
         options = replace(options, archive_cache_bytes=rng.choice((0, 0, 0, 1000, 2**30)))
     try:
         with _patch_constants(constants):
-            scenario = functools.partial(_run_random_scenario, fault_name, is_only_fault)
+            is_probed = seed % UNPROBED_SEED_INTERVAL > 0 and not is_only_fault
+            scenario = functools.partial(_run_random_scenario, fault_name, is_only_fault, is_probed)
             return run_scenario(scenario, options, rng, is_verbose=is_verbose)
     except Exception as error:
         arguments = {"--first-seed": seed, "--fault": fault_name, "--nodes": node_count}
@@ -218,7 +224,7 @@ def run_scenario(
 
 
 async def _run_random_scenario(
-    fault_name: str | None, is_only_fault: bool, cluster: Cluster
+    fault_name: str | None, is_only_fault: bool, is_probed: bool, cluster: Cluster
 ) -> None:
     cluster.controller.call_later(MAX_SEED_SECONDS, require, False, "the seed does not end")
     cluster.network.latency_seconds = cluster.rng.choice((0.001, 0.001, 0.004, 0.015))
@@ -227,6 +233,10 @@ async def _run_random_scenario(
     faults = FaultInjector(cluster, workload)
     schedule = FaultSchedule(cluster, workload, faults)
     injection = cluster.start_task(schedule.run(fault_name, is_only_fault=is_only_fault))
+    if is_probed:
+        cluster.start_task(monitor_readiness(cluster, MAX_PROBE_INTERVAL_SECONDS))
+        probes = cluster.start_task(monitor_readiness(cluster, MAX_FAULT_PROBE_INTERVAL_SECONDS))
+        injection.add_done_callback(lambda _: probes.cancel())
     if cluster.has_object_store():
         object_faults = cluster.start_task(cluster.bucket.inject_faults())
         injection.add_done_callback(lambda _: object_faults.cancel())

@@ -32,7 +32,7 @@ SEARCHED_BUGS = {
     "commit_independent_batches": ("kill_process", 3, "a part of a transaction"),
     "select_staged_batches": ("kill_process", 3, "that no client sent"),
     "repeat_changes": ("kill_process", 3, "took effect twice"),
-    "pass_readiness_without_archives": ("kill_reducer", 3, "no progress"),
+    "pass_readiness_without_archives": ("kill_reducer", 3, "is ready, and only"),
     "remove_any_node": ("remove_majority", 4, "the status passes"),
 }
 # Each block of seeds must reach these, or the simulator has stopped testing them.
@@ -51,6 +51,7 @@ EXPECTED_EVENTS = (
         "get_status -> problems",
     ),
     *("added", "retired", "destroyed", "offline", "rolling_replacement", "resumed"),
+    "all_members_ready",
 )
 
 

@@ -37,6 +37,7 @@ from forkline.archives.archive_manager import ArchiveManager
 from forkline.errors import StorageFullError
 from forkline.metadata.group_layout import Names
 from forkline.metadata.model import Run, Stream
+from forkline.reconciliation.recent_changes import list_replicated_streams
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.repair import Repairer
 from forkline.replication.replica import Replica
@@ -81,6 +82,19 @@ class MissingCopy(msgspec.Struct, gc=False):
     is_required: bool
     run_version: int = 0
     due_at: float = 0.0  # event loop time before which the stream does not block
+    # Of an archived stream: the peers whose last reports had its archive, and those without it.
+    holder_names: Names = ()
+    lacking_names: Names = ()
+
+    def record_holders(self, states: Mapping[str, CopyState]) -> None:
+        """Replace what is known of the peers in `states`, by node name."""
+        if self.state == "archived":
+            known = dict.fromkeys(self.holder_names, True) | dict.fromkeys(
+                self.lacking_names, False
+            )
+            known |= {name: state.has_archive for name, state in states.items()}
+            self.holder_names = _intern_names(tuple(name for name in known if known[name]))
+            self.lacking_names = _intern_names(tuple(name for name in known if not known[name]))
 
 
 class CatchUp:
@@ -125,18 +139,35 @@ class CatchUp:
     def blocking_stream_count(self) -> int:
         return len(self._blocking)
 
-    @property
-    def is_poll_lagging(self) -> bool:
-        """Whether a peer may have polled the metadata store much later than this replica."""
-        return self._poll_lag_began_at < math.inf
+    def list_missing_copies(self, failed_names: set[str]) -> dict[str, MissingCopy]:
+        """Return the final streams whose records the disk lacks, by stream ID.
 
-    def list_missing_copies(self) -> dict[str, MissingCopy]:
-        """Return the final streams whose records the disk lacks, by stream ID."""
-        return {
-            stream_id: copy
-            for stream_id, copy in itertools.chain(self._blocking.items(), self._tolerated.items())
-            if copy.state != "open" and not self.has_records(stream_id, copy)
-        }
+        A drain can leave a backlog that no probe could inspect in time. Beyond one page, a stream
+        is therefore omitted if two peers that are not in `failed_names` have reported its archive.
+        """
+        copies: dict[str, MissingCopy] = {}
+        for stream_id, copy in itertools.chain(self._blocking.items(), self._tolerated.items()):
+            is_full = len(copies) >= INSPECTION_PAGE_SIZE
+            if is_full and len(set(copy.holder_names) - failed_names) > 1:
+                continue
+            if copy.state != "open" and not self.has_records(stream_id, copy):
+                copies[stream_id] = copy
+        return copies
+
+    def is_tracked(self, stream_id: str) -> bool:
+        """Whether the stream is open on this node, or final and without an archive here."""
+        return bool(self._get_missing_copy(stream_id)) or self._repairer.has_stream(stream_id)
+
+    def build_missing_copy(self, stream: Stream) -> MissingCopy:
+        """Return the entry for the final `stream`, with what is known from its earlier values."""
+        state: Literal["archived", "closed"] = (
+            "archived" if stream.state == "archived" else "closed"
+        )
+        copy = MissingCopy(_intern_names(stream.replicas), state, stream.manifest, False)
+        if (known := self._get_missing_copy(stream.stream_id)) and known.state != "open":
+            copy.batches = known.batches if stream.manifest is None else stream.manifest
+            copy.lacking_names = known.lacking_names
+        return copy
 
     def count_holders(self, stream_id: str, copy: MissingCopy, states: list[CopyState]) -> int:
         """Return how many of the peers' `states` have what the disk lacks of `copy`."""
@@ -157,12 +188,12 @@ class CatchUp:
 
     def track_run(self, run: Run) -> None:
         """Note which final streams of `run` the disk lacks. `run` can be outdated."""
+        replicated_streams = list_replicated_streams(run)
         for stream in run.streams:
             stream_id, known = stream.stream_id, self._get_missing_copy(stream.stream_id)
             if known and run.version < known.run_version:
                 continue
-            needs_copies = not (run.is_deleted or stream.is_abandoned or stream.stored_object)
-            if not needs_copies or self._replica.name not in stream.replicas:
+            if stream not in replicated_streams or self._replica.name not in stream.replicas:
                 self._forget_stream(stream_id)
             elif stream.is_final:
                 self._track_final_stream(stream, run.version, known)
@@ -175,7 +206,6 @@ class CatchUp:
             },
             poll_age_seconds=self._loop.time() - self._poller.polled_at,
             is_recovering=bool(self._repairer.list_recovering_streams()),
-            is_caught_up=self.is_caught_up,
         )
 
     async def run(self, jobs: Jobs[str]) -> NoReturn:
@@ -218,16 +248,11 @@ class CatchUp:
         if self._replica.archives.has_intact_archive(stream_id):
             self._forget_stream(stream_id)
             return
-        manifest = stream.manifest
-        if manifest is None and known and known.state != "open":
-            manifest = known.batches
-        copy = MissingCopy(
-            _intern_names(stream.replicas),
-            "archived" if stream.state == "archived" else "closed",
-            manifest,
-            is_required=is_comparing or (known is not None and known.is_required),
-            run_version=run_version,
-        )
+        copy = self.build_missing_copy(stream)
+        copy.is_required = is_comparing or (known is not None and known.is_required)
+        copy.run_version = run_version
+        if known and known.replicas == copy.replicas:
+            copy.holder_names = known.holder_names
         is_blocking = is_comparing or stream_id in self._blocking
         self._set_verdict(stream_id, copy, is_blocking and not self.has_records(stream_id, copy))
         if known is None and stream_id in self._tolerated:
@@ -326,7 +351,9 @@ class CatchUp:
     ) -> None:
         """Apply the module's table. The verdict stays if a silent peer is not known to be down."""
         peers, majority = self.list_peers(copy.replicas), len(copy.replicas) // 2 + 1
-        states = [reports[name].copies[stream_id] for name in peers if name in reports]
+        found = {name: reports[name].copies[stream_id] for name in peers if name in reports}
+        copy.record_holders(found)
+        states = list(found.values())
         silent_names = [name for name in peers if name not in reports]
         is_conclusive = self._are_nodes_down(silent_names)
         # These replicas may have confirmed batches that no report lists.
@@ -356,22 +383,22 @@ class CatchUp:
         self._set_verdict(stream_id, copy, is_blocking)
 
     async def _finish_catch_up(self) -> None:
-        """End the catch-up. A new disk first waits until no archive is left on only one node.
+        """End the catch-up. A new disk first waits until no stream is left on only one node.
 
         An orchestrator that replaces nodes under new names waits only for the new node to be ready,
-        and that node need not be a replica of such an archive.
+        and that node need not be a replica of such a stream.
         """
         began_at = self._began_at
         if self._is_disk_replaced():
             if not self._witness.copies.header.is_complete:
                 return
             directory = self._context.directory
-            if removed_names := tuple(directory.list_removed_names()):
-                requests = dict.fromkeys(directory.nodes, CheckLastCopies(removed_names))
-                replies = await self._call_peers(requests, bool)
-                silent_names = [name for name in self.list_peers(requests) if name not in replies]
-                if any(replies.values()) or not self._are_nodes_down(silent_names):
-                    return
+            request = CheckLastCopies(tuple(directory.list_removed_names()))
+            requests = dict.fromkeys(directory.nodes, request)
+            replies = await self._call_peers(requests, bool)
+            silent_names = [name for name in self.list_peers(requests) if name not in replies]
+            if any(replies.values()) or not self._are_nodes_down(silent_names):
+                return
             if self._began_at == began_at:
                 with suppress(StorageFullError):
                     await self._witness.update_header(may_lack_archives=False)

@@ -1,4 +1,4 @@
-"""Finding the archives that removals of nodes have left on this replica alone."""
+"""Finding the archives that are on this replica alone, after a change of the membership."""
 
 import itertools
 from collections.abc import Iterable
@@ -20,38 +20,54 @@ class LastCopies:
         self.run_ids: set[str] = set()  # each has an archive that no remaining peer has reported
         self._replica = replica
         self._uncounted_streams: dict[str, list[Stream]] = {}  # by run ID
+        # Likewise, for those of `run_ids` that have been counted, in the order of their next count.
+        self._unheld_streams: dict[str, list[Stream]] = {}
 
     def track_run(self, run_id: str, streams: Iterable[Stream], removed_names: set[str]) -> None:
         """Have `count_holders` check those of this replica's `streams` that may be at risk."""
         if at_risk := [stream for stream in streams if self._is_at_risk(stream, removed_names)]:
             self._uncounted_streams[run_id] = at_risk
+            own_names = {self._replica.name}
+            if any(set(stream.replicas) - removed_names == own_names for stream in at_risk):
+                self.run_ids.add(run_id)
         else:
             self._uncounted_streams.pop(run_id, None)
             self.run_ids.discard(run_id)
+        self._unheld_streams.pop(run_id, None)
 
     async def count_holders(self) -> None:
-        """Update `run_ids` for every run that has been tracked since its last count."""
+        """Count every run that has been tracked since its last count, and a page of `run_ids`."""
+        for run_id in list(itertools.islice(self._unheld_streams, PAGE_SIZE)):
+            self._uncounted_streams[run_id] = self._unheld_streams.pop(run_id)
         uncounted = iter(list(self._uncounted_streams.items()))
         while page := dict(itertools.islice(uncounted, PAGE_SIZE)):
             held_ids = await self._find_held_streams(itertools.chain(*page.values()))
             for run_id, streams in page.items():
-                if all(stream.stream_id in held_ids for stream in streams):
-                    self.run_ids.discard(run_id)
-                elif run_id in self._uncounted_streams:
-                    self.run_ids.add(run_id)
-                if self._uncounted_streams.get(run_id) is streams:
+                is_held = all(stream.stream_id in held_ids for stream in streams)
+                is_current = self._uncounted_streams.get(run_id) is streams
+                if is_current:
                     del self._uncounted_streams[run_id]
+                if is_current and is_held:
+                    self.run_ids.discard(run_id)
+                elif is_current:
+                    self._unheld_streams[run_id] = streams
+                if not is_held and (is_current or run_id in self._uncounted_streams):
+                    self.run_ids.add(run_id)
 
     def _is_at_risk(self, stream: Stream, removed_names: set[str]) -> bool:
-        """Return whether removals may have left this node with the only archive of `stream`.
+        """Return whether this node may have the only archive of `stream`, although it needs more.
 
         A removed node stays in `stream.replicas` until its successors have the archive.
         """
         removed_count = len(removed_names.intersection(stream.replicas))
-        if not (removed_count and self._replica.archives.has_intact_archive(stream.stream_id)):
+        if not removed_count and len(stream.epochs) > 1:
             return False
         replication_factor = get_membership(self._replica.context).replication_factor
-        return removed_count >= min(len(stream.epochs), replication_factor) - 1
+        return (
+            replication_factor > 1
+            and removed_count >= min(len(stream.epochs), replication_factor) - 1
+            and self._replica.archives.has_intact_archive(stream.stream_id)
+        )
 
     async def _find_held_streams(self, streams: Iterable[Stream]) -> set[str]:
         """Return the IDs of those of `streams` whose archive is on a peer that is not removed."""

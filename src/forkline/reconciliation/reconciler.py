@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from collections import deque
 from collections.abc import Iterable
 from typing import NoReturn
@@ -16,7 +17,10 @@ from forkline.errors import UnavailableError
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.model import Node, Run, get_run_id
 from forkline.reconciliation.catch_up import CatchUp
+from forkline.reconciliation.deficits import DeficitFinder
+from forkline.reconciliation.recent_changes import RecentChanges
 from forkline.reconciliation.redundancy_check import RedundancyCheck
+from forkline.reconciliation.redundancy_messages import ListRecentStreams
 from forkline.reconciliation.run_reconciler import RunReconciler
 from forkline.reconciliation.sweeper import Sweeper
 from forkline.replication.blockers import MAX_NAMED_RUNS, find_removed_quorum
@@ -26,7 +30,6 @@ from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import (
     Blocker,
     CheckLastCopies,
-    CheckRedundancy,
     CheckRestoredCopy,
     CountUnderReplicatedRuns,
     GetLoad,
@@ -77,6 +80,7 @@ class Reconciler:
         self._is_restored_copy: bool | None = None  # None until the store has answered
         self._deletion_blockers: dict[str, Blocker] = {}  # by stream ID
         self._nodes: dict[str, Node] | None = None
+        self._nodes_polled_at = -math.inf  # like `poller.polled_at`
         self._member_names: set[str] = set()
         self._membership_key: tuple[int, int] | None = None
         self._poll_jobs: Jobs[str] = Jobs(group)
@@ -87,9 +91,6 @@ class Reconciler:
         self._catch_up = catch_up = CatchUp(
             replica, witness, poller, archiver, self._repairer, self._has_found_missing_runs
         )
-        self._redundancy_check = RedundancyCheck(
-            replica, catch_up, self._repairer, poller, self._start_run_poll
-        )
         self._run_reconciler = RunReconciler(
             replica, archiver, witness, runs, poller, catch_up, group
         )
@@ -97,7 +98,25 @@ class Reconciler:
             replica, archiver, witness, poller, catch_up, self._run_reconciler, group
         )
         self._uploads = ArchiveUploads(replica, archiver.verifier)
-        poller.listeners += [self._run_reconciler.follow_run, self._repairer.track_run]
+        self._recent_changes = RecentChanges()
+        self._deficits = DeficitFinder(
+            replica, witness, poller, self._run_reconciler.last_copies, self._has_swept_without
+        )
+        self._redundancy_check = RedundancyCheck(
+            replica,
+            witness,
+            catch_up,
+            self._repairer,
+            self._deficits,
+            self._start_polls,
+            lambda: min(poller.polled_at, self._nodes_polled_at),
+        )
+        poller.listeners += [
+            self._run_reconciler.follow_run,
+            self._repairer.track_run,
+            self._deficits.track_run,
+            self._recent_changes.track_run,
+        ]
 
     @property
     def _removed_names(self) -> set[str]:
@@ -112,7 +131,6 @@ class Reconciler:
     def get_handlers(self) -> Handlers:
         return {
             CheckLastCopies: self.check_last_copies,
-            CheckRedundancy: self._redundancy_check.check_redundancy,
             CheckRestoredCopy: self.check_restored_copy,
             CountUnderReplicatedRuns: self.count_under_replicated_runs,
             GetLoad: self.get_load,
@@ -120,13 +138,16 @@ class Reconciler:
             InspectCopy: self._archiver.inspect_copy,
             ReportDeletionBlocker: self.report_deletion_blocker,
             ListBlockers: self.list_blockers,
+            ListRecentStreams: self._recent_changes.list_streams,
             ReportCopies: self._catch_up.report_copies,
+            **self._redundancy_check.get_handlers(),
             **self._run_reconciler.get_handlers(),
             **self._sweeper.get_handlers(),
             **self._uploads.get_handlers(),
         }
 
     async def run(self) -> None:
+        self._recent_changes.covered_revision = self._replica.streams.applied_revision
         async with asyncio.TaskGroup() as group:
             group.create_task(self._poll_forever(self._poll_jobs))
             for step in (
@@ -174,12 +195,12 @@ class Reconciler:
     async def _poll_forever(self, jobs: Jobs[str]) -> NoReturn:
         """Start the polls together, so that they share one request to the store."""
         while True:
-            jobs.start("poll of nodes", self._poll_nodes)
-            self._start_run_poll()
+            self._start_polls()
             jobs.start("poll of the copy flag", self._poll_copy_flag)
             await asyncio.sleep(self.compute_poll_interval())
 
-    def _start_run_poll(self) -> None:
+    def _start_polls(self) -> None:
+        self._poll_jobs.start("poll of nodes", self._poll_nodes)
         self._poll_jobs.start("poll of runs", self.poller.poll_notifications)
 
     async def _poll_copy_flag(self) -> None:
@@ -194,7 +215,9 @@ class Reconciler:
         return max(POLL_INTERVAL_SECONDS, len(self._member_names) / MAX_POLLS_PER_SECOND)
 
     async def _poll_nodes(self) -> None:
+        started_at = asyncio.get_running_loop().time()
         await self._load_nodes()
+        self._nodes_polled_at = started_at
         await self._report_repaired_disk()
 
     async def get_load(self, request: GetLoad) -> NodeLoad:
@@ -210,20 +233,9 @@ class Reconciler:
         )
 
     async def check_last_copies(self, request: CheckLastCopies) -> bool:
-        return bool(self._run_reconciler.last_copies.run_ids) or not self._has_swept_without(
-            request.removed_names
-        )
-
-    def _may_hold_last_copy(self) -> bool:
-        """Return whether this node may have the only copy of some archive.
-
-        After a removal, `last_copies` is incomplete until the next sweep. The counts of runs by
-        group answer meanwhile.
-        """
-        return bool(self._run_reconciler.last_copies.run_ids) or (
-            not self._sweeper.has_swept
-            and self._witness.run_counts.is_last_replica(self._removed_names)
-        )
+        removed_names = request.removed_names
+        is_known = not removed_names or self._has_swept_without(removed_names)
+        return self._deficits.may_hold_last_copy() or not is_known
 
     def _has_swept_without(self, removed_names: Iterable[str]) -> bool:
         return self._sweeper.has_swept and self._removed_names.issuperset(removed_names)
@@ -245,7 +257,7 @@ class Reconciler:
             recovering_run_count=len(self._repairer.list_recovering_streams()),
             is_caught_up=self._catch_up.is_caught_up,
             catch_up_stream_count=self._catch_up.blocking_stream_count,
-            may_hold_last_copy=self._may_hold_last_copy(),
+            may_hold_last_copy=self._deficits.may_hold_last_copy(),
             missing_archive_count=len(self._run_reconciler.missing_archives),
             pending_run_count=len(self._run_reconciler.pending_versions)
             + len(

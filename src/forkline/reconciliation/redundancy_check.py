@@ -1,162 +1,183 @@
-"""The part of a readiness probe that uses only replies which are newer than the probe.
+"""The part of a readiness probe that needs evidence which is newer than the probe.
 
-`CatchUp` lets a replica lag while two peers hold what it lacks, and takes seconds to notice that
-one of them has died. So each probe asks the peers. If all answer and have caught up, every
-acknowledged record is still on a majority, and nothing is compared. Otherwise the replica compares
-the streams that it shares with the others, and must obtain whatever only one peer holds.
+The verdicts of `CatchUp` can be seconds old, and concern only what this replica lacks. So each
+probe reads the metadata store and asks every peer, and passes only if it can show both of these:
+
+1. Wiping any one other node loses no stream of this node: `copy_comparison`.
+2. No replica has a deficit, so wiping one node loses and blocks nothing while all members are
+   ready: `deficits`. `deficit_reporter` keeps some nodes ready during a deficit.
+
+The one exception is a cold start, in which an operator may start the next node only once this one
+is ready. A peer that is down and has never answered this process is therefore presumed to have its
+data. That peer is not ready itself, and its own probes follow its start.
 """
 
 import asyncio
-import itertools
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 
-from forkline.errors import UnavailableError
-from forkline.reconciliation.catch_up import (
-    INSPECTION_PAGE_SIZE,
-    INSPECTION_TIMEOUT_SECONDS,
-    CatchUp,
-    MissingCopy,
-    build_report_requests,
+from forkline.reconciliation.catch_up import INSPECTION_TIMEOUT_SECONDS, CatchUp
+from forkline.reconciliation.copy_comparison import CopyComparison, PeerStates
+from forkline.reconciliation.deficit_reporter import DeficitReporter
+from forkline.reconciliation.deficits import DeficitFinder
+from forkline.reconciliation.redundancy_messages import (
+    DelegateDeficit,
+    RedundancyReport,
+    ReportRedundancy,
 )
-from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.repair import Repairer
 from forkline.replication.replica import Replica
-from forkline.replication.replica_messages import (
-    CheckRedundancy,
-    CopyReport,
-    CopyState,
-    ReportCopies,
-)
-from forkline.rpc.transport import Endpoint
-from forkline.storage.batch_sets import unite_batches
+from forkline.replication.replica_messages import CheckRedundancy
+from forkline.replication.witness.store_witness import Witness
+from forkline.rpc.transport import Endpoint, Handlers, RefusedConnectionError
 from forkline.utils.concurrency import Coalescer
 
 # For one silent peer, and for a poll of the metadata store. The check then continues without it.
 MAX_WAIT_SECONDS = 0.2
 MAX_CHECK_SECONDS = 0.8  # Kubernetes' default timeout of a probe is 1 s
-RECHECK_INTERVAL_SECONDS = 0.04
+POLL_WAIT_SECONDS = 0.02  # also limits the rate at which probes read the store
 
 
 class RedundancyCheck:
     """Concurrent probes share one check that starts after all of them.
 
     Args:
-        start_poll: Starts `poller.poll_notifications` unless it is running.
+        start_poll: Starts the polls of the nodes and the runs, unless they are running.
+        get_poll_time: Returns the event loop time as of which both have succeeded.
     """
 
     def __init__(
         self,
         replica: Replica,
+        witness: Witness,
         catch_up: CatchUp,
         repairer: Repairer,
-        poller: MetadataPoller,
+        deficits: DeficitFinder,
         start_poll: Callable[[], None],
+        get_poll_time: Callable[[], float],
     ) -> None:
-        self._replica = replica
         self._context = replica.context
+        self._witness = witness
         self._catch_up = catch_up
         self._repairer = repairer
-        self._poller = poller
+        self._deficits = deficits
         self._start_poll = start_poll
+        self._get_poll_time = get_poll_time
+        self._comparison = CopyComparison(replica, catch_up, repairer, start_poll)
+        self._reporter = DeficitReporter(replica.context)
+        self._reported_names: set[str] = set()  # the peers that have answered a check
         self._loop = asyncio.get_running_loop()
         self._checks = Coalescer(self._run_check, max_concurrency=4)
+
+    def get_handlers(self) -> Handlers:
+        return {
+            CheckRedundancy: self.check_redundancy,
+            DelegateDeficit: self._reporter.accept_delegation,
+            ReportRedundancy: self.report_redundancy,
+        }
 
     async def check_redundancy(self, request: CheckRedundancy) -> None:
         await self._checks.get(None)
 
+    async def report_redundancy(self, request: ReportRedundancy) -> RedundancyReport:
+        return RedundancyReport(
+            is_caught_up=self._catch_up.is_caught_up,
+            is_recovering=bool(self._repairer.list_recovering_streams()),
+            has_metadata_copy=self._witness.has_metadata_copy,
+            removed_names=self._context.directory.list_removed_names(),
+            deficit=self._deficits.find_deficit(),
+            is_delegate=self._reporter.is_delegate,
+        )
+
     async def _run_check(self, _: None) -> None:
         started_at = self._loop.time()
-        peers = self._catch_up.list_peers(self._context.directory.nodes)
-        reports = await self._collect_reports(peers)
-        failed_names = set(peers).difference(
-            name for name, r in reports.items() if r.is_caught_up and not r.is_recovering
+        (reports, refused_names), has_polled = await asyncio.gather(
+            self._collect_reports(), self._poll_store(started_at)
         )
-        if not (failed_names and reports):  # Without any peer, no node is left to be stopped.
-            return
+        self._reported_names.update(reports)
+        self._reporter.record_reports(reports, started_at)
+        peers = self._classify_peers(reports, refused_names)
+        self._deficits.departed_names = self._list_departed_names(reports)
+        await self._comparison.require_two_holders(
+            peers, self._deficits.list_logged_groups(), has_polled, started_at + MAX_CHECK_SECONDS
+        )
+        nodes = self._context.directory.nodes
+        is_cold_start = any(
+            nodes[name].membership == "member" and not self._has_answered(name)
+            for name in refused_names
+        )
+        if not is_cold_start:
+            await self._reporter.require_no_deficit(self._deficits.find_deficit(), reports)
+        self._reporter.record_pass(reports)
 
-        def may_have_one_holder(replicas: Collection[str]) -> bool:
-            return len(failed_names.intersection(replicas)) >= max(len(replicas) // 2, 1)
+    def _has_answered(self, name: str) -> bool:
+        return name in self._reported_names or self._repairer.has_listed_peer(name)
 
-        await self._poll_store(started_at)
-        shared_names = filter(self._repairer.has_shared_streams, reports)
-        listings = await asyncio.gather(*map(self._repairer.find_uncompared_streams, shared_names))
-        copies = {
-            stream.stream_id: MissingCopy(stream.replicas, "open", None, is_required=False)
-            for stream in itertools.chain(*listings)
-        } | self._catch_up.list_missing_copies()
-        items = (item for item in copies.items() if may_have_one_holder(item[1].replicas))
-        while page := dict(itertools.islice(items, INSPECTION_PAGE_SIZE)):
-            states = await self._fetch_copy_states(page, reports)
-            await self._obtain_last_copies(page, states, started_at + MAX_CHECK_SECONDS)
+    def _classify_peers(
+        self, reports: dict[str, RedundancyReport], refused_names: set[str]
+    ) -> PeerStates:
+        directory = self._context.directory
+        removed_names = set(directory.list_removed_names())
+        absent_names = set(self._catch_up.list_peers(directory.nodes)) - reports.keys()
+        down_names = refused_names.union(self._context.liveness.list_unreachable(absent_names))
+        lost_names = removed_names | {n for n, report in reports.items() if report.is_recovering}
+        return PeerStates(
+            answering=[name for name in reports if name not in removed_names],
+            silent={n for n in absent_names if n not in down_names or self._has_answered(n)},
+            lost=lost_names,
+            failed=lost_names
+            | absent_names
+            | {n for n, r in reports.items() if not r.is_caught_up},
+        )
 
-    async def _collect_reports(self, peers: list[str]) -> dict[str, CopyReport]:
-        """Return the replies by node. Only the last peer to answer gets the shorter timeout."""
+    def _list_departed_names(self, reports: dict[str, RedundancyReport]) -> set[str]:
+        """Return the failed nodes for which an orchestrator no longer waits, beside removed ones.
+
+        Those are the nodes that an operator has drained, and those whose removal only a peer has
+        read. A node that the cluster drains for its silence is still a node that is down.
+        """
+        nodes = self._context.directory.nodes
+        names = {n.name for n in nodes.values() if n.membership == "draining" and not n.is_replaced}
+        for report in reports.values():
+            names.update(n for n in report.removed_names if n in nodes and not nodes[n].is_replaced)
+        healthy_names = {name for name, report in reports.items() if report.is_healthy}
+        return set(self._catch_up.list_peers(names)) - healthy_names
+
+    async def _collect_reports(self) -> tuple[dict[str, RedundancyReport], set[str]]:
+        """Return the replies by node, and the peers that refuse connections.
+
+        Only the last peer to answer gets the shorter timeout.
+        """
         transport, liveness = self._context.transport, self._context.liveness
-        unreachable, request = liveness.list_unreachable(peers), ReportCopies({})
+        peers = self._catch_up.list_peers(self._context.directory.nodes)
+        unreachable, request = liveness.list_unreachable(peers), ReportRedundancy()
         calls = {
-            name: transport.call(Endpoint(name), request, CopyReport, INSPECTION_TIMEOUT_SECONDS)
-            for name in peers
+            n: transport.call(Endpoint(n), request, RedundancyReport, INSPECTION_TIMEOUT_SECONDS)
+            for n in peers
         }
         if pending := {call for name, call in calls.items() if name not in unreachable}:
             _, pending = await asyncio.wait(pending, timeout=MAX_WAIT_SECONDS)
         while len(pending) > (not unreachable and all(map(_may_succeed, calls.values()))):
             _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-        reports = {
-            n: call.result() for n, call in calls.items() if call.done() and _may_succeed(call)
-        }
+        finished = {name: call for name, call in calls.items() if call.done()}
+        reports = {name: call.result() for name, call in finished.items() if _may_succeed(call)}
         for name in peers:
             if name not in reports:
                 liveness.probe_endpoint(Endpoint(name))
-        return reports
+        refused_names = {
+            name
+            for name, call in finished.items()
+            if isinstance(call.exception(), RefusedConnectionError)
+        }
+        return reports, refused_names
 
-    async def _poll_store(self, started_at: float) -> None:
-        """Learn of every stream that existed at `started_at`, unless the store is down."""
+    async def _poll_store(self, started_at: float) -> bool:
+        """Return whether the replica has learned of every change that preceded `started_at`."""
         deadline = self._loop.time() + MAX_WAIT_SECONDS
-        while self._poller.polled_at < started_at and self._loop.time() < deadline:
+        while self._get_poll_time() < started_at and self._loop.time() < deadline:
             self._start_poll()
-            await asyncio.sleep(RECHECK_INTERVAL_SECONDS)
-        if self._poller.polled_at < started_at and self._catch_up.is_poll_lagging:
-            raise UnavailableError("another node has failed, and this one cannot read the metadata")
-
-    async def _fetch_copy_states(
-        self, page: dict[str, MissingCopy], names: Collection[str]
-    ) -> dict[str, list[CopyState]]:
-        """Return what the nodes `names` hold, by stream ID. Raises if one of them fails."""
-        calls = [
-            self._context.transport.call(
-                Endpoint(name), request, CopyReport, INSPECTION_TIMEOUT_SECONDS
-            )
-            for name, request in build_report_requests(page).items()
-            if name in names
-        ]
-        reports = await asyncio.gather(*calls)
-        return {key: [r.copies[key] for r in reports if key in r.copies] for key in page}
-
-    async def _obtain_last_copies(
-        self, page: dict[str, MissingCopy], states: dict[str, list[CopyState]], deadline: float
-    ) -> None:
-        """Wait until the disk lacks nothing of `page` that exactly one of `states` holds."""
-        for stream_id, copy in page.items():
-            if copy.state == "open":
-                copy.batches = unite_batches(state.batches for state in states[stream_id])
-        for attempt in itertools.count():
-            page = {
-                stream_id: copy
-                for stream_id, copy in page.items()
-                if not self._catch_up.has_records(stream_id, copy)
-                and self._catch_up.count_holders(stream_id, copy, states[stream_id]) == 1
-            }
-            if not page:
-                return
-            if self._loop.time() >= deadline:
-                raise UnavailableError(
-                    f"the node lacks records of {len(page)} streams that only one other node holds",
-                    is_catching_up=True,
-                )
-            for stream_id, copy in page.items() if attempt == 1 else ():  # most were in flight
-                self._repairer.start_pull(stream_id, copy.batches or {})
-            await asyncio.sleep(RECHECK_INTERVAL_SECONDS)
+            await asyncio.sleep(POLL_WAIT_SECONDS)
+        return self._get_poll_time() >= started_at
 
 
-def _may_succeed(call: asyncio.Future[CopyReport]) -> bool:
+def _may_succeed(call: asyncio.Future[RedundancyReport]) -> bool:
     return not (call.done() and call.exception())

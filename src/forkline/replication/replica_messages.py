@@ -187,15 +187,14 @@ class CopyReport(msgspec.Struct, frozen=True, kw_only=True):
     copies: dict[str, CopyState]  # by stream ID
     poll_age_seconds: float  # since its last successful poll of the metadata store
     is_recovering: bool  # it may lack batches of open streams that its node has confirmed
-    is_caught_up: bool = False  # as in `ReplicaStatus`
 
 
 class CheckRedundancy(PeerRequest, frozen=True):
-    """Reply: None. Fails if the replica lacks earlier records that only one peer still holds."""
+    """Reply: None. Fails without the evidence of `forkline.reconciliation.redundancy_check`."""
 
 
 class CheckLastCopies(PeerRequest, frozen=True):
-    """Reply: whether the removal of these nodes may have left an archive on this replica alone."""
+    """Reply: whether a stream may be on this replica alone, after the removal of these nodes."""
 
     removed_names: tuple[str, ...]
 

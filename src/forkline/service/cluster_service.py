@@ -212,8 +212,9 @@ class ClusterService:
     async def check_ready(self) -> None:
         """Raise `UnavailableError` unless any one other node may be stopped or wiped.
 
-        The replica must count toward every quorum, and have caught up as
-        `forkline.reconciliation.catch_up` defines it.
+        The replica must count toward every quorum, have caught up as
+        `forkline.reconciliation.catch_up` defines it, and then find the evidence of
+        `forkline.reconciliation.redundancy_check`.
         """
         # First, because a replica does not answer while etcd refuses its new epoch.
         if await self._quota_probe.get_value(QUOTA_WAIT_SECONDS):
@@ -244,11 +245,6 @@ class ClusterService:
                 f"the node {_describe_catch_up(status)}",
                 needs_operator=status.is_storage_full and status.catch_up_stream_count > 0,
                 is_catching_up=status.catch_up_stream_count > 0,
-            )
-        if status.may_hold_last_copy:  # The nodes that will copy it may not be its replicas yet.
-            raise UnavailableError(
-                "removals of nodes have left archives only on this node, and other nodes have yet "
-                "to copy them"
             )
         await self._contact_checks.get(None)
         await self._context.transport.call(

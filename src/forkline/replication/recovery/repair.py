@@ -108,6 +108,14 @@ class Repairer:
         """Whether `peer` is or was a replica of one of this process's open streams."""
         return peer in self._unlisted_ids
 
+    def has_stream(self, stream_id: str) -> bool:
+        """Whether `list_streams` has that stream."""
+        return stream_id in self._streams
+
+    def has_listed_peer(self, peer: str) -> bool:
+        """Whether `peer` has ever sent this process its changed streams."""
+        return peer in self._peer_versions
+
     def start_pull(self, stream_id: str, batches: BatchSet) -> None:
         """Pull `batches` now and not at the next repair, if their stream is open or fenced."""
         if stream := self._streams.get(stream_id):

@@ -59,9 +59,9 @@ class RunCounts:
         return UnderReplicatedCounts(run_count, first_replica_run_count)
 
     def is_last_replica(self, removed_names: Collection[str]) -> bool:
-        """Return whether some stream has other replicas, and all of them are in `removed_names`."""
+        """Return whether this node is the only replica of some stream outside `removed_names`."""
         return any(
-            len(names) > 1 and set(names).difference(removed_names) == {self._node_name}
+            set(names).difference(removed_names) == {self._node_name}
             for groups in self._counts
             for names in groups
         )

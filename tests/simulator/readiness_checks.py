@@ -1,0 +1,184 @@
+"""What a passing readiness probe promises, compared with the simulated disks and the store.
+
+A probe takes time, and a fault can strike between its last check and its reply. So a violation is
+a state that holds both before and after a probe that passes.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from typing import NamedTuple, NoReturn
+
+from forkline.errors import CorruptDataError, ForklineError
+from forkline.metadata.group_layout import Layout
+from forkline.metadata.model import Node, Run, Stream, decode_value
+from forkline.metadata.registry import LAYOUT_KEY, NODES_PREFIX, RUNS_PREFIX
+from forkline.replication.replica_messages import CheckRedundancy
+from tests.simulator.checker import require
+from tests.simulator.client import start_request
+from tests.simulator.cluster import Cluster, Ingress, Machine
+
+
+class SingleCopy(NamedTuple):
+    run_id: str
+    record: bytes
+    holder: Machine
+    replica_names: frozenset[str]  # of all streams that the record can be in
+
+
+class ClusterImage:
+    """The disks, the store and the acknowledged records at one instant."""
+
+    def __init__(self, cluster: Cluster, *, needs_voters: bool = False) -> None:
+        self._cluster = cluster
+        self._entries = dict(cluster.metadata.entries)
+        self._views = {run_id: checker.known for run_id, checker in cluster.checker.runs.items()}
+        machines = [m for m in cluster.machines if m.replica_loop or m in cluster.nodes.values()]
+        self._contents = {
+            machine: [
+                file.cached
+                for path, file in machine.file_system.files.items()
+                if path.endswith((".segment", ".archive"))
+            ]
+            for machine in machines
+        }
+        self.listening_loops = {m: m.replica_loop for m in machines if m.is_listening()}
+        self._voting_names = {
+            machine.node_name
+            for machine in machines
+            if needs_voters
+            and (status := machine.get_status())
+            and status.has_metadata_copy
+            and not status.recovering_run_count
+        }
+
+    def list_nodes(self) -> list[Node]:
+        return self._decode_values(NODES_PREFIX, Node)
+
+    def find_single_copies(self) -> set[SingleCopy]:
+        """Return the acknowledged records that exactly one disk has.
+
+        A node cannot know of a flipped bit or a damaged object before it reads them.
+        """
+        if any(machine.may_be_corrupt for machine in self._cluster.machines):
+            return set()
+        contents = {machine: b"".join(files) for machine, files in self._contents.items()}
+        copies = set()
+        for run in self._list_live_runs():
+            view, checker = self._views[run.run_id], self._cluster.checker.runs[run.run_id]
+            # A disk can still have a part of the transaction of a record whose loss was accepted.
+            for records, streams in (
+                (view.records - (checker.forfeited - checker.sealed_records), run.record_streams),
+                (view.late_records - checker.forfeited_late, run.late_streams),
+            ):
+                if not streams or any(stream.stored_object for stream in streams):
+                    continue
+                names = frozenset(streams[0].replicas).intersection(*(s.replicas for s in streams))
+                for record in records:
+                    holders = [machine for machine in contents if record in contents[machine]]
+                    if len(holders) == 1:
+                        copies.add(SingleCopy(run.run_id, record, holders[0], names))
+        return copies
+
+    def find_groups_without_spare(self) -> set[str]:
+        """Describe the streams and home groups that have no quorum without some voting node."""
+        removed_names = {node.name for node in self.list_nodes() if node.membership == "removed"}
+        groups = [(s.stream_id, s.replicas, s.majority) for s in self._iterate_logged_streams()]
+        for layout in self._decode_values(LAYOUT_KEY, Layout):
+            groups += [("a home group", g.names, g.quorum_size) for g in layout.list_groups()]
+        return {
+            f"{subject} on {names} has only the voters {voters}"
+            for subject, names, quorum_size in groups
+            if len(voters := sorted(self._voting_names.intersection(names) - removed_names))
+            <= quorum_size
+        }
+
+    def _iterate_logged_streams(self) -> Iterator[Stream]:
+        return (s for run in self._list_live_runs() for s in run.streams if s.state != "archived")
+
+    def _list_live_runs(self) -> list[Run]:
+        runs = self._decode_values(RUNS_PREFIX, Run)
+        return [run for run in runs if not run.is_deleted and run.run_id in self._views]
+
+    def _decode_values(self, prefix: str, value_type: type) -> list:
+        try:
+            entries = (entry for key, entry in self._entries.items() if key.startswith(prefix))
+            return [decode_value(entry.value, value_type) for entry in entries]
+        except CorruptDataError:  # a script has damaged the store
+            return []
+
+
+async def is_node_ready(cluster: Cluster, machine: Machine) -> bool:
+    """Probe the node. If it passes, wiping any one other node must lose none of its records."""
+    return await _probe_node(cluster, machine, ClusterImage(cluster))
+
+
+async def are_members_ready(cluster: Cluster) -> bool:
+    """Probe all nodes at once. If all members pass, wiping one must lose and block nothing.
+
+    A node that the cluster has drained for its silence counts as a member.
+    """
+    before, machines = ClusterImage(cluster, needs_voters=True), dict(cluster.nodes)
+    outcomes = await asyncio.gather(*(_probe_node(cluster, m, before) for m in machines.values()))
+    ready_names = {name for name, is_ready in zip(machines, outcomes, strict=True) if is_ready}
+    after = ClusterImage(cluster, needs_voters=True)
+    member_names = {
+        node.name
+        for node in (*before.list_nodes(), *after.list_nodes())
+        if node.membership == "member" or (node.membership == "draining" and node.is_replaced)
+    }
+    if not (member_names and member_names <= ready_names):
+        return False
+    if before.listening_loops == after.listening_loops:
+        cluster.event_counts["all_members_ready"] += 1
+        replication_factor = min(machines[n].settings.replication_factor for n in member_names)
+        if replication_factor >= 2:
+            for copy in _find_lasting_single_copies(before, after):
+                require(False, f"all members are ready, and {_describe_copy(copy)}")
+        if replication_factor >= 3:
+            groups = after.find_groups_without_spare() & before.find_groups_without_spare()
+            require(not groups, f"all members are ready, and {min(groups, default='')}")
+    return True
+
+
+async def monitor_readiness(cluster: Cluster, max_interval_seconds: float) -> NoReturn:
+    """Probe all nodes until this task is cancelled. A slow probe does not delay the next ones."""
+    while True:
+        cluster.start_task(are_members_ready(cluster))
+        await asyncio.sleep(max_interval_seconds * cluster.rng.random())
+
+
+async def _probe_node(cluster: Cluster, machine: Machine, before: ClusterImage) -> bool:
+    async def check_ready(ingress: Ingress) -> str:
+        try:
+            await ingress.cluster.check_ready()
+        except ForklineError as error:
+            return error.code
+        return "ok"
+
+    if await start_request(cluster, machine, check_ready, "check_ready") != "ok":
+        return False
+    after = ClusterImage(cluster)
+    if machine in after.listening_loops:
+        for copy in _find_lasting_single_copies(before, after):
+            require(
+                copy.holder is machine
+                or machine.node_name not in copy.replica_names
+                or _is_cold_start(cluster, machine, copy),
+                f"{machine.host} is ready, and {_describe_copy(copy)}",
+            )
+    return True
+
+
+def _find_lasting_single_copies(before: ClusterImage, after: ClusterImage) -> list[SingleCopy]:
+    copies = after.find_single_copies()
+    return sorted(copies and copies & before.find_single_copies(), key=lambda copy: copy.record)
+
+
+def _is_cold_start(cluster: Cluster, machine: Machine, copy: SingleCopy) -> bool:
+    """Whether some replica is no removed node, and has never answered the machine's process."""
+    check = cluster.network.servers[machine.replica_name].handlers[CheckRedundancy].__self__
+    return not all(map(check._has_answered, check._catch_up.list_peers(copy.replica_names)))
+
+
+def _describe_copy(copy: SingleCopy) -> str:
+    return f"only {copy.holder.host} has record {copy.record[:4].hex()} of {copy.run_id}"
