@@ -127,7 +127,8 @@ class RunVersions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     label_version: int = 0  # increases at every edit, and can at a restore
     has_label_edit: bool = False  # a client has sent one to this cluster
     loss_epochs: dict[str, int] = {}  # by node: the last epoch whose loss an operator accepted
-    lacks_unuploaded_records: bool = False  # a restore from the bucket has omitted late records
+    # Some of `lost_disks` are due to a restore from the bucket, or to a home group's lost quorum.
+    has_unaccepted_loss: bool = False
 
 
 class VersionedRun(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,12 +1,13 @@
 """A backup succeeds only with all that its parent has, and pruning removes no only copy."""
 
+import errno
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
 import forkline
-from forkline.backup import backup_writer, prune_backups, restore_backup, write_backup
+from forkline.backup import backup_files, backup_writer, prune_backups, restore_backup, write_backup
 from forkline.backup.backup_files import Manifest, encode_manifest
 from forkline.backup.backup_store import DirectoryStore
 from forkline.backup.manifest_order import find_regressions
@@ -131,7 +132,7 @@ def test_only_a_loss_that_the_cluster_has_accepted_excuses_records(
     entry, store = entry_with_late_records, DirectoryStore(tmp_path)
     for cluster_id, versions, is_excused in (
         (entry.cluster_id, RunVersions(), True),  # by a forced recovery of the metadata
-        (entry.cluster_id, RunVersions(lacks_unuploaded_records=True), False),
+        (entry.cluster_id, RunVersions(has_unaccepted_loss=True), False),
         ("other", RunVersions(), False),
         ("other", RunVersions(loss_epochs={"n": 3}), True),
     ):
@@ -171,6 +172,24 @@ def test_pruning_keeps_an_archive_whose_successor_is_damaged(open_client, tmp_pa
     assert len(export_raw(target, "a")) == 5
     assert not write_backup(source, tmp_path).failures
     assert prune_backups(tmp_path, 1) == (2, 1)
+
+
+def test_archive_with_a_read_error_is_repaired_and_not_pruned(open_client, tmp_path, monkeypatch):
+    def fail_reads(path):
+        if path.stat().st_ino in unreadable_inodes:
+            raise OSError(errno.EIO, "Input/output error")
+        return verify_checksums(path)
+
+    client, verify_checksums = open_client(), backup_files.archive.verify_checksums
+    create_run(client, "a", RECORDS[:5], is_sealed=False)
+    write_backup(client, tmp_path)
+    create_run(client, "a")
+    write_backup(client, tmp_path)
+    unreadable_inodes = {path.stat().st_ino for path in tmp_path.glob("archives/*")}
+    monkeypatch.setattr(backup_files.archive, "verify_checksums", fail_reads)
+    assert not write_backup(client, tmp_path, is_full=True).failures
+    assert prune_backups(tmp_path, 1) == (1, 0)
+    assert restore_backup(open_client(), tmp_path).run_counts == {"sealed": 1}
 
 
 def test_backup_that_is_overtaken_fails_although_pruning_has_freed_its_name(

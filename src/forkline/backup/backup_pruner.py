@@ -15,7 +15,7 @@ from forkline.backup.backup_files import (
     read_manifest_file,
     write_manifest,
 )
-from forkline.backup.backup_store import BackupStore, open_backup_store
+from forkline.backup.backup_store import BackupStore, UnreadableFileError, open_backup_store
 from forkline.backup.manifest_order import describe_missing_content
 from forkline.errors import ConflictError, CorruptDataError, InvalidRequestError
 
@@ -33,7 +33,7 @@ def prune_backups(
 
     Raises:
         ConflictError: only a backup that would be removed has some run.
-        CorruptDataError: a kept backup is damaged. Nothing was removed.
+        CorruptDataError: a kept manifest is damaged, or any cannot be read. Nothing was removed.
     """
     store = open_backup_store(location)
     if not list_manifests(store):
@@ -54,6 +54,8 @@ def prune_backups(
         for name in old_names:
             try:
                 manifest = read_manifest_file(store, name)
+            except UnreadableFileError:  # it may name the only copy of a run
+                raise
             except CorruptDataError:  # it restores nothing; its archives stay
                 continue
             for run_id, entry in manifest.entries.items():
@@ -91,7 +93,7 @@ def _describe_only_copy(
     deleted_created_at = {kept.run.created_at for kept in kept_entries if kept.state == "deleted"}
     if entry.state == "deleted" or entry.run.created_at in deleted_created_at:
         return None
-    subject: str | None = "an intact copy"
+    subject: str | None = "a verified copy"
     for kept in reversed(live_entries):
         with contextlib.suppress(CorruptDataError):
             if (subject := describe_missing_content(store, kept, entry)) is None:

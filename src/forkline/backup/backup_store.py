@@ -1,6 +1,7 @@
 """Where the files of a backup are: in a directory, or below a prefix of a bucket."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import re
@@ -15,6 +16,10 @@ from forkline.settings import OBJECT_STORE_URL_PATTERN
 ARCHIVE_DIRECTORY = "archives"
 LOCK_NAME = "backup.lock"
 TEMPORARY_SUFFIX = ".incomplete"
+
+
+class UnreadableFileError(CorruptDataError):
+    """The device has failed a read of a backup's file. A later read may succeed."""
 
 
 class BackupStore(Protocol):
@@ -78,7 +83,12 @@ class DirectoryStore:
     def open_file(self, name: str) -> Iterator[Path]:
         if not (path := self._directory / name).exists():
             raise CorruptDataError(f"the backup lacks {path}")
-        yield path
+        try:
+            yield path
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise UnreadableFileError(f"cannot read {path}: {error.strerror}") from None
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:

@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from forkline.backup.backup_files import RunEntry, read_manifest_file, read_saved_ids
-from forkline.backup.backup_store import BackupStore
+from forkline.backup.backup_store import BackupStore, UnreadableFileError
 from forkline.errors import CorruptDataError
 
 
@@ -52,6 +52,7 @@ def describe_missing_content(store: BackupStore, entry: RunEntry, earlier: RunEn
 
     Raises:
         CorruptDataError: an archive of `entry` that must contain one of `earlier` is damaged.
+        UnreadableFileError: an archive of either cannot be read, which may pass.
     """
     if earlier.result not in (None, entry.result):
         return "the sealed result"
@@ -62,8 +63,12 @@ def describe_missing_content(store: BackupStore, entry: RunEntry, earlier: RunEn
     ):
         earlier_ids: set[str] = set()
         if digest != earlier_digest:
-            with contextlib.suppress(CorruptDataError):  # a damaged archive restores nothing
+            try:
                 earlier_ids = read_saved_ids(store, run_id, earlier_digest)
+            except UnreadableFileError:
+                raise
+            except CorruptDataError:  # a damaged archive restores nothing
+                continue
         if earlier_ids and (lost_ids := earlier_ids - read_saved_ids(store, run_id, digest)):
             return f"{len(lost_ids)} {subject}"
     if earlier.roster and not (
@@ -151,22 +156,23 @@ def _iterate_losses(
     store: BackupStore, entry: RunEntry, earlier: RunEntry, is_same_cluster: bool
 ) -> Iterator[_Loss]:
     """Yield what `entry` lacks of `earlier`. Neither is a deletion."""
-    subject = None
+    subject, has_accepted_loss = None, _has_accepted_loss(entry, earlier, is_same_cluster)
     with contextlib.suppress(CorruptDataError):  # a restore reports that damage
         subject = describe_missing_content(store, entry, earlier)
     if subject and (entry.versions or subject != "the roster"):
         has_result = earlier.result in (None, entry.result)
-        yield _Loss(subject, has_result and _has_accepted_loss(entry, earlier, is_same_cluster))
+        yield _Loss(subject, has_result and has_accepted_loss)
     if (versions := entry.versions) is None:
         return
     # Versions are comparable only within one cluster. A restore sets `pin_version` to 0 or 1.
     base = earlier.versions if is_same_cluster else None
     if earlier.run.is_pinned and not entry.run.is_pinned:
         is_unpinned = versions.pin_version > (base.pin_version if base else 1)
-        yield _Loss("the pin", is_unpinned or entry.run.may_lack_pin > earlier.run.may_lack_pin)
+        is_given_up = entry.run.may_lack_pin and not versions.has_unaccepted_loss
+        yield _Loss("the pin", is_unpinned or is_given_up)
     if not earlier.run.labels.items() <= entry.run.labels.items():
         is_edited = versions.label_version > base.label_version if base else versions.has_label_edit
-        yield _Loss("labels", is_edited)
+        yield _Loss("labels", is_edited or has_accepted_loss)
 
 
 def _has_accepted_loss(entry: RunEntry, earlier: RunEntry, is_same_cluster: bool) -> bool:
@@ -181,4 +187,4 @@ def _has_accepted_loss(entry: RunEntry, earlier: RunEntry, is_same_cluster: bool
     if any(epoch > earlier_epochs.get(name, 0) for name, epoch in versions.loss_epochs.items()):
         return True
     # A forced recovery of the metadata marks the disks that it gives up with no epoch.
-    return is_same_cluster and has_new_names and not versions.lacks_unuploaded_records
+    return is_same_cluster and has_new_names and not versions.has_unaccepted_loss

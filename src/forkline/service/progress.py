@@ -48,9 +48,17 @@ async def describe_runs(lifecycle: Lifecycle, runs: list[Run]) -> list[RunInfo]:
     urls = await _find_urls(context, served_runs)
     checks = {run.run_id: has_late_records(lifecycle, run) for run in runs if run.late_streams}
     late_run_ids = set(compress(checks, await asyncio.gather(*checks.values())))
+    homes = lifecycle.runs.homes
     return [
-        _describe_run(run, urls, progress_by_id.get(run.run_id), names, run.run_id in late_run_ids)
-        for run, names in zip(served_runs, lifecycle.runs.homes.list_lost_disks(runs), strict=True)
+        _describe_run(
+            run,
+            urls,
+            progress_by_id.get(run.run_id),
+            names,
+            has_late_records=run.run_id in late_run_ids,
+            has_lost_home=bool(names) and homes.has_lost_home(run.run_id),
+        )
+        for run, names in zip(served_runs, homes.list_lost_disks(runs), strict=True)
     ]
 
 
@@ -105,6 +113,7 @@ def _describe_run(
     progress: Progress | None,
     lost_disks: list[str],
     has_late_records: bool = False,
+    has_lost_home: bool = False,
 ) -> RunInfo:
     sealed = msgspec.json.decode(run.result or b"{}", type=_SealedSummary)
     reported_count = worker_count = progress.worker_count if progress else None
@@ -134,7 +143,7 @@ def _describe_run(
         warnings=sealed.warnings,
         missing_scores=sealed.missing_scores,
         is_pinned=run.is_pinned and not run.is_deleted,
-        may_lack_pin=run.may_lack_pin and not (run.is_pinned or run.is_deleted),
+        may_lack_pin=(run.may_lack_pin or has_lost_home) and not (run.is_pinned or run.is_deleted),
         is_restoring=run.is_restoring,
         initial_labels=None if run.labels == run.config.labels else run.config.labels,
         has_late_records=has_late_records,

@@ -121,8 +121,11 @@ async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
     )
 
 
-def get_run_versions(run: Run) -> RunVersions:
-    """A restore marks lost disks with the epoch 0, which `loss_epochs` therefore omits."""
+def get_run_versions(run: Run, lost_disks: list[str]) -> RunVersions:
+    """`lost_disks` are those of the run's description, which also has the uncommitted ones.
+
+    A restore marks lost disks with the epoch 0, which `loss_epochs` therefore omits.
+    """
     missing_disks = (run.missing_witnesses, *(stream.missing_disks for stream in run.streams))
     losses = [
         *(item for stream in run.streams for item in stream.accepted_losses.items()),
@@ -133,7 +136,8 @@ def get_run_versions(run: Run) -> RunVersions:
         label_version=run.label_version,
         has_label_edit="labels" in run.request_logs,
         loss_epochs={n: epoch for n, epoch in sorted(losses) if epoch and n in run.lost_disks},
-        lacks_unuploaded_records=any(
+        has_unaccepted_loss=lost_disks != run.lost_disks
+        or any(
             s.kind == "late_records" and s.is_abandoned and not any(s.accepted_losses.values())
             for s in run.streams
         ),

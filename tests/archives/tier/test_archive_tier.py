@@ -620,3 +620,20 @@ def test_segment_of_a_pass_whose_first_step_has_failed_hides_no_change(monkeypat
         patch.setitem(simulation.REDUCED_CONSTANTS, (change_log, "MAX_CHANGE_COUNT"), 100)
         patch.setitem(simulation.REDUCED_CONSTANTS, (metadata_backup, "TAKEOVER_SECONDS"), 100)
         run_script(steps, archive_cache_bytes=0)
+
+
+def test_drain_of_a_cluster_that_only_reads_evicts_nothing():
+    async def steps(script):
+        cluster = script.cluster
+        await seal_and_upload(script)
+        expected_counts = count_files(script)
+        await stop_and_start_nodes(script, lambda: None, is_reboot=True)
+        name = get_stream(script).replicas[0]
+        assert (
+            await progress.run_operation(cluster, ClusterService.set_draining, name, True) == "ok"
+        )
+        await asyncio.sleep(5)
+        assert count_files(script) == expected_counts
+        assert await progress.run_operation(cluster, ClusterService.promote) == "ok"
+
+    run_script(steps, 4, archive_cache_bytes=LARGE_CACHE_BYTES)

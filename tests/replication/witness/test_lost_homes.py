@@ -68,6 +68,8 @@ def test_empty_majority_serves_reads_and_refuses_changes_and_absences():
                 for read in (*READS[:4], *READS[5:]):  # the simulator's reducer has no comparison
                     await call_ingress(machine, read)
                 assert (await get_run(machine, "open")).state == "open"
+                reply = await call_ingress(machine, lambda i: i.runs.get_run_versions(RUN_ID))
+                assert (reply.run.may_lack_pin, reply.versions.has_unaccepted_loss) == (True, True)
                 assert {*await list_run_ids(machine)} == {RUN_ID, "open"}
                 assert "accept-loss" in await get_outcome(get_run(machine, "unknown"))
                 assert (await get_outcome(create_run(machine, "later"))).startswith("unavailable")
@@ -77,6 +79,11 @@ def test_empty_majority_serves_reads_and_refuses_changes_and_absences():
         await accept_losses(survivor)
         run = await get_run(survivor)
         assert (run.lost_disks, run.may_lack_pin) == (["n1", "n2"], True)
+        reply = await call_ingress(survivor, lambda i: i.runs.get_run_versions(RUN_ID))
+        assert ([*reply.versions.loss_epochs], reply.versions.has_unaccepted_loss) == (
+            run.lost_disks,
+            False,
+        )
         assert (await get_run(survivor, "open")).lost_disks == ["n1", "n2"]
         await create_sealed_run(survivor, "later")
         assert not (await get_run(survivor, "later")).may_lack_pin

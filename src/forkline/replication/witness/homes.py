@@ -94,6 +94,11 @@ class HomeGroups:
         lost_homes = find_lost_homes(self._layout, self._context.directory.nodes)
         return [list_lost_disks(run, self._layout, lost_homes) for run in runs]
 
+    def has_lost_home(self, run_id: str) -> bool:
+        """Return whether the run's home group has lost a quorum, with all that it knew."""
+        lost_homes = find_lost_homes(self._layout, self._context.directory.nodes)
+        return bool(lost_homes) and any(g in lost_homes for g in self._layout.list_homes(run_id))
+
     async def audit_homes(self, run_ids: list[str]) -> None:
         """Raise unless a quorum of every group accepts the store, and its values of `run_ids`."""
         build_request = functools.partial(AuditHome, run_ids=tuple(run_ids), is_read=True)
