@@ -39,6 +39,18 @@ def test_gate_refuses_the_archive_of_a_run_that_gained_a_gap_after_its_first_bac
     assert path.stat().st_ino == inode
 
 
+def test_gate_and_submission_refuse_the_archive_of_late_records_alone(
+    open_client, run_command, tmp_path
+):
+    client = open_client()
+    create_run(client, "a", late_records=LATE_RECORDS)
+    entry = read_manifest(write_backup(client, tmp_path).manifest_path).entries["a"]
+    path = get_archive_path(tmp_path, "a", entry.late_records_digest)
+    assert "only the late" in run_command("check", path, "--at-least=-9", exit_code=4).stderr
+    submission = ("runs", "submit", "b", path, "--create", "--seal", "--url", client.urls[0])
+    assert "only the late" in run_command(*submission, exit_code=4).stderr
+
+
 def test_backup_refuses_the_export_of_an_open_run_that_ends_between_two_records(
     open_client, tmp_path, monkeypatch
 ):

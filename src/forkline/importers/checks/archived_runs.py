@@ -43,6 +43,7 @@ def read_archived_runs(paths: Sequence[Path], allow_unknown_gaps: bool) -> Archi
     """
     runs = ArchivedRuns()
     parts_by_run: dict[tuple[str, float], list[ArchiveDescription]] = {}
+    late_run_keys: list[tuple[str, float]] = []
     for path in paths:
         from forkline.records.formats.archive import read_description  # loads Numba
 
@@ -52,6 +53,12 @@ def read_archived_runs(paths: Sequence[Path], allow_unknown_gaps: bool) -> Archi
                 parts_by_run.setdefault((part.run_id, part.created_at), []).append(part)
             elif part is not None and part.content == "late_records":
                 runs.configs.append(part.config)
+                late_run_keys.append((part.run_id, part.created_at))
+    runs.gaps += (
+        f"this archive has only the late records of run {key[0]!r}, and not the sealed ones"
+        for key in dict.fromkeys(late_run_keys)
+        if key not in parts_by_run
+    )
     for (run_id, _), parts in parts_by_run.items():
         last = max(parts, key=lambda part: part.sealed_at is not None)
         runs.configs.append(last.config)
