@@ -1,6 +1,7 @@
 """A restore that exits with 0 has the manifest's state, and one that fails can be repeated."""
 
 import json
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -149,6 +150,21 @@ def test_unfinished_restore_fails_the_status_and_escapes_auto_seal_and_retention
             "the restore of runs late, open" in p for p in target.get_cluster_status().problems
         )
     )
+
+
+def test_restore_that_ends_before_the_late_records_fails_the_status(open_client, tmp_path):
+    source, target = open_client(), open_client()
+    create_run(source, "a", late_records=LATE_RECORDS)
+    write_backup(source, tmp_path)
+    interruption = mock.patch.object(target, "get_run_content", side_effect=InterruptionError)
+    with interruption, pytest.raises(InterruptionError):
+        restore_backup(target, tmp_path)
+    for _ in range(2):
+        wait_until(lambda: "the restore of run a" in str(target.get_cluster_status().problems))
+        target.node.stop()
+        target.cluster.restart_node(0)
+    assert not restore_backup(target, tmp_path).restore_errors
+    wait_until(lambda: target.get_cluster_status().is_healthy)
 
 
 def test_earlier_manifest_does_not_finish_the_restore_of_a_later_one(open_client, tmp_path):

@@ -300,6 +300,10 @@ class Reconciler:
             for run in self.poller.active_runs.values()
             if run.is_restoring
         }
+        # A run that was created from its archives is not active until it gets its late records.
+        for run_id in sorted(self._run_reconciler.restoring_ids):
+            if (copy := await self._witness.read_copy(run_id)) and copy.run.is_restoring:
+                blockers[copy.run.primary_stream.stream_id] = Blocker(is_restoring=True)
         for run in self._run_reconciler.orphaned_runs.values():
             if self._witness.needs_copy(run):  # no notification follows a slot that has moved away
                 blockers |= find_removed_quorum(run, self._removed_names)

@@ -61,6 +61,7 @@ class RunReconciler:
         self.missing_archives: set[str] = set()  # IDs of pending runs whose records the disk lacks
         self.under_replicated_ids: dict[str, None] = {}  # an ordered set of run IDs
         self.orphaned_runs: dict[str, Run] = {}  # runs that node removals left without a quorum
+        self.restoring_ids: set[str] = set()  # runs that were `is_restoring`, and may still be
         self._replica = replica
         self._registry = replica.context.registry
         self._archiver = archiver
@@ -178,6 +179,10 @@ class RunReconciler:
         if self._tier:
             self._tier.track_run(run)
         self.results.track_run(run)
+        if run.is_restoring:
+            self.restoring_ids.add(run.run_id)
+        else:
+            self.restoring_ids.discard(run.run_id)
         # A running job may yet install an archive that this version removes.
         is_pending = run.run_id in self.pending_versions
         if is_pending or self.has_work(run) or self._needs_confirmation(run):

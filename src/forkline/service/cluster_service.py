@@ -158,6 +158,11 @@ class ClusterService:
             for name, replica in replicas.items()
             if replica.object_store and replica.object_store.error
         )
+        if any(r.object_store and r.object_store.has_foreign_objects for r in replicas.values()):
+            problems.append(
+                "restored runs still use the objects of their original cluster; keep its directory "
+                "in the bucket until the nodes have copied them"
+            )
         replication_factor = membership.replication_factor
         if (member_count := sum(n.membership == "member" for n in nodes)) < replication_factor:
             problems.append(

@@ -80,6 +80,14 @@ def test_lost_objects_are_uploaded_from_the_cache_of_any_node(bucket, source, ta
     wait_until(lambda: len(list_archives(bucket, target)) == len(RUN_IDS))
 
 
+def test_status_fails_until_the_objects_are_copied(bucket, target):
+    bucket.refused_methods = {"PUT"}
+    wait_until(lambda: "objects of their original" in str(target.get_cluster_status().problems))
+    bucket.refused_methods = set()
+    wait_until(lambda: target.get_cluster_status().is_healthy)
+    assert len(list_archives(bucket, target)) >= len(RUN_IDS)
+
+
 def test_objects_are_copied_while_a_node_is_down(bucket, target):
     target.cluster.kill_node(2)
     wait_until(lambda: len(list_archives(bucket, target)) == len(RUN_IDS))
