@@ -1,15 +1,19 @@
 """A manifest beside the logs says which logs must be there."""
 
+import itertools
 import json
 from pathlib import Path
 
 import pytest
+from inspect_ai.log import read_eval_log, write_eval_log
 from inspect_ai.log._file import write_log_listing
 
-from forkline.errors import InvalidRecordError
+import forkline
+from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers import FileSet
 from tests.importers.harness_files import write_harness_output
 from tests.importers.inspect_logs import make_sample, write_eval_set
-from tests.importers.table_files import change_directory, open_files
+from tests.importers.table_files import change_directory, list_records, open_files
 
 __all__ = ["change_directory"]
 
@@ -68,3 +72,54 @@ def test_pattern_of_all_samples_files_shows_a_run_without_any():
     write_harness_output(Path("other"), {"law": [0]})
     next(Path("other").glob("results*")).rename("output/results_2026-02-02T03-04-05.678901.json")
     assert open_files(present).gaps[0].endswith("lacks the files of law")
+
+
+def gate_records(records):
+    return forkline.evaluate_gate(records, at_least=0.5)
+
+
+def test_unfinished_log_of_an_eval_set_is_absent(eval_set_paths):
+    log = read_eval_log(eval_set_paths[2])
+    log.status = "error"
+    write_eval_log(log, eval_set_paths[2])
+    (gap,) = open_files(eval_set_paths[0]).gaps
+    assert gap.endswith("without a log: hard")
+
+
+def test_separate_submissions_are_refused_until_they_equal_the_directory(eval_set_paths):
+    submissions = [list_records(path, expects_later_logs=True) for path in eval_set_paths]
+    expected = gate_records(list_records("logs"))
+    for count in 1, 2:
+        for chosen in itertools.combinations(submissions, count):
+            with pytest.raises(RunIncompleteError, match="lacks the logs of"):
+                gate_records(itertools.chain(*chosen))
+    report = gate_records(itertools.chain(*submissions))
+    assert (report.decision, report.gate_interval) == (expected.decision, expected.gate_interval)
+    for name in "estimate", "interval", "worker_count", "warnings", "missing_scores":
+        assert getattr(report.result, name) == getattr(expected.result, name), name
+
+
+def test_mark_outlasts_an_unmarked_copy_and_the_exclusion_of_any_worker(eval_set_paths):
+    unmarked = list_records(*eval_set_paths[:2])
+    eval_set_paths[2].unlink()
+    records = unmarked + list_records("logs")
+    for excluded_id in None, *{record.worker_id for record in records}:
+        with pytest.raises(RunIncompleteError, match="lacks the logs of hard"):
+            gate_records(record for record in records if record.worker_id != excluded_id)
+
+
+@pytest.mark.parametrize("name", ["results_hard.json", "logs.json"])
+def test_table_with_the_name_of_a_manifest_is_not_skipped(eval_set_paths, name):
+    Path("logs", name).write_text(json.dumps([{"id": "a", "score": 0}]))
+    with pytest.raises(InvalidRecordError, match=f"has eval logs and also .*{name}"):
+        open_files("logs")
+
+
+def test_only_a_results_file_is_left_out_and_with_a_notice():
+    Path("a.jsonl").write_text(json.dumps({"id": "a", "score": 1}))
+    Path("b.jsonl").write_text(json.dumps({"id": "b", "n-shot": 5, "score": 0}))
+    Path("c.json").write_text(json.dumps({"results": {}, "n-shot": {}}))
+    notices = []
+    with FileSet(["."], on_notice=notices.append) as files:
+        assert forkline.pool(files.iterate_records()).estimate == 0.5
+    assert notices == ["c.json is left out: it has no per-sample scores"]

@@ -1,5 +1,6 @@
 """The results of each agent harness give that harness's own number, or are refused."""
 
+import gzip
 import json
 
 import pytest
@@ -210,3 +211,39 @@ def write_metr_runs(path):
 def test_every_metr_run_of_a_task_counts(tmp_path):
     result, _ = pool_files(write_metr_runs(tmp_path / "runs.jsonl"), where={"alias": "New"})
     assert (result.estimate, result.missing_scores) == (0.625, None)
+
+
+@pytest.mark.parametrize("sign", ["cancelled trial", "finished_at", None])
+def test_interrupted_harbor_job_is_partial(tmp_path, sign):
+    def update_document(path, **fields):
+        write_json(path, json.loads(path.read_text()) | fields)
+
+    write_harbor_job(tmp_path, HARBOR_REWARDS)
+    exception_type = "CancelledError" if sign == "cancelled trial" else "AgentTimeoutError"
+    error = {"exception_type": exception_type}
+    update_document(tmp_path / "task-1__agent1" / "result.json", exception_info=error)
+    finished_at = None if sign == "finished_at" else "2026-01-01T00:00:00"
+    update_document(tmp_path / "result.json", finished_at=finished_at)
+    assert len(pool_files(tmp_path, allow_incomplete=True)[1]) == bool(sign)
+
+
+@pytest.mark.parametrize("name", ["retail.json.gz", "retail/results.json", "a/b/retail.json"])
+def test_job_directory_hides_no_other_results(tmp_path, name):
+    write_tau2_results(tmp_path / "results.json", "airline", [[1, 1]])
+    path = write_tau2_results(tmp_path / name, "retail", [[0, 0]])
+    if name.endswith(".gz"):
+        path.write_bytes(gzip.compress(path.read_bytes()))
+    (tmp_path / "scores.csv").write_text("id,score\na,0\n")
+    notices = []
+    with FileSet([tmp_path], on_notice=notices.append) as files:
+        assert forkline.pool(files.iterate_records()).estimate == 0.5
+    assert ["scores.csv is left out" in notice for notice in notices] == [True]
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_surplus_attempts_hide_no_absent_task(tmp_path, is_copy):
+    path = write_tau2_results(tmp_path / "a.json", "airline", [[1, 0], [1, 1]])
+    results = json.loads(path.read_text())
+    first = results["simulations"][:2]
+    results["simulations"] = first + [x | {"id": x["id"] + "x" * (not is_copy)} for x in first]
+    assert "2 of its 4 attempts" in pool_files(write_json(path, results))[1][0]

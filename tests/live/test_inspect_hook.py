@@ -11,6 +11,7 @@ import time
 import inspect_ai
 import pytest
 from inspect_ai import Epochs
+from inspect_ai.log import EvalLog
 from inspect_ai.scorer import accuracy, mean, scorer, stderr
 
 import forkline
@@ -220,3 +221,34 @@ def test_retry_of_a_killed_process_completes_the_run(
     [log] = inspect_ai.eval_retry(str(next(tmp_path.glob("logs/*.eval"))), display="none")
     assert_result_of_logs(client.seal(run_id), [log.location])
     assert client.evaluate_gate(run_id, at_least=0.05).decision == "pass"
+
+
+def test_sample_id_above_the_limit_is_reported(client, run_id, write_log):
+    log = write_log([make_sample(["C"], f"q{n}", f"{n}" + "x" * 1100) for n in range(3)])
+    assert_result_of_logs(client.seal(run_id), [log.location])
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_gate_refuses_a_failed_task_that_has_planned_no_sample(
+    client, run_id, write_log, monkeypatch, is_first
+):
+    def start_unplanned_task():
+        header = EvalLog(eval=log.eval.model_copy(deep=True))
+        header.eval.task = header.eval.task_id = header.eval.eval_id = "paged"
+        header.eval.dataset.sample_ids = []
+        reporter.start_task(header)
+
+    with monkeypatch.context() as patch:
+        patch.delenv("FORKLINE_RUN")
+        log = write_log(draw_samples("C"))
+    reporter = inspect_reporter.InspectReporter(os.environ["FORKLINE_URL"], run_id)
+    if is_first:
+        start_unplanned_task()
+    reporter.start_task(EvalLog(eval=log.eval, plan=log.plan))
+    reporter.add_log(log.eval.eval_id, log.location)
+    if not is_first:
+        start_unplanned_task()
+    assert reporter.wait_until_sent()
+    client.seal(run_id)
+    with pytest.raises(forkline.RunIncompleteError, match="lacks the logs of paged"):
+        client.evaluate_gate(run_id, at_least=0.05)

@@ -11,12 +11,9 @@ from forkline.importers.directories import list_siblings, list_sidecar_files
 from forkline.importers.inspect import manifests
 from forkline.importers.lm_eval import results_file
 from forkline.importers.model.file_errors import name_file_in_errors
-from forkline.importers.model.import_description import AbsentLog
+from forkline.importers.model.import_description import build_absent_log
 from forkline.importers.model.import_options import ImportOptions, InputKind, format_names
 from forkline.importers.model.imported_log import ImportedLog, ManifestEntry
-
-_MAX_ABSENT_LOG_COUNT = 100  # keeps a record's metadata within its limit
-_MAX_TASK_NAME_LENGTH = 64
 
 
 def _find_manifests(arguments: Sequence[str | Path]) -> dict[Path, bool]:
@@ -46,10 +43,22 @@ def _iterate_manifests(
                 yield path, entries
 
 
+def _is_deselected(entry: ManifestEntry, options: ImportOptions) -> bool:
+    """Return whether the caller has chosen to omit the log of `entry`, which is not among theirs.
+
+    Nobody has chosen to omit a task of an eval set that failed, or that a run has yet to get.
+    """
+    if entry.planned_log_paths is None:
+        return entry.has_file
+    from forkline.importers.inspect.log_reader import has_succeeded  # a log has needed the extra
+
+    return not options.expects_later_logs and any(map(has_succeeded, entry.planned_log_paths))
+
+
 def _find_absent_entries(
     arguments: Sequence[str | Path], logs: Sequence[ImportedLog], options: ImportOptions
 ) -> dict[Path, list[ManifestEntry]]:
-    """Return the entries without a log. One whose file the caller did not select is not absent."""
+    """Return the entries that none of `logs` meets."""
     entries_by_path = dict(_iterate_manifests(arguments, logs))
     listed_keys = {entry.keys[0] for entries in entries_by_path.values() for entry in entries}
     for log in logs:
@@ -62,9 +71,10 @@ def _find_absent_entries(
         path: [
             entry
             for entry in entries
-            if not entry.has_file and present_keys.isdisjoint(entry.keys)
+            if present_keys.isdisjoint(entry.keys)
             if entry.model in models or options.allow_mixed_models
             if options.where.get("task") in (None, entry.task)
+            if not _is_deselected(entry, options)
         ]
         for path, entries in entries_by_path.items()
     }
@@ -79,12 +89,10 @@ def add_absent_logs(
         if not (logs := [log for log in all_logs if log.kind == kind and log.manifest_keys]):
             continue
         for path, entries in _find_absent_entries(arguments, logs, options).items():
-            # An eval set may still be running, so a later submission can supply its logs.
-            count = len(logs[0].absent_logs) + len(entries)
-            if kind == "Inspect AI log" and count <= _MAX_ABSENT_LOG_COUNT:
-                logs[0].absent_logs += [
-                    AbsentLog(entry.task[:_MAX_TASK_NAME_LENGTH], entry.keys) for entry in entries
-                ]
-            elif entries:
-                names = format_names([entry.task for entry in entries])
-                logs[0].gaps.append(f"the run of {path.name} lacks the files of {names}")
+            names = format_names([entry.task for entry in entries])
+            # Every log is marked, because an amendment can exclude any of them.
+            for log in logs if entries else ():
+                if kind == "Inspect AI log":  # A later submission can supply the logs.
+                    log.absent_logs += [build_absent_log(x.task, x.keys) for x in entries]
+                else:
+                    log.gaps.append(f"the run of {path.name} lacks the files of {names}")

@@ -40,7 +40,7 @@ _RECORD_KEYS = frozenset(("estimate", "precision", "evidence", "scores"))
 _INSPECT_FIELD = re.compile(rb"version|status|eval|plan|results|stats|error|samples|reductions")
 _INSPECT_KEY = re.compile(rb'"eval"\s*:\s*\{')
 _LM_EVAL_KEY = re.compile(rb'"doc_id"\s*:')
-_LM_EVAL_RESULTS_KEY = re.compile(rb'"(?:n-shot|group_subtasks)"\s*:')
+_LM_EVAL_RESULTS_KEYS = frozenset((b"group_subtasks", b"configs", b"versions", b"n-shot"))
 
 
 class ResultsFileError(InvalidRecordError):
@@ -84,6 +84,12 @@ def is_inspect_json(head: bytes) -> bool:
     return bool(key and _INSPECT_FIELD.fullmatch(key[1]) and _INSPECT_KEY.search(head))
 
 
+def is_results_json(head: bytes) -> bool:
+    """Return whether `head` is the start of a results file of lm-evaluation-harness."""
+    keys = list_json_keys(head)
+    return b"results" in keys and not keys.isdisjoint(_LM_EVAL_RESULTS_KEYS)
+
+
 def _is_text_table(head: bytes, path: Path | None) -> bool:
     name = path.name.lower().removesuffix(".gz") if path else ""
     if _FIRST_KEY.match(head) or name.endswith(JSON_SUFFIXES) or not head.strip():
@@ -113,7 +119,7 @@ def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOption
     if first_key is not None and first_key[1].decode() not in FIELDS:
         if is_inspect_json(head):
             return _import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)
-        if _LM_EVAL_RESULTS_KEY.search(head) and first_key[1] != b"doc_id":
+        if first_key[1] != b"doc_id" and is_results_json(head):
             raise ResultsFileError(
                 "an lm-evaluation-harness results file has no per-sample scores; "
                 "pass the samples_*.jsonl files that --log_samples writes"

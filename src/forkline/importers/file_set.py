@@ -101,7 +101,8 @@ class FileSet:
         self._directories = [
             Path(os.path.abspath(path)) for path in arguments if Path(path).is_dir()
         ]
-        self.paths = [item for path in arguments for item in expand_directory(path)]
+        self.paths = [x for path in arguments for x in expand_directory(path, self._on_notice)]
+        self._results_file_names: list[str] = []  # of lm-evaluation-harness, which have no scores
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
         self._tables = [x for x in contents if isinstance(x, Table)]  # until all files are open
         self.logs = [item for item in contents if isinstance(item, ImportedLog)]
@@ -122,6 +123,9 @@ class FileSet:
             for index, item in enumerate(inputs):
                 if isinstance(item, ArrowTable):
                     self._add_arrow_table(item, f"table {index + 1}" if inputs[1:] else "table")
+            if "harness samples file" not in self.kinds:  # else they are its manifests
+                for name in self._results_file_names:
+                    self._on_notice(f"{name} is left out: it has no per-sample scores")
             if self._tables:
                 from forkline.importers.tables.score_table import import_tables  # loads NumPy
 
@@ -158,7 +162,10 @@ class FileSet:
 
         The gaps of a JSON Lines export are known once `iterate_records` has ended.
         """
-        gaps = [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
+        first_names: dict[str, str] = {}  # a manifest gives many logs the same gap
+        for log in self.logs:
+            first_names |= {gap: log.file_name for gap in log.gaps if gap not in first_names}
+        gaps = [f"{name}: {gap}" for gap, name in first_names.items()]
         gaps += [] if self.allows_absent_logs else self.describe_absent_logs()
         gaps += self.archived_runs.gaps
         marked = list_marked_gaps(self._marks.values())
@@ -172,7 +179,7 @@ class FileSet:
             + format_names(sorted({item.task for item in log.absent_logs}))
             for log in self.logs
             if log.absent_logs
-        ]
+        ][:1]
 
     @property
     def run_options(self) -> set[str]:
@@ -276,6 +283,7 @@ class FileSet:
             except ResultsFileError:
                 if len(self.paths) == 1:
                     raise
+                self._results_file_names.append(get_file_name(path))
                 return
             is_reopenable = str(path) != "-" and Path(path).is_file()
             if isinstance(content, ArchiveRecords):

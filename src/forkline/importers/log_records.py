@@ -12,8 +12,14 @@ import msgspec
 from forkline.errors import LimitExceededError
 from forkline.importers.checks.score_definition import IMPORT_FIELD, describe_import
 from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.import_description import AbsentLog
 from forkline.importers.model.import_options import ImportOptions
-from forkline.importers.model.imported_log import Execution, ImportedLog, RepeatsByTest
+from forkline.importers.model.imported_log import (
+    Execution,
+    ImportedLog,
+    RepeatsByTest,
+    hash_content,
+)
 from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
@@ -22,6 +28,7 @@ from forkline.records.ingest import encode_mapping
 # Pure Python encodes fewer scores in less time than Numba takes to load.
 MIN_COMPILED_SCORE_COUNT = 50_000
 _MAX_GAP_LENGTH = 1024
+_MAX_ABSENT_LOG_COUNT = 100  # keeps a record's metadata within its limit
 
 
 def build_metadata(log: ImportedLog, description: dict[str, Any]) -> dict[str, object]:
@@ -104,6 +111,31 @@ def encode_logs(logs: Sequence[ImportedLog], options: ImportOptions) -> Iterator
             yield from encode_table(list(group), options)
 
 
+def encode_absent_logs(
+    log: ImportedLog, absent_logs: Sequence[AbsentLog], options: ImportOptions
+) -> list[bytes]:
+    """Return records that say which logs their run must get, or none if `log` has no test.
+
+    A record's ID omits its metadata, and of two copies a run keeps the smaller metadata. So the
+    marks need records of their own. Each is a null for one attempt of `log`, with a retry that
+    follows from its marks and is too high to count.
+    """
+    if not (absent_logs and log.selected_scores):
+        return []
+    test_id, records = min(log.selected_scores), []
+    trial = min(x.trial or "" for x in log.executions.get(test_id) or [Execution(None)]) or None
+    description = msgspec.to_builtins(describe_import(log, options))
+    null_log = dataclasses.replace(log, scores={log.metric: {test_id: [None]}})
+    for start in range(0, len(absent_logs), _MAX_ABSENT_LOG_COUNT):
+        marks = msgspec.to_builtins(absent_logs[start : start + _MAX_ABSENT_LOG_COUNT])
+        retry = record_limits.MAX_RETRY - 1 - int(hash_content(marks)[:12], 16)
+        marked = description | {"absent_logs": marks}
+        records.append(
+            encode_fields(build_fields(null_log, Execution(trial, retry), [test_id], marked))
+        )
+    return records
+
+
 def _encode_eval_logs(logs: Sequence[ImportedLog], options: ImportOptions) -> Iterator[bytes]:
     score_count = sum(
         len(item) for log in logs for scores in log.scores.values() for item in scores.values()
@@ -111,6 +143,7 @@ def _encode_eval_logs(logs: Sequence[ImportedLog], options: ImportOptions) -> It
     encode = encode_mapping if score_count >= MIN_COMPILED_SCORE_COUNT else encode_fields
     for log in logs:
         description = msgspec.to_builtins(describe_import(log, options))
+        yield from encode_absent_logs(log, log.absent_logs, options)
         parts = _split_scores(log)
         if len(parts) > 1:
             description["execution_count"] = len(parts)

@@ -1,6 +1,7 @@
 """Reports the tasks of one `inspect eval` to one run."""
 
 import contextlib
+import dataclasses
 from functools import partial
 
 import fsspec  # type: ignore[import-untyped]  # Inspect AI writes its logs through it.
@@ -10,6 +11,9 @@ from forkline.client import Client
 from forkline.errors import ConflictError, ForbiddenError, RunExistsError, RunNotFoundError
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.inspect.running_task import RunningTask
+from forkline.importers.log_records import encode_absent_logs, encode_logs
+from forkline.importers.model.import_description import AbsentLog
+from forkline.importers.model.imported_log import ImportedLog
 from forkline.importers.model.run_labels import MODEL_LABEL, TEST_ID_LABEL
 from forkline.live.record_sender import RecordSender
 from forkline.results import NO_CLUSTERS
@@ -27,20 +31,26 @@ class InspectReporter:
         self._run_id, self._sender = run_id, RecordSender(self._client, run_id)
         # By eval ID, of the tasks that the run accepts. Only the sender's thread uses it.
         self._tasks: dict[str, tuple[RunningTask, ImportOptions]] = {}
+        # A mark needs a test that the run has. A task may plan none, and then uses another task's.
+        self._unsent_marks: list[AbsentLog] = []
+        self._last_log: tuple[ImportedLog, ImportOptions] | None = None
 
     def start_task(self, header: EvalLog) -> None:
         """Create the run unless it exists, and report which samples the task plans."""
         self._sender.add_producer(partial(self._encode_plan, RunningTask(header)))
+        self._sender.add_producer(self._encode_marks)
 
     def add_sample(self, eval_id: str, sample: EvalSample) -> None:
         """Report one finished epoch of a sample."""
         names = "id", "epoch", "input", "choices", "target", "metadata", "scores", "error"
         summary = EvalSample.model_construct(**{name: getattr(sample, name) for name in names})
         self._sender.add_producer(partial(self._encode_sample, eval_id, summary))
+        self._sender.add_producer(self._encode_marks)
 
     def add_log(self, eval_id: str, location: str) -> None:
         """Report the log of a task that succeeded."""
         self._sender.add_producer(partial(self._encode_log, eval_id, location))
+        self._sender.add_producer(self._encode_marks)
 
     def wait_until_sent(self) -> bool:
         """Return whether the run has everything that was reported."""
@@ -51,7 +61,22 @@ class InspectReporter:
         with contextlib.suppress(ForbiddenError):  # The token may only submit.
             options = self._prepare_run(task)
         self._tasks[task.header.eval.eval_id] = task, options
-        return task.encode_plan(options)
+        self._unsent_marks.append(task.absent_log)
+        return self._encode_provisional_log(
+            task.convert_plan(options), task.select_options(options)
+        )
+
+    def _encode_provisional_log(self, log: ImportedLog, options: ImportOptions) -> list[bytes]:
+        if records := list(encode_logs([log], options)):
+            self._last_log = log, options
+        return records
+
+    def _encode_marks(self) -> list[bytes]:
+        """Return records for which gates refuse the run until it has the started tasks' logs."""
+        if not (self._last_log and self._unsent_marks):
+            return []
+        (log, options), marks, self._unsent_marks = self._last_log, self._unsent_marks, []
+        return encode_absent_logs(log, marks, options)
 
     def _prepare_run(self, task: RunningTask) -> ImportOptions:
         """Create or label the run, and return how its options read a log."""
@@ -89,12 +114,17 @@ class InspectReporter:
         if eval_id not in self._tasks:
             return []
         task, options = self._tasks[eval_id]
-        return task.encode_sample(sample, options)
+        log = task.convert_sample(sample, options)
+        return self._encode_provisional_log(log, task.select_options(options)) if log else []
 
     def _encode_log(self, eval_id: str, location: str) -> list[bytes]:
         if eval_id not in self._tasks:
             return []
         task, options = self._tasks.pop(eval_id)
         path = fsspec.open_local(f"simplecache::{location}") if "://" in location else location
-        with FileSet([path], task.select_options(options), lambda notice: None) as files:
-            return list(files.iterate_records())
+        options = dataclasses.replace(task.select_options(options), expects_later_logs=True)
+        with FileSet([path], options, lambda notice: None) as files:
+            records = list(files.iterate_records())
+        if records:
+            self._last_log = files.logs[0], options
+        return records

@@ -1,17 +1,20 @@
 """Sends records from a thread of its own, so that no outage delays or fails the caller."""
 
+import functools
 import logging
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from typing import TypeVar
 
 from forkline.client import Client
-from forkline.errors import ForklineError, OverloadedError, UnavailableError, UnreachableError
+from forkline.errors import ForklineError, OverloadedError, UnreachableError
+
+T = TypeVar("T")
 
 RETRY_INTERVAL_SECONDS = 1.0
 _MAX_BATCH_RECORD_COUNT = 1000
-_TRANSIENT_ERRORS = OverloadedError, UnavailableError, UnreachableError
 
 logger = logging.getLogger(__name__)
 
@@ -25,7 +28,7 @@ class RecordSender:
     def __init__(self, client: Client, run_id: str) -> None:
         self._client, self._run_id = client, run_id
         self._producers: deque[Callable[[], list[bytes]]] = deque()
-        self._records: list[bytes] = []  # produced, and not yet acknowledged
+        self._groups: deque[list[bytes]] = deque()  # of each producer, until acknowledged
         self._condition = threading.Condition()
         self._is_running = self._is_unavailable = False
         self._warnings: set[str] = set()
@@ -48,28 +51,44 @@ class RecordSender:
     def _send_all(self) -> None:
         while True:
             with self._condition:
-                if not (self._producers or self._records):
+                if not (self._producers or self._groups):
                     self._is_running = False
                     self._condition.notify_all()
                     return
             try:
-                while self._producers and len(self._records) < _MAX_BATCH_RECORD_COUNT:
-                    self._call_or_warn(lambda: self._records.extend(self._producers[0]()))
-                    self._producers.popleft()
-                self._call_or_warn(lambda: self._client.submit_many(self._run_id, self._records))
-                self._records = []
-            except _TRANSIENT_ERRORS:
+                self._produce_groups()
+                self._submit_groups()
+            except ForklineError:  # a transient one
                 with self._condition:
                     self._is_unavailable = True
                     self._condition.notify_all()
                 time.sleep(RETRY_INTERVAL_SECONDS)
 
-    def _call_or_warn(self, function: Callable[[], object]) -> None:
+    def _produce_groups(self) -> None:
+        record_count = sum(map(len, self._groups))
+        while self._producers and record_count < _MAX_BATCH_RECORD_COUNT:
+            if records := self._call_or_warn(self._producers[0]):
+                self._groups.append(records)
+                record_count += len(records)
+            self._producers.popleft()
+
+    def _submit_groups(self) -> None:
+        """Submit all groups. One that the run refuses must not take the others with it."""
+        submit = functools.partial(self._client.submit_many, self._run_id)
+        records = [record for group in self._groups for record in group]
+        if self._call_or_warn(lambda: submit(records)) is not None or len(self._groups) == 1:
+            self._groups.clear()
+        while self._groups:
+            self._call_or_warn(lambda: submit(self._groups[0]))
+            self._groups.popleft()
+
+    def _call_or_warn(self, function: Callable[[], T]) -> T | None:
+        """Return None after a failure that a repetition would not end."""
         try:
-            function()
-        except _TRANSIENT_ERRORS:
-            raise
+            return function()
         except Exception as error:  # The evaluation must continue whatever fails here.
+            if _is_transient(error):
+                raise
             if (message := str(error)) not in self._warnings:
                 self._warnings.add(message)
                 logger.warning(
@@ -78,3 +97,10 @@ class RecordSender:
                     message,
                     exc_info=not isinstance(error, ForklineError),
                 )
+            return None
+
+
+def _is_transient(error: Exception) -> bool:
+    """Whether the cluster has failed, and not refused the request for its content or its token."""
+    is_unsent = isinstance(error, OverloadedError | UnreachableError)
+    return is_unsent or (isinstance(error, ForklineError) and error.status >= 500)

@@ -92,7 +92,12 @@ def submit_files(
             method.build_arguments(where), allow_incomplete, run_arguments
         )
         is_existing_run = run is not None or not create
-        options = dataclasses.replace(options, allow_unscored=is_existing_run, worker_id=worker_id)
+        options = dataclasses.replace(
+            options,
+            allow_unscored=is_existing_run,
+            worker_id=worker_id,
+            expects_later_logs=not seal,
+        )
         options = apply_run_labels(options, run.labels if run else {})
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])

@@ -33,6 +33,7 @@ class Episode:
     test_id: str
     scores: Mapping[str, float | None]  # by metric
     tags: Mapping[str, object] = field(default_factory=dict)
+    name: str | None = None  # the harness's own name of this attempt, if it has one
 
     def get_score(self, metric: str) -> float | None:
         """Return the score in `metric`, or None if it is absent or NaN."""
@@ -55,6 +56,7 @@ class AgentJob:
     selectors: dict[str, str] = field(default_factory=dict)  # further names of `model`, for `where`
     reported_score: float | None = None  # the mean of `metric` over `episodes`
     planned_count: int = 0  # of episodes
+    planned_attempt_count: int = 1  # of each test, if `planned_count` is set
     has_planned_repeats: bool = False  # unequal numbers of attempts all count
     gaps: list[str] = field(default_factory=list)
     settings: dict[str, object] = field(default_factory=dict)  # these two are as in `ImportedLog`
@@ -95,6 +97,21 @@ def _check_job(job: AgentJob, options: ImportOptions) -> None:
         check_reported_score(mean, job.reported_score, subject, options, is_truncated=is_truncated)
 
 
+def _remove_copies(episodes: list[Episode]) -> list[Episode]:
+    """Return `episodes` with each named attempt once. A resumed run can list one twice."""
+    distinct: dict[object, Episode] = {}
+    for index, item in enumerate(episodes):
+        first = distinct.setdefault((item.test_id, item.name) if item.name else index, item)
+        if any(
+            first.get_score(key) != item.get_score(key) for key in {*first.scores, *item.scores}
+        ):
+            raise InvalidRecordError(
+                f"the attempt {item.name!r} at {item.test_id!r} is listed twice, with the scores "
+                f"{dict(first.scores)} and {dict(item.scores)}; remove one"
+            )
+    return list(distinct.values())
+
+
 def convert_jobs(jobs: list[AgentJob], options: ImportOptions) -> list[ImportedLog]:
     """Return the log of each job whose model `options.where` does not exclude."""
     selected = (x for x in jobs if x.get_selected_names(options).items() <= options.where.items())
@@ -104,6 +121,7 @@ def convert_jobs(jobs: list[AgentJob], options: ImportOptions) -> list[ImportedL
 def _convert_job(job: AgentJob, options: ImportOptions) -> ImportedLog:
     """Return the log of `job`. Its headline is stored as `score`, unless `options` name it."""
     _check_job(job, options)
+    job.episodes = _remove_copies(job.episodes)
     if options.test_id == "name" and job.task:
         job.episodes = [replace(x, test_id=f"{job.task}/{x.test_id}") for x in job.episodes]
     names = {key for item in job.episodes for key in item.scores if item.get_score(key) is not None}
@@ -146,13 +164,15 @@ def _convert_job(job: AgentJob, options: ImportOptions) -> ImportedLog:
         ],
         gaps=list(job.gaps),
     )
-    if (count := len(job.episodes)) < job.planned_count:
+    # A surplus attempt at one test replaces none at another.
+    count = sum(min(x, job.planned_attempt_count) for x in log.sample_counts.values())
+    if count < job.planned_count:
         log.gaps.append(f"the job has {count:,} of its {job.planned_count:,} attempts")
     if failed := [item.test_id for item in job.episodes if item.get_score(metric) is None]:
         is_zero = metric in error_scores
         value = "0, as in the harness; --missing-score changes that" if is_zero else "missing"
         log.diagnostics.append(
-            describe_samples(failed, count, f"have no score and count as {value}")
+            describe_samples(failed, len(job.episodes), f"have no score and count as {value}")
         )
     if metric == job.metric != options.metric and DEFAULT_METRIC not in names:
         log.metric, log.source_metrics = DEFAULT_METRIC, {DEFAULT_METRIC: metric}

@@ -5,7 +5,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.agents.agent_job import AgentJob, Episode, parse_document
@@ -35,6 +35,7 @@ class _Policy(Struct):
 
 
 class _Exception(Struct):
+    exception_type: str | None = None
     policy: _Policy | None = None  # Releases without it count every reward.
 
 
@@ -67,6 +68,11 @@ class _Trial(_Step, kw_only=True):
         is_valid = all(item.policy.has_valid_reward for item in errors if item and item.policy)
         return (self.verifier_result.rewards or {}) if is_valid and self.verifier_result else {}
 
+    @property
+    def is_cancelled(self) -> bool:
+        """Whether the job was interrupted while this trial ran, which says nothing of the agent."""
+        return bool(self.exception_info and self.exception_info.exception_type == "CancelledError")
+
     def compute_cost(self) -> float | None:
         steps = [self] if self.agent_result else self.step_results or []
         costs = [step.agent_result.cost_usd for step in steps if step.agent_result]
@@ -90,6 +96,7 @@ class _Job(Struct):
     n_total_trials: int
     stats: _Stats
     started_at: datetime | None = None
+    finished_at: datetime | UnsetType | None = UNSET  # null until the job has ended
     trial_results: list[_Trial] = []
 
 
@@ -107,13 +114,17 @@ def read_harbor_job(data: bytes, path: Path | None) -> list[AgentJob]:
     if not (all_trials := job.trial_results or (path and _read_trials(path.parent))):
         raise InvalidRecordError("no trial of this Harbor job has a result.json beside this file")
     groups: dict[str, list[_Trial]] = defaultdict(list)
-    trials_by_name = {trial.trial_name: trial for trial in all_trials}
+    trials_by_name = {trial.trial_name: trial for trial in all_trials if not trial.is_cancelled}
+    if not trials_by_name:
+        raise InvalidRecordError("every trial of this Harbor job was cancelled")
     for _, trial in sorted(trials_by_name.items()):
         groups["__".join([*trial.list_agent_names(), trial.source or "adhoc"])].append(trial)
     jobs = [_build_job(job, key, trials) for key, trials in groups.items()]
-    if (count := len(trials_by_name)) != job.n_total_trials:
-        for item in jobs:
+    for item in jobs:
+        if (count := len(trials_by_name)) != job.n_total_trials:
             item.gaps.append(f"the job has {count:,} of its {job.n_total_trials:,} trials")
+        elif job.finished_at is None:
+            item.gaps.append("the job has finished_at=null, so it is running or was interrupted")
     return jobs
 
 

@@ -74,11 +74,12 @@ def read_tau2_results(data: bytes, path: Path | None) -> list[AgentJob]:
         model=info.agent_info.llm,
         metric="reward",
         episodes=[
-            Episode(f"{domain}/{item.task_id}", item.get_scores())
+            Episode(f"{domain}/{item.task_id}", item.get_scores(), name=item.id)
             for item in sorted(simulations, key=lambda item: (item.trial or 0, item.id))
         ],
         start_time=results.timestamp,
         planned_count=info.num_trials * len(results.tasks),
+        planned_attempt_count=info.num_trials,
         settings={
             "agent": info.agent_info.implementation,
             "agent.llm_args": info.agent_info.llm_args,

@@ -48,13 +48,14 @@ def read_terminal_bench_run(data: bytes, path: Path | None) -> list[AgentJob]:
         model="@".join(filter(None, [metadata.agent_name, metadata.model_name])) or None,
         metric="resolved",
         episodes=[
-            Episode(item.task_id, {"resolved": item.is_resolved})
+            Episode(item.task_id, {"resolved": item.is_resolved}, name=item.trial_name)
             for item in sorted(run.results, key=lambda item: item.trial_name)
         ],
         start_time=metadata.start_time,
         zeroed_metrics={"resolved"},
         reported_score=run.accuracy,
         planned_count=(metadata.dataset_size or 0) * metadata.n_attempts,
+        planned_attempt_count=metadata.n_attempts,
         gaps=gaps,
         settings={"agent.kwargs": metadata.agent_kwargs or {}},
         scoring={"dataset.version": metadata.dataset_version},

@@ -139,7 +139,6 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         trial_hashes=trial_hashes,
         has_planned_repeats=options.has_planned_repeats or log.has_planned_repeats,
         manifest_keys=log.manifest_keys if log.kind == "Inspect AI log" else [],
-        absent_logs=log.absent_logs,
     )
 
 

@@ -1,11 +1,12 @@
 """The importer for Inspect AI logs. It needs the optional extra `forkline[inspect]`."""
 
+import gzip
 import json
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from datetime import datetime
 from pathlib import Path
-from typing import IO, Literal
+from typing import IO, Literal, cast
 
 from inspect_ai.log import EvalLog, EvalSample, read_eval_log
 from inspect_ai.model import ChatMessage
@@ -23,6 +24,7 @@ from forkline.importers.model.imported_log import (
     TagFields,
     describe_samples,
     hash_content,
+    shorten_name,
 )
 
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
@@ -38,6 +40,17 @@ def _read_log(source: Path | IO[bytes], log_format: Literal["eval", "json"]) -> 
         )
     except Exception as error:  # The reader raises the errors of its ZIP, JSON and model libraries.
         raise InvalidRecordError(f"not a readable Inspect AI log: {error!s:.500}") from error
+
+
+def has_succeeded(path: str) -> bool:
+    """Return whether the file is a readable log with the status `success`."""
+    try:
+        with (gzip.open if path.endswith(".gz") else open)(path, "rb") as file:
+            log_format: Literal["eval", "json"] = "json" if ".json" in path[-8:] else "eval"
+            log = read_eval_log(cast(IO[bytes], file), header_only=True, format=log_format)
+    except Exception:  # as in `_read_log`
+        return False
+    return log.status == "success"
 
 
 def _describe_message(message: ChatMessage) -> list[object]:
@@ -195,7 +208,11 @@ def _declare_executions(
 
 
 def _name_planned_samples(log: EvalLog) -> dict[str, str]:
-    return {str(item): f"{log.eval.task}/{item}" for item in log.eval.dataset.sample_ids or ()}
+    return _name_samples(log, map(str, log.eval.dataset.sample_ids or ()))
+
+
+def _name_samples(log: EvalLog, sample_ids: Iterable[str]) -> dict[str, str]:
+    return {name: shorten_name(f"{log.eval.task}/{name}") for name in sample_ids}
 
 
 def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> None:
@@ -203,8 +220,7 @@ def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) ->
     if not log.samples:
         raise InvalidRecordError("the log has no samples; run the task without --no-log-samples")
     samples = {str(sample.id): sample for sample in log.samples}
-    names = {name: f"{log.eval.task}/{name}" for name in samples}
-    test_ids = names
+    test_ids = names = _name_samples(log, samples)
     if options.test_id != "name":
         identities = _identify_samples(log.eval.task, samples)
         test_ids = {name: test_id for name, (test_id, _) in identities.items()}

@@ -57,18 +57,18 @@ def read_manifest(path: Path) -> list[ManifestEntry]:
             raise InvalidRecordError(f"not a readable manifest of logs: {error!r:.500}") from None
         return []
     # The name of a log ends with its task ID, unless INSPECT_EVAL_LOG_FILE_PATTERN moves it.
-    log_names = "/".join(
+    log_names = [
         name
         for name in os.listdir(path.parent)
         if name.removesuffix(".gz").endswith((".eval", ".json")) and not name.startswith(".")
-    )
+    ]
     entries = []
     for log_path, item in tasks:
         task = item.task or item.name or item.task_id
         arguments = item.task_args if item.task_args_passed is None else item.task_args_passed
-        has_file = item.task_id in log_names or bool(
-            log_path and os.path.isfile(path.parent / log_path)
-        )
+        paths = tuple(os.path.join(path.parent, x) for x in log_names if item.task_id in x)
+        has_file = bool(paths or (log_path and os.path.isfile(path.parent / log_path)))
         keys = build_manifest_keys(item.task_id, task, arguments)
-        entries.append(ManifestEntry(task, item.model, keys, has_file))
+        planned_paths = paths if is_eval_set else None
+        entries.append(ManifestEntry(task, item.model, keys, has_file, planned_paths))
     return entries

@@ -11,8 +11,13 @@ from inspect_ai.log import EvalLog, EvalSample
 
 from forkline.importers.inspect.log_reader import convert_log, convert_plan, describe_question
 from forkline.importers.inspect.log_scores import find_cluster_keys, list_declared_metrics
-from forkline.importers.log_records import encode_logs
-from forkline.importers.model.import_description import PROVISIONAL_RETRY, AbsentLog
+from forkline.importers.inspect.manifests import build_manifest_keys
+from forkline.importers.inspect.trials import get_task_id
+from forkline.importers.model.import_description import (
+    PROVISIONAL_RETRY,
+    AbsentLog,
+    build_absent_log,
+)
 from forkline.importers.model.import_options import ImportOptions
 from forkline.importers.model.imported_log import ImportedLog, hash_content
 from forkline.importers.model.tag_selection import assign_tags
@@ -37,6 +42,13 @@ class RunningTask:
         keys = set(find_cluster_keys(definitions["metrics"] or definitions["scorers"]))
         return keys.pop() if len(keys) == 1 else None
 
+    @property
+    def absent_log(self) -> AbsentLog:
+        """The mark for which gates refuse a run until it has this task's log."""
+        specification = self.header.eval
+        keys = build_manifest_keys(get_task_id(self.header), specification.task, {})
+        return build_absent_log(specification.task, keys[:1])
+
     def select_options(self, options: ImportOptions) -> ImportOptions:
         """Return `options` with a choice wherever the task offers several scores.
 
@@ -45,19 +57,16 @@ class RunningTask:
         scorer, key = (None, None) if options.metric else self._selected_score
         return replace(options, test_id="name", reducer=self._reducer, scorer=scorer, score_key=key)
 
-    def encode_plan(self, options: ImportOptions) -> list[bytes]:
-        """Return a null for each planned epoch. Gates refuse their run until it has the log.
+    def convert_plan(self, options: ImportOptions) -> ImportedLog:
+        """Return a null for each planned epoch.
 
         If the scorers declare no keys, a null of the default metric stands for all metrics.
         """
         metrics = list_declared_metrics(self.header) or [DEFAULT_METRIC]
-        options = self.select_options(options)
-        imported = convert_plan(self.header, metrics, options)
-        imported.absent_logs = [AbsentLog(self.header.eval.task, (imported.manifest_keys[0],))]
-        return _encode_provisional_log(imported, options)
+        return _make_provisional(convert_plan(self.header, metrics, self.select_options(options)))
 
-    def encode_sample(self, sample: EvalSample, options: ImportOptions) -> list[bytes]:
-        """Return the record of `sample`, or none if it has no score or its reducer needs more."""
+    def convert_sample(self, sample: EvalSample, options: ImportOptions) -> ImportedLog | None:
+        """Return the scores of `sample`, or None if it has no score or its reducer needs more."""
         if self._selected_score[0] is None and not self.header.eval.headline_metric:
             for scorer, score in list((sample.scores or {}).items())[:1]:
                 keys = score.value if isinstance(score.value, dict) else ()
@@ -65,10 +74,10 @@ class RunningTask:
         epochs = self._pending_epochs[name := str(sample.id)]
         epochs.append(sample)
         if self._reducer != "mean" and len(epochs) < (self.header.eval.config.epochs or 1):
-            return []
+            return None
         epochs = sorted(self._pending_epochs.pop(name), key=lambda item: item.epoch)
         if not any(item.scores for item in epochs):
-            return []
+            return None
         options = self.select_options(options)
         dataset = self.header.eval.dataset.model_copy(update={"sample_ids": [sample.id]})
         specification = self.header.eval.model_copy(update={"dataset": dataset})
@@ -82,7 +91,7 @@ class RunningTask:
             imported.executions, hash_content(describe_question(sample))
         )
         has_scores = any(imported.executions.values())
-        return _encode_provisional_log(imported, options) if has_scores else []
+        return _make_provisional(imported) if has_scores else None
 
 
 def _remove_unfinished_epochs(imported: ImportedLog) -> None:
@@ -97,8 +106,8 @@ def _remove_unfinished_epochs(imported: ImportedLog) -> None:
                 scores[test_id] = [scores[test_id][index] for index in indexes]
 
 
-def _encode_provisional_log(imported: ImportedLog, options: ImportOptions) -> list[bytes]:
-    """Return the records of a task that is still running, with only the required tags.
+def _make_provisional(imported: ImportedLog) -> ImportedLog:
+    """Return the log of a task that is still running, with only the required tags.
 
     Only the finished log shows which other fields are tags, and which samples are missing.
     """
@@ -107,4 +116,4 @@ def _encode_provisional_log(imported: ImportedLog, options: ImportOptions) -> li
     imported.tags = {name: x for name, x in imported.tags.items() if name in required_names}
     imported.omitted_tags, imported.gaps, imported.manifest_keys = (), [], []
     imported.metadata = {"model": imported.model}
-    return list(encode_logs([imported], options))
+    return imported

@@ -14,6 +14,7 @@ SETTINGS_VERSION = 2
 PROVISIONAL_RETRY = MAX_RETRY // 2
 # "percentages": mostly cells such as 48%, none above 100%. "points": plain numbers such as 52.
 ScoreScale: TypeAlias = Literal["percentages", "points"]
+_MAX_TASK_NAME_LENGTH = 64
 
 
 class AbsentLog(msgspec.Struct, frozen=True):
@@ -21,6 +22,11 @@ class AbsentLog(msgspec.Struct, frozen=True):
 
     task: str
     keys: tuple[str, ...]  # a log with any of these among its `manifest_keys` is this log
+
+
+def build_absent_log(task: str, keys: tuple[str, ...]) -> AbsentLog:
+    """Return the mark of a task, with a name that many marks can share a record with."""
+    return AbsentLog(task[:_MAX_TASK_NAME_LENGTH], keys)
 
 
 class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -59,6 +59,8 @@ class ImportOptions:
     test_id: Literal["content", "name"] | None = None  # None: content, checked against the names
     ignore_reported_score: bool = False
     allow_incomplete: bool = False
+    # The records go to a run that stays open, and must get the other logs of their eval set.
+    expects_later_logs: bool = False
     allow_mixed_models: bool = False
     allow_mixed_scoring: bool = False
     worker_id: str | None = None  # of the logs, and of the tables without a worker column

@@ -180,6 +180,8 @@ class ManifestEntry:
     # The first identifies the log. The second is that of any other log of the same task.
     keys: tuple[str, str]
     has_file: bool
+    # Of a task of an eval set: its logs, which may be unfinished. None for any other entry.
+    planned_log_paths: tuple[str, ...] | None = None
 
 
 def hash_content(content: object) -> str:

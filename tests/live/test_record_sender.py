@@ -1,0 +1,34 @@
+"""The sender drops only the records that their run refuses."""
+
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from forkline.errors import ForklineError, InvalidRecordError, StorageFullError
+from forkline.live import record_sender
+from forkline.live.record_sender import RecordSender
+
+
+@pytest.mark.parametrize("error_class", [StorageFullError, ForklineError, InvalidRecordError])
+def test_failed_batch_does_not_lose_a_plan(monkeypatch, error_class):
+    monkeypatch.setattr(record_sender, "RETRY_INTERVAL_SECONDS", 0)
+    stored, failures, is_queued, has_ended = [], [], threading.Event(), threading.Event()
+    is_permanent = error_class is InvalidRecordError
+
+    def submit_many(run_id, records):
+        if b"sample" in records and (is_permanent or not failures):
+            failures.append(records)
+            raise error_class("scripted")
+        stored.extend(records)
+        if b"last" in records:
+            has_ended.set()
+        return []
+
+    sender = RecordSender(SimpleNamespace(submit_many=submit_many), "r1")
+    sender.add_producer(lambda: [b"plan"] if is_queued.wait() else [])
+    sender.add_producer(lambda: [b"sample"])
+    sender.add_producer(lambda: [b"last"])
+    is_queued.set()
+    assert has_ended.wait(30)
+    assert stored == [b"plan", *[b"sample"] * (not is_permanent), b"last"]
