@@ -103,7 +103,7 @@ class MissingScores(msgspec.Struct, frozen=True, kw_only=True):
     """The attempts at tests that have no score in a result's metric. The statistics omit them.
 
     An attempt is missing if its score is null, if its record names the test but gives it no score
-    in the metric, or if the test has fewer repeats than another test of its record. With every
+    in the metric, or if the test has fewer repeats than another test of the run. With every
     missing score equal to x, the estimate would be (1 - share) * present_mean + share * x.
     """
 
@@ -139,6 +139,25 @@ class ClusterMargins(msgspec.Struct, frozen=True, kw_only=True):
     with_fixed: tuple[float, float]  # of all tags
 
 
+class AttemptCounts(msgspec.Struct, frozen=True, kw_only=True):
+    """The attempts of a run, null or not, in the same terms for scores and for means.
+
+    A worker that declares no `trial` is one trial of its own. A trial has one or more *repeats* of
+    each of its tests: the scores of a list, or the samples of a mean.
+    """
+
+    trial_counts: tuple[tuple[int, int], ...]  # a number of trials, and the tests that have so many
+    declared_trial_count: int = 0  # the distinct values of `trial`; 0 unless most records have one
+    max_worker_trial_count: int = 0  # the most of those that one worker has
+    has_private_trials: bool = False  # most of those have one worker
+    is_planned: bool = False  # the roster lists every reported attempt
+    repeat_count: float = 1.0  # in the average trial of a test
+    complete_repeat_count: float = 1.0  # that each would have if none were omitted
+    has_uneven_repeats: bool = False  # even `complete_repeat_count` may omit some
+    has_flat_lists: bool = False  # some means do not say which of their IDs are tests
+    attempt_mean: float | None = None  # of means: with equal weights for all attempts
+
+
 class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     """How a run's attempts, null or not, are spread. A gate weighs absent scores by it."""
 
@@ -154,6 +173,7 @@ class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     # its tests are independent.
     group_count: float | None
     critical_value: float  # Student's t for `group_count`, or else for `test_count`
+    attempts: AttemptCounts | None = None  # None only in the results of earlier methods
     cluster_margins: ClusterMargins | None = None  # of means, if some records have tagged scores
 
 
@@ -415,6 +435,8 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     shared_evidence_count: int  # IDs that both runs hold
     correlation: float  # between the two estimates, as used for `interval`
     test_counts: ComparedTestCounts | None = None
+    # Rows of the trials of a test in `a`, those in `b`, and the number of such common tests.
+    trial_counts: list[tuple[int, int, int]] = []
     omitted_by_a: OmittedTests | None = None
     omitted_by_b: OmittedTests | None = None
     verdict_reason: str | None = None  # why `verdict` does not follow from `interval` alone

@@ -1,14 +1,12 @@
 """Property: missing data only widens a gate, and turns off no cluster of the complete run."""
 
-import os
 import random
 
 import pytest
 
 import forkline
-from tests.cli.gate_inputs import convert_to_mean
+from tests.gates.attempt_layouts import SEEDS, convert_to_mean
 
-SEEDS = range(int(os.environ.get("FORKLINE_PROPERTY_SEEDS", "16")))
 RANGE = {"score_range": (0, 1)}
 
 
@@ -68,7 +66,7 @@ LOSSES = {
     "untagged_null": lambda x: [omit_first_test(replace_score_by_null(x), "tags")],
     "omitted_test": lambda x: [omit_first_test(omit_first_test(x, "scores"), "tags")],
     "lost_worker": lambda x: [],
-    "mean": lambda x: [convert_to_mean(x) | {"trial": "a"}],
+    "mean": lambda x: [convert_to_mean(x)],
 }
 
 
@@ -85,7 +83,7 @@ def test_missing_score_turns_off_no_clusters(seed, loss, baseline_kind):
         entries = [{x: item[x] for x in fields} | {"tests": [*item["scores"]]} for item in complete]
         options |= rng.choice([{"expected_tests": 1000}, {"roster": entries}])
     if baseline_kind == "means":
-        baseline = [convert_to_mean(item) | {"trial": "a"} for item in baseline]
+        baseline = list(map(convert_to_mean, baseline))
     reported = LOSSES[loss](complete[0]) + complete[1:]
 
     gated = compute_gate_interval(reported, *[baseline] * bool(baseline_kind), **options)

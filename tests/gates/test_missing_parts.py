@@ -114,7 +114,7 @@ def test_sandboxes_that_never_report_are_missing_without_expected_workers(declar
     for gated, expected in (
         (gate_records(passed, expected_tests=100), count),
         (gate_difference(passed, complete), count),
-        (gate_difference(passed, complete[2:]), count - 2),
+        (gate_difference(passed, complete[1:]), count - 1),
     ):
         assert [part.description for part in gated.parts] == [f"a lacks {expected} attempts"]
 

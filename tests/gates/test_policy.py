@@ -91,10 +91,11 @@ def test_gate_on_pass_hat_k_refuses_missing_workers_and_short_tests():
     with pytest.raises(forkline.RunIncompleteError, match="lacks 1 of 5 workers"):
         evaluate_gate(*build_gate([RECORDS], [1], pass_hat_k=4, at_least=0.1))
     passed = {test: 1 for test, score in RECORDS[3]["scores"].items() if score}
+    records = [*RECORDS[:3], RECORDS[3] | {"scores": passed}]
+    with pytest.raises(forkline.RunIncompleteError, match="lacks 48 attempts"):
+        forkline.evaluate_gate(records, pass_hat_k=4, at_least=0.1)
     with pytest.raises(forkline.RunIncompleteError, match="fewer than 4 attempts"):
-        forkline.evaluate_gate(
-            [*RECORDS[:3], RECORDS[3] | {"scores": passed}], pass_hat_k=4, at_least=0.1
-        )
+        forkline.evaluate_gate(records, pass_hat_k=4, at_least=0.1, repeats="planned")
 
 
 def test_where_of_a_check_adds_to_the_default():

@@ -10,11 +10,9 @@ from dataclasses import dataclass, replace
 
 from forkline.gates.completeness import count_missing_workers
 from forkline.gates.evidence import GateEvidence
+from forkline.gates.expected_attempts import AbsentAttempts, count_absent_attempts
 from forkline.gates.gate_schema import GateOptions
 from forkline.results import Comparison, DesignSummary, Result
-
-# From so many workers on the average test, workers replicate tests and are not overlapping shards.
-_MIN_REPLICATED_OVERLAP = 1.5
 
 
 @dataclass(frozen=True)
@@ -52,7 +50,7 @@ def list_missing_parts(evidence: GateEvidence, options: GateOptions) -> list[Mis
     parts = []
     for run, other in zip(runs, runs[::-1], strict=True):
         parts += [
-            run.bound_attempts(other),
+            run.bound_attempts(),
             *run.bound_declared_attempts(),
             run.bound_workers(other),
             run.bound_one_sided_tests(),
@@ -90,7 +88,7 @@ class _RunCounts:
         self._result = result = evidence.results[side]
         self._design = get_design(result)
         self._is_scored = bool(result.metrics)
-        self._is_compared = isinstance(evidence.document, Comparison)
+        self._absent = count_absent_attempts(evidence, options, side)
         self._has_planned_repeats = evidence.options.select_side(side).repeats == "planned"
         imputed_count = result.planned_missing_worker_count
         self._missing_count = max(0, count_missing_workers(result) - imputed_count)
@@ -124,11 +122,6 @@ class _RunCounts:
     @property
     def _has_one_suite(self) -> bool:
         return self._overlap >= self._result.worker_count
-
-    @property
-    def _is_balanced(self) -> bool:
-        """Whether all tests have equally many workers. Means show only a necessary condition."""
-        return self._overlap == (self._design.max_worker_count or round(self._overlap))
 
     def _weigh_workers(self, has_same_overlap: bool) -> float:
         """Return the most weight of the missing workers, relative to that of the gated tests."""
@@ -246,89 +239,17 @@ class _RunCounts:
             unit_weight=1 / test_count,
         )
 
-    def bound_attempts(self, other: "_RunCounts") -> MissingPart | None:
-        """Count the (worker, test) pairs of a known suite that reported workers omit."""
-        if self._result.has_planned_tests or self._options.expected_worker_tests:
-            return None
-        is_expected_suite = self._test_count <= (self._options.expected_tests or 0)
-        # A worker of an open run may still send the attempts that it lacks.
-        is_pending = self._has_planned_repeats and not (self._is_closed or self._is_paired)
-        if self._has_planned_repeats and not is_pending:
-            count = 0
-        elif self._is_scored and self._input.survey.has_trials:
-            count = self._count_absent_trials(other, is_expected_suite)
-        elif self._design.pair_count < 2 * self._result.worker_count:
-            count = self._count_absent_workers(other, is_expected_suite)
-        else:
-            # A design that samples its tests gives the same records, so only a suite shows a lack.
-            is_other_suite = self._is_compared and other._is_balanced and not self._has_own_tests
-            count = self._count_absent_pairs(other) if is_expected_suite or is_other_suite else 0
-        if self._is_paired and not self._is_closed:
-            # A worker that has reported may send further attempts at every test.
-            planned_ratio = 1 + self._missing_count / self._result.worker_count
-            expected_count = min(other._overlap, round(other._overlap)) * self._gated_test_count
-            count = max(count, round(expected_count - self._design.pair_count * planned_ratio))
-        option = "--allow-different-tests" if self._is_compared else "--repeats planned"
-        return self._build_attempt_part(count, "--assume-random-order" if is_pending else option)
-
-    def _count_absent_trials(self, other: "_RunCounts", is_expected_suite: bool) -> int:
-        """Return the declared trials that tests lack, beyond the share that `other` lacks too."""
-        design = self._design
-        trial_count: float = design.max_worker_count or 0
-        if self._is_paired:
-            # A few further trials in `other` lower its fraction, and hardly raise its mean count.
-            fraction = other._overlap / (other._design.max_worker_count or other._overlap)
-            trial_count = max(fraction * trial_count, min(trial_count, other._overlap))
-        elif not is_expected_suite:
-            return 0
-        planned_count = design.pair_count * (1 + self._missing_count / self._result.worker_count)
-        return round(trial_count * self._test_count - planned_count)
-
-    def _count_absent_workers(self, other: "_RunCounts", is_expected_suite: bool) -> int:
-        """Return the workers of one test each that a run without `expected_workers` lacks.
-
-        Copies under other IDs raise the most workers on a test, so `other` sets their number.
-        """
-        max_count = self._design.max_worker_count or 0
-        if self._result.expected_workers or not (self._is_paired or is_expected_suite):
-            return 0
-        overlap = min(other._overlap, round(other._overlap)) if self._is_paired else max_count
-        return (
-            round(overlap * self._test_count) - self._design.pair_count
-            if overlap <= max_count
-            else 0
-        )
-
-    def _count_absent_pairs(self, other: "_RunCounts") -> int:
-        """Return the attempts that overlapping workers lack, given that all tests are one suite."""
-        result, design, survey = self._result, self._design, self._input.survey
-        suite_size: float = self._test_count
-        if result.where:  # The survey counts the tests outside the slice too.
-            whole = other._input.survey
-            suite_size = whole.min_worker_test_count if whole.has_equal_tests else math.inf
-            suite_size = max(suite_size, design.unsliced_test_count or 0)
-        has_same_workers = other._has_one_suite and other._result.worker_count == (
-            result.expected_workers or result.worker_count
-        )
-        if self._overlap <= _MIN_REPLICATED_OVERLAP and not has_same_workers:
-            return 0
-        # Workers that each hold over half of the suite cannot be complementary shards.
-        if 2 * survey.min_worker_test_count > suite_size or (
-            has_same_workers and 2 * self._overlap > result.worker_count
-        ):
-            return result.worker_count * self._test_count - design.pair_count
-        if self._is_balanced:
-            return 0
-        sizes = {} if result.where else survey.worker_counts_by_size
-        replicates = [(size, count) for size, count in sizes.items() if 2 * size > suite_size]
-        if 2 * sum(size * count for size, count in replicates) > design.pair_count:
-            # The short workers beside them are shards or reruns.
-            return sum(max(0, self._test_count - size) * count for size, count in replicates)
-        planned_count = design.pair_count * (1 + self._missing_count / result.worker_count)
-        return round((design.max_worker_count or 0) * self._test_count - planned_count)
+    def bound_attempts(self) -> MissingPart | None:
+        """Return the attempts that the run's own tests lack."""
+        is_pending = self._has_planned_repeats and not self._is_paired
+        option = "--assume-random-order" if is_pending else "--repeats planned"
+        return self._build_absent_part(self._absent, option)
 
     def bound_declared_attempts(self) -> list[MissingPart | None]:
-        """Count the tests by which reported workers fall short of `expected_worker_tests`."""
+        """Count the tests by which reported workers fall short of `expected_worker_tests`.
+
+        It omits those that `bound_attempts` has counted, so that the option lowers no count.
+        """
         result, design, option = self._result, self._design, "--allow-incomplete"
         if result.has_planned_tests or not (expected_size := self._options.expected_worker_tests):
             return []
@@ -338,16 +259,18 @@ class _RunCounts:
         if result.reexecuted_worker_count and not (result.where or self._input.survey.has_trials):
             # A worker's size counts a test once for each different record that names it.
             count = max(count, planned_count - design.pair_count)
+        counted = self._count_short_worker_attempts(expected_size)
         is_counted = count and not self._input.survey.has_trials
         if (
             is_counted
             and (unnamed_count := expected_size - (design.unsliced_test_count or math.inf)) >= 0
         ):
             # The run is one suite, so every worker should hold every test of the slice.
-            count = result.worker_count * self._test_count - design.pair_count
+            count = result.worker_count * self._test_count - design.pair_count - counted
             description = f"no record of {self._input.name} names {unnamed_count:,} tests"
             tests = self.build_test_part(description, option, int(unnamed_count))
             return [self._build_attempt_part(count, option), tests if unnamed_count else None]
+        count -= counted
         max_count, parts = design.max_worker_count or result.worker_count, []
         if self._overlap > 1 and not result.where:
             if max_count <= planned_count / max(self._test_count, expected_size):
@@ -355,7 +278,7 @@ class _RunCounts:
             # Otherwise its shared tests can be, if enough attempts are missing for that.
             private_count = design.private_test_count or 0
             shared_count = (self._test_count - private_count) * max_count
-            shared_count -= design.pair_count - private_count
+            shared_count -= design.pair_count - private_count + counted
             part = self._build_attempt_part(shared_count, option)
             if part and self._is_scored and shared_count <= count:
                 share, count = (
@@ -381,22 +304,45 @@ class _RunCounts:
             ),
         ]
 
+    def _count_short_worker_attempts(self, expected_size: int) -> int:
+        """Return the attempts of `bound_attempts` that are not in trials without any record."""
+        attempts, survey = self._design.attempts, self._input.survey
+        assert attempts
+        count = self._absent.count / attempts.repeat_count
+        if attempts.max_worker_trial_count > 1:
+            lost_count = attempts.max_worker_trial_count * self._result.worker_count
+            count -= expected_size * max(0, lost_count - sum(survey.worker_counts_by_size.values()))
+        return max(0, round(count))
+
     def _build_attempt_part(self, count: int, option: str) -> MissingPart | None:
         """Return `count` attempts, with which all tests would have equally many."""
-        if count <= 0:
+        share = count / (self._design.pair_count + count) if count > 0 else 0.0
+        return self._build_absent_part(AbsentAttempts(count, share), option)
+
+    def _build_absent_part(self, absent: AbsentAttempts, option: str) -> MissingPart | None:
+        if (count := round(absent.count)) <= 0:
             return None
         description = f"{self._input.name} lacks {count:,} attempt{'s' * (count > 1)}"
-        result, total = self._result, self._design.pair_count + count
-        share = count / total
+        result, share = self._result, absent.share
         part = MissingPart(
-            description, option, self._side, share, total, replaced_share=share, may_add_tests=False
+            description,
+            option,
+            self._side,
+            share,
+            count / share,
+            replaced_share=share,
+            may_add_tests=False,
         )
-        if result.missing_scores or self._has_own_tests or not result.score_range:
+        assert self._design.attempts
+        present_mean = self._design.attempts.attempt_mean
+        if self._is_scored and result.naive:
+            present_mean = result.naive.estimate
+        if result.missing_scores or self._has_own_tests or not absent.is_uniform:
             return part
-        # The completed tests have equally many workers, so the present scores count as in `naive`.
-        assert result.naive
+        if present_mean is None or not result.score_range:
+            return part
+        # The completed tests have equally many attempts, so the present ones count equally.
         assert result.estimate is not None
-        present_mean = result.naive.estimate if self._is_scored else result.estimate
         mean, (lowest, highest) = (
             present_mean + (result.estimate - present_mean) / share,
             result.score_range,

@@ -40,6 +40,7 @@ from forkline.pooling.scores.scored_run import (
     pool_metrics,
     pool_scores,
 )
+from forkline.pooling.structure.attempt_counts import count_mean_attempts, list_attempted_rows
 from forkline.pooling.structure.empty_result import build_empty_result
 from forkline.records.record_layout import DEFAULT_METRIC, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range
@@ -342,6 +343,11 @@ def _pool_as_means(columns: RecordColumns, options: PoolingOptions, metric: str)
     reported = _summarize_records(columns, options, metric, first_only)
     run = yield from pool_means(reported, options, metric)
     result = msgspec.structs.replace(run.result, warnings=(*run.result.warnings, *warnings))
+    assert result.design
+    rows = list_attempted_rows(reported.columns, run.present.subset.rows)
+    attempts = yield from count_mean_attempts(columns, rows, column)
+    design = msgspec.structs.replace(result.design, attempts=attempts)
+    result = msgspec.structs.replace(result, design=design)
     result = yield from add_cluster_margins(result, columns, options, metric)
     if not (run.has_known_weights or isinstance(score := options.get_missing_score(metric), str)):
         error = (

@@ -177,8 +177,10 @@ def test_verdicts_allow_for_omitted_attempts(client, run_on_cluster, run_id):
     for item in forkline.compare(records, baseline), client.compare(run_id, f"{run_id}-b"):
         assert (item.interval.lower > 0, item.verdict) == (True, "inconclusive")
         assert "attempts" in item.verdict_reason
-    run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0", exit_code=3)
-    run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0", "--allow-different-tests")
+    gate = "compare", run_id, f"{run_id}-b", "--at-least=0"
+    run_on_cluster(*gate, exit_code=3)
+    run_on_cluster(*gate, "--allow-different-tests", exit_code=3)
+    run_on_cluster(*gate, "--repeats=planned")
 
 
 @pytest.mark.parametrize("has_same_overlap", [False, True])

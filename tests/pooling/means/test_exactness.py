@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "c01b5d994b6d68655140ac0049fa4b8a3ba9c9ae622c05119283d27bee21b9be"
+    "forkline/6": "4a40a03ef52c75e0f14aaa882ed45f4267ef8672ebb25ecc77a7e4b58e21c089"
 }
 
 

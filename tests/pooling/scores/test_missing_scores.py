@@ -84,11 +84,12 @@ def test_missing_scores_give_the_mean_under_any_imputation(seed):
         tags = {test: {"half": str(len(test) % 2)} for test in scores}
         records.append({"worker_id": f"w{worker}", "scores": scores, "tags": tags})
     for where in ({}, {"half": "1"}):
-        attempts = defaultdict(list)
+        attempts, all_values = defaultdict(list), []
         for item in records:
             values = {test: value.get("ok", []) for test, value in item["scores"].items()}
-            values = {test: [1] if value == 1 else value for test, value in values.items()}
-            length = max(map(len, values.values()))
+            all_values.append({test: [1] if x == 1 else x for test, x in values.items()})
+        length = max(len(repeats) for values in all_values for repeats in values.values())
+        for item, values in zip(records, all_values, strict=True):
             for test, repeats in values.items():
                 if where.items() <= item["tags"][test].items():
                     attempts[test] += repeats + [None] * (length - len(repeats))

@@ -113,6 +113,18 @@ def rank_repeats(tables: Sequence[TableRows]) -> dict[str, Rank]:
     }
 
 
+def has_one_counter(tables: Sequence[TableRows]) -> bool:
+    """Return whether the only repeat column has the numbers of each test's attempts."""
+    columns = [
+        (rows.header.normalized_names[index], rows.read_texts(index))
+        for rows in tables
+        for index in rows.columns.repeats
+    ]
+    names = {name for name, _ in columns}
+    numbers = _parse_numbers({text for _, texts in columns for text in texts.iterate_values()})
+    return len(names) == 1 and is_counter_column(*names) and bool(numbers)
+
+
 def parse_retries(tables: Sequence[TableRows]) -> dict[str | None, float]:
     """Return the number of each cell of the retry column. An empty cell is the first execution."""
     texts = {text for rows in tables for text in rows.read_texts(rows.columns.retry).values if text}

@@ -22,11 +22,13 @@ from forkline.importers.tables.coded_columns import (
     mark_changes,
     sort_rows,
 )
-from forkline.importers.tables.repeat_order import parse_retries, rank_repeats
+from forkline.importers.tables.repeat_order import has_one_counter, parse_retries, rank_repeats
 from forkline.importers.tables.row_scores import RowScores
 from forkline.importers.tables.table_rows import WorkerKey, join_columns
 
 _MAX_RETRY_COUNTER = 10_000  # a larger number is a time, and would give each row its own record
+# A column with more numbers for each attempt of the most repeated test numbers rows, not repeats.
+_MAX_NUMBERS_PER_ATTEMPT = 4
 _SINGLE_TRIAL = "0"  # of a table that has retries and no repeats
 
 
@@ -72,6 +74,7 @@ class TableAttempts:
             order = self.repeat_names.rank_values(lambda name: (ranks[name], name))
             lists, _ = group_rows(self.workers, self.tests)
             self.select(sort_rows(lists, gather(order, self.repeats), self.retries))
+        self.skipped_counts: Array | None = None  # the repeats without a row before each attempt
         # The record of each attempt, and the worker and the execution of each record.
         self.records: Array | None = None
         self.executions = list(enumerate([Execution(None)] * len(self.worker_keys)))
@@ -200,6 +203,24 @@ def _keep_first_attempts(attempts: TableAttempts) -> None:
     )
 
 
+def _count_skipped_repeats(attempts: TableAttempts) -> Array | None:
+    """Return how many numbers of the repeat column have no row just before each attempt.
+
+    Those after a test's last row stay a short list, because further attempts may be retries.
+    """
+    ranks = np.unique(attempts.ranks[attempts.repeats], return_inverse=True)[1]
+    # Either each worker numbers its own attempts, or the numbers of a test run across workers.
+    has_own_numbers = count_keys(attempts.tests, ranks) < len(ranks)
+    keys = (attempts.workers, attempts.tests) if has_own_numbers else (attempts.tests,)
+    lists, number_count = group_rows(*keys)[0], int(ranks.max()) + 1
+    if number_count > min(_MAX_NUMBERS_PER_ATTEMPT * np.bincount(lists).max(), len(ranks) / 2):
+        return None
+    order, counts = sort_rows(lists, ranks), np.empty(len(ranks), np.int64)
+    previous_ranks = np.where(mark_changes(lists[order]), -1, np.roll(ranks[order], 1))
+    counts[order] = np.maximum(0, ranks[order] - previous_ranks - 1)
+    return counts if counts.any() else None
+
+
 def arrange_attempts(tables: Sequence[RowScores]) -> TableAttempts:
     """Return the attempts of `tables`, with declared executions or with ordered repeats."""
     has_planned_repeats = tables[0].rows.options.has_planned_repeats
@@ -209,13 +230,16 @@ def arrange_attempts(tables: Sequence[RowScores]) -> TableAttempts:
         trials.declare_executions()
         return attempts
     trials.remove_retries()
-    if has_planned_repeats or not np.ptp(attempts.count_by_test()):
+    if has_planned_repeats:
         return attempts
-    if count_keys(attempts.tests, attempts.ranks[attempts.repeats]) == len(attempts.tests):
-        # The ranks order all attempts of each test. A file for each round of attempts must give
-        # the result of one file.
-        _Trials(attempts := TableAttempts(tables, joins_files=True)).remove_retries()
-        _keep_first_attempts(attempts)
-    elif np.ptp(attempts.find_lists()[1]):
-        _check_order(attempts)
+    if np.ptp(attempts.count_by_test()):
+        if count_keys(attempts.tests, attempts.ranks[attempts.repeats]) == len(attempts.tests):
+            # The ranks order all attempts of each test. A file for each round of attempts must give
+            # the result of one file.
+            _Trials(attempts := TableAttempts(tables, joins_files=True)).remove_retries()
+            _keep_first_attempts(attempts)
+        elif np.ptp(attempts.find_lists()[1]):
+            _check_order(attempts)
+    if has_one_counter([table.rows for table in tables]) and not attempts.gaps:
+        attempts.skipped_counts = _count_skipped_repeats(attempts)
     return attempts

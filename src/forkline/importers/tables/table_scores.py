@@ -82,6 +82,13 @@ class TableScores:
             self.is_plain.astype(codes.dtype), gather(attempts.workers, attempt_indexes)
         )
         slot_codes[slots] = codes
+        if attempts.skipped_counts is not None:  # A skipped repeat is a null in each metric.
+            counts = attempts.skipped_counts[attempt_indexes] + 1
+            attempt_indexes, metric_codes = (
+                x.repeat(counts) for x in (attempt_indexes, metric_codes)
+            )
+            slot_codes, present_codes = np.ones(counts.sum(), slot_codes.dtype), slot_codes
+            slot_codes[counts.cumsum() - 1] = present_codes
         slots, self.items = cells.expand_cells(slot_codes)  # indexes in `numbers`
         attempt_indexes, self.metrics = attempt_indexes[slots], metric_codes[slots]
         self.workers = gather(attempts.workers, attempt_indexes)

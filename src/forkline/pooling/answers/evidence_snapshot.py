@@ -31,6 +31,7 @@ from forkline.pooling.queries.holder_queries import (
     NewTestsQuery,
     SetMembersQuery,
 )
+from forkline.pooling.queries.trial_queries import HolderWeightsQuery
 from forkline.records.record_layout import ALL_KINDS_MASK, TEST_CASE_MASK
 
 _Layout: TypeAlias = LogReplay | HolderLists
@@ -114,6 +115,13 @@ class EvidenceSnapshot:
         ranks[query.rows] = np.arange(len(query.rows))
         positions = ranks[self._get_view_positions(TEST_CASE_MASK)]
         return self._replay.count_new_classes(positions, np.array(query.groups))
+
+    def count_tests_by_weight(self, query: HolderWeightsQuery) -> KeyedSums:
+        """Return this partition's part of the answer to `query`. Thread-safe."""
+        positions, sizes = self._get_view_positions(TEST_CASE_MASK), self._replay.class_sizes
+        loads = self._replay.scatter_weights(positions, self._check_column(query.weights))
+        classes = np.flatnonzero((loads > 0) & (sizes > 0))
+        return KeyedSums.from_rows(loads[classes], sizes[classes, None].astype(np.int64))
 
     def _compute_set_keys(self, query: LargestSetsQuery) -> tuple[Array, Integers]:
         """Return the positions of the segments that `query` covers, and the key of each class."""

@@ -32,7 +32,7 @@ from forkline.pooling.queries import paired_queries as queries
 from forkline.pooling.queries.bound_queries import RetrySumsQuery
 from forkline.pooling.queries.evidence_queries import KeyedSums, Query
 from forkline.pooling.queries.moment_queries import TAG_SUM_COUNT, GroupMoments
-from forkline.pooling.queries.score_queries import Sample
+from forkline.pooling.queries.score_queries import TRIAL_COUNT_BITS, Sample, TrialCountsQuery
 from forkline.pooling.structure.shared_settings import sum_paired_cells
 
 _BYTES_PER_TEST, _CACHED_BYTES_PER_TEST, _MIN_CACHE_BYTES = 72, 512, 2**22
@@ -141,6 +141,10 @@ class MatrixPair:
                 builder = self._runs[side]
                 assert isinstance(builder, MatrixBuilder)
                 return builder.count_held_rows(paired.matrices[side], tests.rows[side])
+            case TrialCountsQuery():
+                sides = zip(tests.matrices, tests.rows, strict=True)
+                a, b = (x.worker_counts.take(rows).astype(np.int64) for x, rows in sides)
+                return KeyedSums.count_keys(a << TRIAL_COUNT_BITS | b)
             case RetrySumsQuery():
                 matrix = tests.matrices[side]
                 columns = tests.own_means[side], matrix.key_sums, matrix.carried_totals

@@ -32,6 +32,7 @@ from forkline.pooling.queries.holder_queries import (
     NewTestsQuery,
     SetMembersQuery,
 )
+from forkline.pooling.queries.trial_queries import HolderWeightsQuery
 from forkline.records.encoding import Buffer
 from forkline.records.record_layout import PLACEHOLDER_RETRY
 from forkline.records.set_digest import hash_sorted_ids
@@ -78,6 +79,8 @@ class RunSnapshot:
             return self.evidence.sum_holder_range(query)
         if isinstance(query, NewTestsQuery):
             return self.evidence.find_new_tests(query)
+        if isinstance(query, HolderWeightsQuery):
+            return self.evidence.count_tests_by_weight(query)
         if isinstance(query, MergedQuery):
             return self.scores.answer_query(query)
         return self.evidence.answer_query(query)

@@ -66,6 +66,10 @@ class ScoreSnapshot:
             case queries.AttemptsQuery(sample):
                 counts = get_attempts(scores, sample.metric, sample.grouping).counts
                 return KeyedSums.count_keys(counts[self.get_cells(sample).list_keys()])
+            case queries.TrialCountsQuery(sample):
+                cells = self.get_cells(sample)
+                counts = cells.worker_counts[cells.is_selected].astype(np.int64)
+                return KeyedSums.count_keys(counts << queries.TRIAL_COUNT_BITS)
             case queries.TagSizesQuery() | queries.SliceSumsQuery():
                 return answer_test_query(self.get_cells(query.sample), query)
             case queries.TagConflictsQuery():

@@ -219,9 +219,8 @@ class SelectedScores:
         def build_entries() -> Entries:
             segments, summaries = self._row_summaries.get_metric(self.log, self._records, metric)
             codes = self.get_executions(executions).codes.copy()
-            rule = Rule(
-                0, _add_metric_flags(summaries, self.row_positions, codes), False, 0.0, False
-            )
+            min_length, max_length = _add_metric_flags(summaries, self.row_positions, codes)
+            rule = Rule(0, min_length, max_length, False, 0.0, False)
             state = EntryState(segments, codes, NO_KEY_FACTORS)
             return Entries(self._latest_log, summaries, state, _NO_TIE_COUNTS, rule)
 
@@ -242,6 +241,7 @@ class SelectedScores:
         rule = Rule(
             int(selection.repeat_limit),
             entries.rule.min_list_length,
+            entries.rule.max_list_length,
             null_score is not None,
             float(null_score or 0),
             selection.imputed_score is not None and selection.max_attempt_count > 0,
@@ -317,21 +317,21 @@ def _divide(numerators: Array, denominators: Array) -> Array:
 
 
 @compile_kernel
-def _add_metric_flags(summaries: Any, row_positions: Any, codes: Any) -> int:
-    """Complete the `codes` of `ExecutionRows`, and return `Rule.min_list_length`.
+def _add_metric_flags(summaries: Any, row_positions: Any, codes: Any) -> tuple[int, int]:
+    """Complete the `codes` of `ExecutionRows`, and return the two list lengths of a `Rule`.
 
     Unless a roster says how many, a record without a score has as many repeats as the others.
     """
-    min_length = 0
+    min_length, max_length = 0, 1
     for row, item in enumerate(summaries):
         if row_positions[row] >= 0 and (item.scored_count or codes[row] & access.KIND_MASK):
             length = item.list_length if item.scored_count else 1
             min_length = min(length, min_length or length)
-            if min_length == 1:
-                break
+            max_length = max(max_length, length)
     for row, item in enumerate(summaries):
         kind, is_padded = codes[row] & access.KIND_MASK, (item.scored_count == 0) & (min_length > 1)
-        is_complex = is_padded | (item.list_length > 1) | (kind == UNPLACED_PLACEHOLDER)
+        has_lists = (item.list_length > 1) | ((kind == 0) & (max_length > 1))
+        is_complex = is_padded | has_lists | (kind == UNPLACED_PLACEHOLDER)
         codes[row] |= access.LACKS_METRIC * ((kind == 0) & (not item.has_metric))
         codes[row] |= access.IS_PADDED * is_padded | access.IS_COMPLEX * is_complex
-    return max(1, min_length)
+    return max(1, min_length), max_length

@@ -127,6 +127,7 @@ def _select_counted(
     has_nulls = scores.traits.scored_test_count < int(planned.test_counts.sum())
     if not has_nulls and (scores.needs_sums or metrics.has_repeats):
         has_nulls = metrics.count_missing_scores(scores.metric) > 0
+    has_short_lists = scores.traits.min_repeat_count < scores.traits.max_repeat_count
     has_trial = (run.columns.trial_indexes >= 0) | run.columns.is_placeholder
     unplanned_count, tie_count, differing_count = map(int, slot_counts)
     return SelectedRun(
@@ -136,7 +137,7 @@ def _select_counted(
         replace(scores.selection, omits_reruns=has_reruns),
         is_planned=unplanned_count <= 0,
         is_declared=unplanned_count <= 0 or bool(has_trial.all()),
-        may_lack_scores=has_reruns or has_nulls,
+        may_lack_scores=has_reruns or has_nulls or has_short_lists,
         has_ties=tie_count > 0,
         has_differing_ties=differing_count > 0,
     )
@@ -146,13 +147,11 @@ def _limit_repeats(selected: SelectedRun, where: dict[str, str]) -> Rounds[Selec
     scores, sample = selected.scores, selected.scores.build_sample(selected.planned_records)
     repeat_limit, max_attempt_count = yield from choose_repeats(replace(sample, where=where))
     run_limit = (yield from choose_repeats(sample))[0] if where else repeat_limit
-    # With its omitted repeats, a list is the longest of its record.
-    planned_limit = scores.traits.common_repeat_count if max_attempt_count else MAX_REPEATS
     selection, planned = (
         replace(item, max_attempt_count=max_attempt_count, repeat_limit=limit)
         for item, limit in (
             (scores.selection, run_limit),
-            (selected.planned_selection, planned_limit),
+            (selected.planned_selection, MAX_REPEATS),
         )
     )
     scores = replace(scores, selection=selection)

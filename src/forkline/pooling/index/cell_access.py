@@ -38,7 +38,7 @@ HAS_METRIC, LACKS_METRIC, PLACEHOLDER, UNPLACED_PLACEHOLDER, MET_PLACEHOLDER = r
 KIND_MASK = 7
 IS_OMITTED = 8  # all of its scores are missing
 IS_PADDED = 16  # it has no score, and each of its lists stands for `Rule.min_list_length` nulls
-IS_COMPLEX = 32  # it has repeats, is padded or is unplaced; only such records use the key factors
+IS_COMPLEX = 32  # it may have or lack repeats, or is unplaced; only these use the key factors
 # The bits from TIES_SHIFT have the number of attempts that count in each of its slots, or 0 if its
 # own do not. With HAS_TIE_LIST, they have the start of one such number for each attempt instead.
 HAS_TIE_LIST, TIES_SHIFT = 64, 7
@@ -67,6 +67,7 @@ class Rule(NamedTuple):
 
     repeat_limit: int
     min_list_length: int
+    max_list_length: int  # of the records that have a score
     has_null_score: bool
     null_score: float
     imputes_repeats: bool  # the omitted repeats of a list are missing scores
@@ -156,10 +157,12 @@ def get_repeat_count(reader: Any, row: Any, i: Any) -> Any:
 
 @compile_inline_helper
 def get_list_lengths(reader: Any, row: Any) -> Any:
-    """Return the length to which the lists of `row` are padded, and the longest one's length."""
-    code, longest = reader.codes[row], reader.log.summaries[reader.segments[row], MAX_REPEAT_COUNT]
-    min_length = reader.rule.min_list_length if code & IS_PADDED else 1
-    return min_length, max(min_length, 1 if code & KIND_MASK == LACKS_METRIC else int(longest))
+    """Return the length to which the lists of `row` are padded, and that of a complete list."""
+    rule, kind = reader.rule, reader.codes[row] & KIND_MASK
+    min_length = rule.min_list_length if reader.codes[row] & IS_PADDED else 1
+    longest = int(reader.log.summaries[reader.segments[row], MAX_REPEAT_COUNT])
+    length = max(min_length, 1 if kind == LACKS_METRIC else longest)
+    return min_length, length if kind >= PLACEHOLDER else max(length, rule.max_list_length)
 
 
 @compile_inline_helper

@@ -75,7 +75,7 @@ class Entries(NamedTuple):
 
     def choose_scale(self, rows: Array) -> FixedPoint:
         """Return a fixed point for sums over `rows`. It is the same in every partition."""
-        magnitude, slot_count = _measure_rows(self.summaries, rows, self.rule.min_list_length)
+        magnitude, slot_count = _measure_rows(self.summaries, rows, self.rule.max_list_length)
         magnitude = max(_MIN_MAGNITUDE, max(magnitude, abs(self.rule.null_score)) or 1.0)
         count_bits = next(bits for bits in _COUNT_BITS if slot_count < 2**bits)
         exponent = math.frexp(math.nextafter(magnitude, 0))[1]
@@ -100,12 +100,12 @@ def sort_rows(rows: Array, labels: Array) -> tuple[Array, Array]:
 
 
 @compile_kernel
-def _measure_rows(summaries: Any, rows: Any, min_length: int) -> tuple[float, int]:
+def _measure_rows(summaries: Any, rows: Any, full_length: int) -> tuple[float, int]:
     """Return the largest magnitude of a score of `rows`, and the most slots of a test."""
     magnitude, slot_count = 0.0, 0
     for row in rows:
         magnitude = max(magnitude, max(-summaries[row].lowest, summaries[row].highest))
-        slot_count += max(min_length, summaries[row].list_length)
+        slot_count += max(full_length, summaries[row].list_length)
     return magnitude, slot_count
 
 

@@ -32,7 +32,6 @@ class ScoreTraits(NamedTuple):
     has_repeats: bool = False
     min_repeat_count: int = MAX_REPEATS  # the shortest list of repeats that starts with a score
     max_repeat_count: int = 0
-    common_repeat_count: int = MAX_REPEATS  # the fewest that any record has in its longest list
 
 
 @dataclass(frozen=True)
@@ -240,7 +239,7 @@ def _list_records(rows: Any, row_positions: Any, test_counts: Any, columns: Any)
     positions, scored tests and segments.
     """
     lowest, highest, is_pass_fail, has_repeats, total = np.inf, -np.inf, True, False, 0
-    min_count, max_count, common_count, count = MAX_REPEATS, 0, MAX_REPEATS, 0
+    min_count, max_count, count = MAX_REPEATS, 0, 0
     for row, item in enumerate(rows.summaries):
         position = row_positions[row]
         if position >= 0 and item.scored_count and (not len(test_counts) or test_counts[position]):
@@ -248,12 +247,11 @@ def _list_records(rows: Any, row_positions: Any, test_counts: Any, columns: Any)
             is_pass_fail &= item.is_pass_fail
             has_repeats |= item.has_repeats
             min_count, max_count = min(min_count, item.min_length), max(max_count, item.list_length)
-            common_count = min(common_count, item.list_length)
             if len(columns):
                 columns[0, count], columns[1, count] = position, item.scored_count
                 columns[2, count] = rows.segments[row]
             total, count = total + item.scored_count, count + 1
-    traits = (lowest, highest), is_pass_fail, total, has_repeats, min_count, max_count, common_count
+    traits = (lowest, highest), is_pass_fail, total, has_repeats, min_count, max_count
     return count, traits
 
 

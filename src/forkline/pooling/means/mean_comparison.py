@@ -29,6 +29,13 @@ from forkline.pooling.queries.evidence_queries import (
     gather_rounds,
     route_queries,
 )
+from forkline.pooling.queries.score_queries import TRIAL_COUNT_BITS
+from forkline.pooling.queries.trial_queries import HolderWeightsQuery
+from forkline.pooling.structure.attempt_counts import (
+    list_attempted_rows,
+    list_trial_counts,
+    select_trial_rows,
+)
 from forkline.pooling.structure.tie_breaks import (
     ComparedEvidenceOverlaps,
     rank_compared_records,
@@ -80,6 +87,7 @@ def compare_means(
         shared_evidence_count=common_id_count,
         correlation=correlation,
         test_counts=ComparedTestCounts(common=common_test_count, only_a=only_a, only_b=only_b),
+        trial_counts=(yield from route_queries(_UNION_SIDE, _count_trials(union, [a, b]))),
         omitted_by_a=omitted[0],
         omitted_by_b=omitted[1],
         distribution_free_interval=difference.distribution_free_interval,
@@ -147,6 +155,19 @@ def _count_ids(union: RecordColumns, columns: RecordColumns) -> Rounds[Integers]
     values[_find_union_rows(union, columns.record_ids)] = 0
     answers = yield [DistinctQuery(values), DistinctQuery(values, KIND_MASKS["test_case"])]
     return np.array([count for count, _ in answers])
+
+
+def _count_trials(
+    union: RecordColumns, runs: Sequence[MeanRun]
+) -> Rounds[list[tuple[int, int, int]]]:
+    """Return `Comparison.trial_counts`."""
+    weights = np.zeros(len(union.estimates), np.int64)
+    for run, weight in zip(runs, (1 << TRIAL_COUNT_BITS, 1), strict=True):
+        columns = run.present.subset.source
+        rows = select_trial_rows(columns, list_attempted_rows(columns, run.present.subset.rows))
+        weights[_find_union_rows(union, columns.record_ids[rows])] += weight
+    [histogram] = yield [HolderWeightsQuery(weights)]
+    return [row for row in list_trial_counts(histogram) if all(row)]
 
 
 def _list_fit_pairs(

@@ -16,12 +16,19 @@ from forkline.pooling.paired.slice_differences import compare_slices
 from forkline.pooling.queries import paired_queries as queries
 from forkline.pooling.queries.evidence_queries import Rounds, gather_rounds, route_queries
 from forkline.pooling.queries.moment_queries import compute_exact_mean
-from forkline.pooling.queries.score_queries import Executions, Grouping, Sample, ScoreSelection
+from forkline.pooling.queries.score_queries import (
+    Executions,
+    Grouping,
+    Sample,
+    ScoreSelection,
+    TrialCountsQuery,
+)
 from forkline.pooling.scores.fit_statistics import is_widened_by_workers
 from forkline.pooling.scores.fitting import Detail
 from forkline.pooling.scores.metric_design import apply_options, find_hypotheses
 from forkline.pooling.scores.score_fit import ScoreFit
 from forkline.pooling.scores.scored_run import PooledRun, ScoredRun
+from forkline.pooling.structure.attempt_counts import list_trial_counts
 from forkline.results import (
     ChangedTest,
     ComparedTestCounts,
@@ -123,7 +130,10 @@ def compare_scores(
     offset, limit = options.changed_test_offset, options.changed_test_limit
     slice_count, slices = (0, []) if options.headline_only else (yield from compare_slices(pair))
     query = queries.ChangedTestsQuery(sample, 0 if options.headline_only else offset + limit)
-    higher_in_a, higher_in_b = yield [pair.whole_runs.build_query(query, n) for n in range(2)]
+    higher_in_a, higher_in_b, trial_counts = yield [
+        *(pair.whole_runs.build_query(query, n) for n in range(2)),
+        queries.PairedQuery([a.named_tests, b.named_tests], 0, TrialCountsQuery(sample)),
+    ]
     omitted_by_a, omitted_by_b = yield from gather_rounds(
         _find_omitted_tests(pair, side, [a, b], common_count) for side in range(2)
     )
@@ -136,6 +146,7 @@ def compare_scores(
         shared_evidence_count=common_count,
         correlation=correlation,
         test_counts=ComparedTestCounts(common=common_count, only_a=only_a, only_b=only_b),
+        trial_counts=list_trial_counts(trial_counts),
         omitted_by_a=omitted_by_a,
         omitted_by_b=omitted_by_b,
         worker_effects_interval=headline.interval if has_worker_effects else None,

@@ -29,6 +29,8 @@ PLACEHOLDER_RANK = 2**31 - 1
 NO_ATTEMPT_LIMIT = 2**53
 RECORD_SUM_SCALE = 2**40  # a record has fewer than 2**23 tests, so its sums fit in int64
 MISSING_COUNT_SCALE = 2**20
+# The key of a test has its number of trials in the first run, above that in a second one.
+TRIAL_COUNT_BITS = 32
 
 
 def get_fixed_point_scale(term_count: int) -> float:
@@ -61,7 +63,7 @@ class ScoreSelection(QueryPart, frozen=True):
 
     A *slot* is a test, a trial and an index in the list of repeats. In each slot, the attempts of
     the lowest rank share a weight of 1. A repeat is *omitted* if its list is shorter than the
-    longest of its record.
+    longest of the run.
     """
 
     executions: Executions
@@ -241,6 +243,12 @@ class TagSizesQuery(KeyedSumsQuery, frozen=True):
 
 class AttemptsQuery(KeyedSumsQuery, frozen=True):
     """The number of tests of `sample` by their number of slots with a score."""
+
+    sample: Sample
+
+
+class TrialCountsQuery(KeyedSumsQuery, frozen=True):
+    """The number of tests of `sample` by their number of trials; see `TRIAL_COUNT_BITS`."""
 
     sample: Sample
 

@@ -3,9 +3,15 @@
 from msgspec.structs import replace
 
 from forkline.pooling.design.metric_scores import compute_sum_scale
+from forkline.pooling.index.score_index import ATTEMPT_COUNT
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
 from forkline.pooling.queries.moment_queries import TotalsQuery
-from forkline.pooling.queries.score_queries import MAX_SLICES_PER_TAG, SliceSumsQuery
+from forkline.pooling.queries.score_queries import (
+    MAX_SLICES_PER_TAG,
+    NO_ATTEMPT_LIMIT,
+    SliceSumsQuery,
+    TrialCountsQuery,
+)
 from forkline.pooling.scores.fit_statistics import (
     compute_max_weight_ratio,
     describe_private_tests,
@@ -14,8 +20,9 @@ from forkline.pooling.scores.fit_statistics import (
 )
 from forkline.pooling.scores.metric_design import MetricDesign
 from forkline.pooling.scores.score_fit import ScoreFit
+from forkline.pooling.structure.attempt_counts import describe_trials
 from forkline.pooling.structure.design_summary import build_design, build_layout, sum_worker_sizes
-from forkline.results import Result
+from forkline.results import AttemptCounts, Result
 
 
 def add_design(
@@ -36,6 +43,7 @@ def add_design(
         private_test_count=totals.test_count - totals.shared_count,
         max_weight_ratio=compute_max_weight_ratio(fit),
         untagged_test_count=(yield from _count_untagged_tests(metric, fits[0].test_count)),
+        attempts=(yield from _count_attempts(metric)),
     )
     if options.where:
         [unsliced] = yield [TotalsQuery(replace(fit.sample, where={}))]
@@ -57,6 +65,26 @@ def add_design(
         private_error=private_error,
     )
     return replace(result, design=design, worker_layout=layout)
+
+
+def _count_attempts(design: MetricDesign) -> Rounds[AttemptCounts]:
+    selected, columns = design.selected, design.scores.columns
+    sample = design.impute_scores(0.0).sample if selected.may_lack_scores else design.sample
+    [histogram] = yield [TrialCountsQuery(sample)]
+    rows = selected.planned_records.positions
+    counts = describe_trials(columns, rows[~columns.is_placeholder[rows]], histogram)
+    counts, traits = replace(counts, is_planned=selected.is_planned), design.scores.traits
+    if traits.max_repeat_count <= 1 or not (column := columns.metrics.by_name.get(sample.metric)):
+        return counts
+    repeat_count = float(column.get_field(ATTEMPT_COUNT).sum() / column.attempted_test_counts.sum())
+    max_attempt_count = selected.planned_selection.max_attempt_count
+    return replace(
+        counts,
+        repeat_count=repeat_count,
+        complete_repeat_count=float(traits.max_repeat_count) if max_attempt_count else repeat_count,
+        has_uneven_repeats=max_attempt_count == NO_ATTEMPT_LIMIT
+        and repeat_count < traits.max_repeat_count,
+    )
 
 
 def _count_untagged_tests(design: MetricDesign, scored_count: int) -> Rounds[int]:

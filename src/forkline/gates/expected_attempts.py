@@ -1,0 +1,334 @@
+"""The one count of the attempts that a run should have at the tests that it names.
+
+Each source gives a lower bound on that count, and the largest applies: the run's other tests, the
+other side of a comparison, and the sizes of workers that replicate a suite. A roster that lists
+every attempt replaces them. The method has already imputed the short lists of scores.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from forkline.gates.completeness import count_missing_workers
+from forkline.gates.evidence import GateEvidence
+from forkline.gates.gate_schema import GateOptions
+from forkline.results import AttemptCounts, Comparison
+
+# From so many workers on the average test, workers replicate tests and are not overlapping shards.
+_MIN_REPLICATED_OVERLAP = 1.5
+# In an open run, a smaller overlap may be the first records of replicates. Speculative executions
+# stay below this one.
+_MIN_PENDING_OVERLAP = 1.1
+_MIN_TIER_SHORTFALL_SHARE = 0.9
+
+
+@dataclass(frozen=True)
+class AbsentAttempts:
+    """Attempts that no record has, at tests that the run names."""
+
+    count: float = 0.0
+    share: float = 0.0  # of the completed estimate
+    is_uniform: bool = True  # with them, all tests would have equally many attempts
+
+    def add(self, other: "AbsentAttempts") -> "AbsentAttempts":
+        """Return these attempts and `other`, whose share is of the run that includes these."""
+        share = 1 - (1 - self.share) * (1 - other.share)
+        return AbsentAttempts(self.count + other.count, share, self.is_uniform and other.is_uniform)
+
+
+class _Tests(NamedTuple):
+    """So many tests have these numbers of trials in one run and in the other."""
+
+    trial_count: int
+    other_trial_count: int
+    test_count: int
+
+
+def count_absent_attempts(
+    evidence: GateEvidence, options: GateOptions, side: int
+) -> AbsentAttempts:
+    """Return what the run `side` lacks beyond its null scores and its missing workers."""
+    run, other = (
+        _RunAttempts(evidence, options, n) for n in (side, len(evidence.inputs) - 1 - side)
+    )
+    if run.counts.is_planned or (run.has_planned_repeats and not run.is_open):
+        return AbsentAttempts()
+    trials = run.count_absent_trials(other)
+    if run.has_planned_repeats:  # No later record can extend a list or a mean.
+        return trials
+    absent = trials.add(run.count_absent_repeats(other, trials))
+    return absent.add(run.count_further_attempts(other, trials, absent))
+
+
+class _RunAttempts:
+    """One side of a gate. With one run, that run is its own `other` side."""
+
+    def __init__(self, evidence: GateEvidence, options: GateOptions, side: int) -> None:
+        self._options, self._survey = options, evidence.inputs[side].survey
+        self._result = result = evidence.results[side]
+        assert result.design
+        self._design, self.counts = result.design, _get_counts(evidence, side)
+        self.is_open = evidence.get_completeness(side).is_open
+        self.has_planned_repeats = evidence.options.select_side(side).repeats == "planned"
+        self._has_any_order = self.is_open and not options.assume_random_order
+        self._is_declared = self.counts.declared_trial_count > 0
+        missing_count = count_missing_workers(result)
+        if result.metrics:  # Their counts include the workers whose tests the roster lists.
+            missing_count -= result.planned_missing_worker_count
+        self._missing_worker_ratio = max(0, missing_count) / result.worker_count
+        own = [
+            _Tests(self._limit_trials(trial_count), 0, count)
+            for trial_count, count in self.counts.trial_counts
+        ]
+        self._has_suite = sum(x.test_count for x in own) <= (options.expected_tests or 0)
+        document, common = evidence.document, []
+        if isinstance(document, Comparison):
+            limit = _get_counts(evidence, 1 - side).declared_trial_count or math.inf
+            common = [
+                _Tests(self._limit_trials(row[side]), int(min(limit, row[1 - side])), row[2])
+                for row in document.trial_counts
+            ]
+        self._is_paired = bool(common)
+        self._has_own_tests = sum(x.test_count for x in own) > sum(x.test_count for x in common)
+        if self.counts.has_flat_lists and self._survey.unscored_id_count and self._is_declared:
+            own = [x for x in own if x.trial_count > 1] or own  # Those IDs may be observations.
+        self._own_tests, self._tests = own, common or own
+        self._test_count = sum(x.test_count for x in self._tests)
+        self._pair_count = sum(x.trial_count * x.test_count for x in self._tests)
+        self._max_count = max(x.trial_count for x in self._tests)
+
+    def _limit_trials(self, count: int) -> int:
+        """The method counts a trial again in each fork, and in each set of tests of a mean."""
+        return min(count, self.counts.declared_trial_count or count)
+
+    @property
+    def _overlap(self) -> float:
+        """The number of trials of the average test."""
+        return self._pair_count / self._test_count
+
+    @property
+    def _is_balanced(self) -> bool:
+        return len({x.trial_count for x in self._own_tests}) == 1
+
+    @property
+    def _has_tiers(self) -> bool:
+        """Whether a test has all trials or few of them, as shared and private tests do."""
+        max_count = max(x.trial_count for x in self._own_tests)
+        near = [x for x in self._own_tests if 2 * x.trial_count > max_count]
+        near_shortfall, shortfall = (
+            sum((max_count - x.trial_count) * x.test_count for x in tests)
+            for tests in (near, self._own_tests)
+        )
+        return (
+            max_count > 2
+            and shortfall - near_shortfall >= _MIN_TIER_SHORTFALL_SHARE * shortfall > 0
+            and 2 * sum(x.test_count for x in near if x.trial_count == max_count)
+            > sum(x.test_count for x in near)
+        )
+
+    @property
+    def _samples_tests(self) -> bool:
+        """Whether trials only name workers, which may each have drawn their tests by design."""
+        counts, tests = self.counts, self._own_tests
+        pair_count = sum(x.trial_count * x.test_count for x in tests)
+        cell_count = counts.declared_trial_count * sum(x.test_count for x in tests)
+        return (
+            counts.has_private_trials
+            and max(x.trial_count for x in tests) > counts.max_worker_trial_count
+            and pair_count >= 2 * counts.declared_trial_count
+            and (2 * pair_count <= cell_count or self._has_tiers)
+        )
+
+    @property
+    def _may_have_partial_workers(self) -> bool:
+        """Whether an open run may so far have only some of the tests of a reported worker."""
+        has_equal_sizes = len(self._survey.worker_counts_by_size) == 1
+        return self._has_any_order and not (self._options.expected_worker_tests or has_equal_sizes)
+
+    def count_absent_trials(self, other: "_RunAttempts") -> AbsentAttempts:
+        """Return the trials that tests lack, declared or not, other than a missing worker's."""
+        if self._is_declared:
+            candidates = [self._count_declared_trials(other)]
+        else:
+            candidates = [self._spread_trials(self._count_absent_workers(other))]
+            if self._may_have_partial_workers and self._overlap >= _MIN_PENDING_OVERLAP:
+                candidates.append(self._count_lacking_trials(self._max_count))
+        if self._is_paired and self.is_open:
+            # A worker that has reported may send further trials of every test.
+            ratio = other.counts.repeat_count / self.counts.repeat_count
+            overlap = other._overlap * (ratio if self._is_declared else 1)
+            count = min(overlap, round(overlap)) * self._test_count - self._pair_count
+            candidates.append(self._spread_trials(count - self._count_missing_trials()))
+        return max(candidates, key=lambda item: item.share)
+
+    def _count_missing_trials(self) -> float:
+        """Return the trials of the missing workers, which the gate bounds with those workers.
+
+        A worker with several trials may have its own tests, and then supplies none of the others'.
+        """
+        is_random = self.is_open and not self._has_any_order
+        may_own_tests = self.counts.max_worker_trial_count > 1 and not is_random
+        return 0.0 if may_own_tests else self._pair_count * self._missing_worker_ratio
+
+    def _spread_trials(self, count: float) -> AbsentAttempts:
+        """Return `count` trials with the weight of the average one."""
+        count = max(0, round(count))
+        return AbsentAttempts(count * self.counts.repeat_count, count / (self._pair_count + count))
+
+    def _count_declared_trials(self, other: "_RunAttempts") -> AbsentAttempts:
+        counts, max_count = self.counts, self._max_count
+        if self._has_any_order and not counts.has_private_trials:
+            # The first records of a run may have one passed trial of each test, and not the same.
+            max_count = counts.declared_trial_count
+        if not self._samples_tests or (self._is_paired and other._is_balanced):
+            return self._count_lacking_trials(max_count)
+        if self._is_paired:  # Each side has drawn its own tests, so only the totals compare.
+            total = sum(min(max_count, x.other_trial_count) * x.test_count for x in self._tests)
+            absent = self._spread_trials(total - self._pair_count - self._count_missing_trials())
+            if other._samples_tests or not other._is_declared:
+                return AbsentAttempts(absent.count, absent.share, is_uniform=False)
+        elif not (self._has_suite or self._may_have_partial_workers):
+            return AbsentAttempts()
+        return self._count_lacking_trials(max_count)
+
+    def _count_lacking_trials(self, full_count: int) -> AbsentAttempts:
+        """Expect `full_count` trials of each test, less the share that the other run lacks too."""
+        other_count = _find_median(
+            [
+                (x.other_trial_count, x.test_count)
+                for x in self._tests
+                if x.trial_count == self._max_count
+            ]
+        )
+        count, share, is_uniform = 0, 0.0, True
+        for trial_count, other_trial_count, test_count in self._tests:
+            expected_count = full_count
+            if self._is_paired:
+                scaled_count = full_count * other_trial_count // other_count
+                expected_count = min(full_count, max(scaled_count, other_trial_count))
+            if self._has_private_tier and 2 * trial_count <= full_count:
+                expected_count = trial_count
+            is_uniform &= expected_count == full_count
+            if (lack := expected_count - trial_count) > 0:
+                count += lack * test_count
+                share += lack / expected_count * test_count / self._test_count
+        if (remaining := round(count - self._count_missing_trials())) <= 0:
+            return AbsentAttempts()
+        if not self._result.metrics:  # In means, a test has the weight of all of its trials.
+            share = max(share, count / (self._pair_count + count))
+        if remaining < count:  # The share is that of the run without the missing workers.
+            share = remaining / (self._pair_count + remaining) if is_uniform else share
+        return AbsentAttempts(remaining * self.counts.repeat_count, share, is_uniform)
+
+    @property
+    def _has_private_tier(self) -> bool:
+        """Whether tests with few workers lack none, because each worker's size is known."""
+        is_sampled = self._samples_tests or not self._is_declared
+        return bool(self._options.expected_worker_tests) and is_sampled and self._has_tiers
+
+    def _count_absent_workers(self, other: "_RunAttempts") -> float:
+        """Return the (worker, test) pairs that a run without declared trials lacks.
+
+        Copies under other IDs raise the most workers on a test, and a design that samples its tests
+        gives the same records. So only a known suite shows a lack.
+        """
+        result = self._result
+        pair_count = sum(x.trial_count * x.test_count for x in self._own_tests)
+        if pair_count >= 2 * result.worker_count:
+            is_other_suite = self._is_paired and other._is_balanced and not self._has_own_tests
+            return self._count_absent_pairs(other) if self._has_suite or is_other_suite else 0
+        if result.expected_workers or not (self._is_paired or self._has_suite):
+            return 0
+        overlap = min(other._overlap, round(other._overlap)) if self._is_paired else self._max_count
+        return overlap * self._test_count - self._pair_count if overlap <= self._max_count else 0
+
+    def _count_absent_pairs(self, other: "_RunAttempts") -> float:
+        """Return the pairs that overlapping workers lack, given that all tests are one suite."""
+        result, survey, test_count = self._result, self._survey, self._test_count
+        suite_size: float = test_count
+        if result.where:  # The survey counts the tests outside the slice too.
+            whole = other._survey
+            suite_size = whole.min_worker_test_count if whole.has_equal_tests else math.inf
+            suite_size = max(suite_size, self._design.unsliced_test_count or 0)
+        other_count = other._result.worker_count
+        has_same_workers = other._overlap >= other_count and other_count == (
+            result.expected_workers or result.worker_count
+        )
+        has_same_workers &= not other._is_declared or other.counts.max_worker_trial_count == 1
+        if self._overlap <= _MIN_REPLICATED_OVERLAP and not has_same_workers:
+            return 0
+        # Workers that each hold over half of the suite cannot be complementary shards.
+        is_replicated = 2 * survey.min_worker_test_count > suite_size or (
+            has_same_workers and 2 * self._overlap > result.worker_count
+        )
+        if self._has_private_tier:
+            return self._count_lacking_trials(self._max_count).count / self.counts.repeat_count
+        if is_replicated:
+            return result.worker_count * test_count - self._pair_count
+        if self._is_balanced:
+            return 0
+        sizes = {} if result.where else survey.worker_counts_by_size
+        replicates = [(size, count) for size, count in sizes.items() if 2 * size > suite_size]
+        if 2 * sum(size * count for size, count in replicates) > self._pair_count:
+            # The short workers beside them are shards or reruns.
+            return sum(max(0, test_count - size) * count for size, count in replicates)
+        return self._max_count * test_count - self._pair_count - self._count_missing_trials()
+
+    def count_absent_repeats(self, other: "_RunAttempts", trials: AbsentAttempts) -> AbsentAttempts:
+        """Return the samples that means lack, less the share that `other` lacks too."""
+        counts, others = self.counts, other.counts
+        expected_count = full_count = counts.complete_repeat_count
+        if self._is_paired:
+            scaled_count = full_count * others.repeat_count / others.complete_repeat_count
+            expected_count = max(scaled_count, min(full_count, others.repeat_count))
+        if self._result.metrics or (lack := expected_count - counts.repeat_count) < 1e-6:
+            return AbsentAttempts()
+        count = lack * (self._pair_count + trials.count / counts.repeat_count)
+        return AbsentAttempts(count, lack / expected_count, expected_count == full_count)
+
+    def count_further_attempts(
+        self, other: "_RunAttempts", trials: AbsentAttempts, absent: AbsentAttempts
+    ) -> AbsentAttempts:
+        """Return what `other` has beyond the `absent` attempts, if no test may have all of them.
+
+        A run in which most tests have the largest number of attempts has planned that number.
+        """
+        counts, others = self.counts, other.counts
+        full_count = sum(x.test_count for x in self._tests if x.trial_count == self._max_count)
+        has_uneven_trials = trials.count and 2 * full_count <= self._test_count
+        if not (self._is_paired and (counts.has_uneven_repeats or has_uneven_trials)):
+            return AbsentAttempts()
+        own_count = self._pair_count + trials.count / counts.repeat_count
+        own_count = own_count * counts.complete_repeat_count * (1 + self._missing_worker_ratio)
+        mean_count = other._overlap * others.repeat_count
+        expected_count = min(mean_count, round(mean_count)) * self._test_count
+        if counts.has_flat_lists or others.has_flat_lists:
+            # Other IDs lower the samples for each ID, so only the totals of equal designs compare.
+            if other._result.worker_count != self._result.worker_count:
+                return AbsentAttempts()
+            own_count, expected_count = (
+                sum(x.trial_count * x.test_count for x in run._own_tests) * run.counts.repeat_count
+                for run in (self, other)
+            )
+            own_count += absent.count
+        if (count := round(expected_count - own_count)) <= 0:
+            return AbsentAttempts()
+        # The mean of the attempts that the method has imputed is unknown.
+        is_uniform = not (self._result.metrics and counts.has_uneven_repeats)
+        return AbsentAttempts(count, count / expected_count, is_uniform)
+
+
+def _get_counts(evidence: GateEvidence, side: int) -> AttemptCounts:
+    design = evidence.results[side].design
+    assert design
+    assert design.attempts
+    return design.attempts
+
+
+def _find_median(counts_by_value: list[tuple[int, int]]) -> int:
+    """Return the upper median of values that each have a count."""
+    remaining = sum(count for _, count in counts_by_value) / 2
+    for value, count in sorted(counts_by_value):
+        if (remaining := remaining - count) < 0:
+            return value
+    raise AssertionError("counts_by_value must not be empty")
