@@ -159,6 +159,37 @@ def test_sealed_run_takes_late_records_after_the_loss_of_earlier_ones():
     run_script(steps)
 
 
+def test_status_advises_acceptance_if_only_late_records_were_on_removed_nodes():
+    async def steps(script: Script) -> None:
+        client, machine = script.client, script.list_replicas()[0]
+        assert await client.seal(machine) == "ok"
+        await asyncio.sleep(SETTLING_SECONDS)
+        kept_names = client.checker.stored.primary_stream.replicas
+        other_names = sorted(script.cluster.nodes.keys() - kept_names)
+        with mock.patch.object(lifecycle.Lifecycle, "plan_stream", plan_on(other_names)):
+            assert await client.submit(machine, [RECORD]) == "run_sealed"
+        await asyncio.sleep(maintenance.LATE_STREAM_SECONDS + SETTLING_SECONDS)
+        [late_stream] = client.checker.stored.late_streams
+        assert sorted(late_stream.replicas) == other_names
+        await remove_holders(script, late_stream)
+        [problem] = [item for item in await read_problems(script) if "of run run" in item]
+        assert problem.endswith("`forkline cluster accept-loss run`")
+        assert await accept_all_losses(script, machine) == [client.run_id]
+        await progress.wait_for_status(script.cluster)
+        assert await client.export_records(machine) == "ok"
+
+    def plan_on(names: list[str]):
+        async def plan_stream(self, *arguments, **options) -> Stream:
+            epochs = {name: self.context.directory.nodes[name].epoch for name in names}
+            stream = await original(self, *arguments, **options)
+            return msgspec.structs.replace(stream, replicas=tuple(names), epochs=epochs)
+
+        original = lifecycle.Lifecycle.plan_stream
+        return plan_stream
+
+    run_script(steps, 6)
+
+
 def test_roster_that_replicas_take_for_retired_is_not_closed_empty():
     async def steps(script: Script) -> None:
         machine = script.list_replicas()[0]

@@ -328,7 +328,10 @@ def hide_accepted_loss() -> Patch:
 def recover_without_loss_notice() -> Iterator[None]:
     async def list_streams(original, replica, request):
         reply = await original(replica, request)
-        items = {key: replace(item, accepted_losses={}) for key, item in reply.items.items()}
+        items = {
+            key: replace(item, accepted_losses={}, has_accepted_damage=False)
+            for key, item in reply.items.items()
+        }
         return replace(reply, items=items)
 
     def track_run(original, repairer, run):

@@ -9,6 +9,7 @@ from forkline.archives.archive_producer import ArchiveProducer
 from forkline.archives.archive_schedule import ArchiveSchedule
 from forkline.archives.archive_transfer import CHECK_TIMEOUT_SECONDS, ArchiveTransfer
 from forkline.archives.archive_verifier import ArchiveVerifier
+from forkline.archives.salvage import salvage_archive
 from forkline.archives.tier.archive_tier import ArchiveTier
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream
@@ -60,7 +61,7 @@ class ArchiveManager:
         stream_id = stream.stream_id
         has_batches = stream_id in self._replica.store.streams
         if stream.is_abandoned and not run.is_deleted:
-            return has_batches or self._has_useless_file(stream)
+            return has_batches or self._archives.has_file(stream_id)
         if stream.stored_object and not run.is_deleted:
             return (
                 has_batches
@@ -198,24 +199,14 @@ class ArchiveManager:
             if committed := await self._context.registry.replace_run(changed, run):
                 await self._runs.confirm_run(committed)
 
-    def _has_useless_file(self, abandoned: Stream) -> bool:
-        """Return whether the abandoned stream has a file that may be removed.
-
-        An intact archive of records is kept until its run is deleted, because it is their only
-        copy.
-        """
-        is_kept = abandoned.kind != "roster" and self._archives.has_intact_archive(
-            abandoned.stream_id
-        )
-        return self._archives.has_file(abandoned.stream_id) and not is_kept
-
     async def _free_abandoned_stream(self, run: Run, stream: Stream) -> None:
         if self.needs_work(run, stream):
             await self._runs.confirm_run(run)
             await self.producer.salvage_lost_batches(run, stream)
             self._drop_batches(stream)
-            if self._has_useless_file(stream):
-                await self._archives.remove(stream.stream_id)
+            if stream.kind != "roster" and self._archives.has_intact_archive(stream.stream_id):
+                await salvage_archive(self._archives, stream)
+            await self._archives.remove(stream.stream_id)
 
     async def _confirm_archived(self, run: Run, stream: Stream) -> None:
         request = ObtainArchive(stream, self._replica.name)

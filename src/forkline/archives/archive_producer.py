@@ -86,10 +86,12 @@ class ArchiveProducer:
     async def salvage_lost_batches(self, run: Run, stream: Stream) -> None:
         """Save this log's batches of a stream whose loss an operator has accepted.
 
-        The disk has returned since, and may have the only copy of acknowledged records.
+        The disk has returned since, and may have the only copy of acknowledged records. That also
+        holds for a node that the acceptance does not name, if the stream has closed without it.
         """
         replica = self._replica
-        is_lost = stream.is_abandoned or replica.name in stream.accepted_losses
+        losses = stream.accepted_losses
+        is_lost = stream.is_abandoned or replica.name in losses or any(losses.values())
         if is_lost and stream.kind != "roster" and stream.stream_id in replica.store.streams:
             run = run.replace_stream(stream.stream_id, is_abandoned=False)
             description = describe_archive(replace(run, sealed_at=None, result=None), stream)

@@ -1,7 +1,7 @@
 """Saves the records that a run has lost, if their disk returns after the loss was accepted.
 
-The run no longer includes them, so they are written to an archive under `SALVAGE_DIRECTORY` before
-the log frees their space.
+The run no longer includes them, so they move to an archive under `SALVAGE_DIRECTORY`, from the log
+or from their stream's archive. Nothing removes such a file.
 """
 
 import functools
@@ -19,7 +19,9 @@ from forkline.replication.reducers import Reducers, Selection
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.schema import RunConfig
+from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_sets import omit_unfinished_transactions
+from forkline.storage.disk import Disk
 
 SALVAGE_DIRECTORY = "salvaged"
 
@@ -55,12 +57,26 @@ async def salvage_batches(
     if digest == stream.record_set_digest and not stream.is_abandoned:
         await replica.archives.remove_file(temporary_path)
         return
+    await _keep_file(disk, temporary_path, stream.stream_id, digest)
+
+
+async def salvage_archive(archives: ArchiveStore, abandoned: Stream) -> None:
+    """Move the stream's intact archive out of `archives`, where a deletion would remove it."""
+    disk, stream_id = archives.disk, abandoned.stream_id
+    await disk.run(functools.partial(disk.list_names, SALVAGE_DIRECTORY))  # creates it durably
+    path = archives.require_archive(stream_id)
+    with suppress(FileNotFoundError):  # an earlier attempt has moved it, or it was removed
+        await _keep_file(disk, path, stream_id, abandoned.record_set_digest or "")
+
+
+async def _keep_file(disk: Disk, source: str, stream_id: str, digest: str) -> None:
+    stem = PurePosixPath(ArchiveStore.get_path(stream_id)).stem
     path = f"{SALVAGE_DIRECTORY}/{stem}-{digest[:16]}.archive"
-    await disk.run(functools.partial(disk.rename, temporary_path, path))
+    await disk.run(functools.partial(disk.rename, source, path))
     await disk.run(functools.partial(disk.sync, SALVAGE_DIRECTORY))
     logger.warning(
         "run %s went on without this disk, and may lack records that are now in %s",
-        run.run_id,
+        get_run_id(stream_id),
         disk.get_absolute_path(path),
     )
 

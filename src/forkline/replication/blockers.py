@@ -27,7 +27,13 @@ def find_removed_quorum(run: Run, removed_names: Collection[str]) -> dict[str, B
         is_reported = not (stream.is_missing or stream.is_abandoned or stream.stored_object)
         if is_reported and len(stream.replicas) - len(names) < min_count:
             is_lost = stream.is_final or len(names) == len(stream.replicas) or run.awaits_roster
-            blockers[stream.stream_id] = Blocker(removed_nodes=names, is_acceptable=not is_lost)
+            is_sealed = bool(run.result) and stream.kind == "records"
+            blockers[stream.stream_id] = Blocker(
+                removed_nodes=names,
+                is_acceptable=not is_lost,
+                may_abandon=stream.is_final and not is_sealed,
+                is_sealed=is_sealed,
+            )
     return blockers
 
 
@@ -76,7 +82,7 @@ def describe_blocker(blocker: Blocker, stream_ids: Sequence[str]) -> str:
             f"objects, such as those below {blocker.object_directory}/, or restart a node on its "
             f"original data directory. Only if neither exists, run `forkline {last_resort}`"
         )
-    if blocker.is_sealed:
+    if blocker.is_sealed and blocker.missing_nodes:
         return (
             f"the sealed records of {runs} have no intact copy on "
             f"{format_nodes(blocker.missing_nodes)}. Restart one on its original data directory, "
@@ -89,9 +95,10 @@ def describe_blocker(blocker: Blocker, stream_ids: Sequence[str]) -> str:
             f"or run `forkline {acceptance}`"
         )
     if blocker.removed_nodes:
-        command = acceptance if blocker.is_acceptable else "runs delete"
+        command = acceptance if blocker.is_acceptable or blocker.may_abandon else "runs delete"
+        content = "the roster or some records" if blocker.may_abandon else "the records"
         return (
-            f"the records of {runs} are unavailable without the removed "
+            f"{content} of {runs} are unavailable without the removed "
             f"{advise_start(blocker.removed_nodes)}; or give them up with `forkline {command}`"
         )
     if blocker.damaged_nodes:

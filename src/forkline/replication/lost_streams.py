@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from forkline.metadata.model import Run, Stream
+from forkline.metadata.model import Node, Run, Stream
 from forkline.records.formats.roster_format import count_roster_records
 from forkline.replication.replica_messages import CopyState, InspectCopy
 from forkline.rpc.node_context import NodeContext
@@ -14,6 +14,14 @@ from forkline.storage.batch_sets import (
 )
 
 INSPECTION_TIMEOUT_SECONDS = 1.0
+
+
+def get_acceptance_epoch(node: Node) -> int:
+    """Return the value for `Stream.accepted_losses`, which gives up the disks of earlier epochs.
+
+    A removed node has lost the disk of its last epoch too, which no earlier acceptance covers.
+    """
+    return node.epoch + (node.membership == "removed")
 
 
 async def is_stream_lost(context: NodeContext, stream: Stream) -> bool:

@@ -175,6 +175,7 @@ class Replica:
                 self.streams.is_damaged(stream),
                 state.accepted_losses.copy(),
                 state.is_fenced,
+                self.streams.has_accepted_damage(stream),
             )
             for stream in request.streams
             if (state := self.streams.observe(stream))

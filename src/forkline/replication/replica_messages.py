@@ -115,8 +115,9 @@ class StreamListing(msgspec.Struct, frozen=True, array_like=True):
     batches: BatchSet
     is_caught_up: bool
     is_damaged: bool
-    accepted_losses: dict[str, int]  # as in `Stream`; the other two fields can depend on it
+    accepted_losses: dict[str, int]  # as in `Stream`; the fields on damage depend on it
     is_fenced: bool
+    has_accepted_damage: bool  # see `StreamTable.has_accepted_damage`; it excludes `is_damaged`
 
 
 class StreamListings(QuorumReply, frozen=True):
@@ -130,8 +131,9 @@ class Blocker(msgspec.Struct, frozen=True):
     awaited_nodes: tuple[str, ...] = ()  # peers that do not answer
     removed_nodes: tuple[str, ...] = ()  # see `find_removed_quorum`
     is_acceptable: bool = False  # whether the stream can close without `removed_nodes`
+    may_abandon: bool = False  # whether the run can go on without that stream, which is final
     missing_nodes: tuple[str, ...] = ()  # had the only copies of a final stream of the run
-    is_sealed: bool = False  # whether `missing_nodes` had the sealed records, which cannot change
+    is_sealed: bool = False  # whether the lost stream has sealed records, which cannot change
     object_directory: str = ""  # with `missing_nodes`: where the object store lacks the archive
     awaits_roster: bool = False
     is_restoring: bool = False

@@ -134,14 +134,11 @@ class StreamTable:
     def get_trust(self, stream_id: str, opened_epochs: dict[str, int]) -> Trust:
         """Return how far this disk is trusted for a stream with those `Stream.epochs`."""
         base_epoch = self._get_base_epoch(stream_id, opened_epochs)
-        trust = self.history.get_trust(base_epoch)
-        lost_batches = self.history.lost_batches.get(stream_id)
-        if trust == Trust.DAMAGED or (
-            lost_batches and self._store.find_missing(stream_id, lost_batches)
-        ):
+        if self._has_damage(stream_id, base_epoch):
             is_accepted = self._is_loss_accepted(stream_id, base_epoch)
             return Trust.CONTESTED if is_accepted else Trust.DAMAGED
-        return Trust.INTACT if stream_id in self._recovered_ids else trust
+        is_recovered = stream_id in self._recovered_ids
+        return Trust.INTACT if is_recovered else self.history.get_trust(base_epoch)
 
     def is_caught_up(self, stream: Stream) -> bool:
         """Whether this replica holds every batch of `stream` that its node ever confirmed."""
@@ -149,6 +146,12 @@ class StreamTable:
 
     def is_damaged(self, stream: Stream) -> bool:
         return self.get_trust(stream.stream_id, stream.epochs) == Trust.DAMAGED
+
+    def has_accepted_damage(self, stream: Stream) -> bool:
+        """Whether an operator has accepted this disk's damage, and it has not recovered since."""
+        stream_id = stream.stream_id
+        base_epoch = self._get_base_epoch(stream_id, stream.epochs)
+        return self._has_damage(stream_id, base_epoch) and not self.is_damaged(stream)
 
     def may_confirm(self, stream_id: str, opened_epochs: dict[str, int]) -> bool:
         """Whether no quorum can still count another process or another disk of this node.
@@ -206,6 +209,12 @@ class StreamTable:
     def _get_base_epoch(self, stream_id: str, opened_epochs: dict[str, int]) -> int:
         opened_epoch = opened_epochs[self._node_name]
         return self.history.recovery_epochs.get(hash_stream_id(stream_id), opened_epoch)
+
+    def _has_damage(self, stream_id: str, base_epoch: int) -> bool:
+        lost_batches = self.history.lost_batches.get(stream_id)
+        return self.history.get_trust(base_epoch) == Trust.DAMAGED or bool(
+            lost_batches and self._store.find_missing(stream_id, lost_batches)
+        )
 
     def _is_loss_accepted(self, stream_id: str, base_epoch: int) -> bool:
         """Return whether an operator has accepted the loss of the disk that ran `base_epoch`.

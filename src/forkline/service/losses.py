@@ -10,7 +10,7 @@ from forkline.cluster_schema import AcceptedLosses, LossAcceptance
 from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.blockers import describe_blocker, find_removed_quorum
-from forkline.replication.lost_streams import abandon_stream, is_stream_lost
+from forkline.replication.lost_streams import abandon_stream, get_acceptance_epoch, is_stream_lost
 from forkline.replication.witness.lost_homes import (
     describe_lost_home,
     find_lost_homes,
@@ -125,6 +125,7 @@ async def _accept_node_losses(
 async def _list_accepted_runs(context: NodeContext, nodes: dict[str, Node]) -> set[str]:
     """Return the runs that any attempt has continued since one of their nodes last started."""
     epochs = {(name, node.epoch) for name, node in nodes.items() if node.epoch}
+    epochs |= {(name, get_acceptance_epoch(node)) for name, node in nodes.items() if node.epoch}
     active_runs, _ = await context.registry.list_active_runs()
     return {
         run.run_id
@@ -177,15 +178,18 @@ async def _abandon_streams(
 async def _find_damage(
     context: NodeContext, nodes: dict[str, Node]
 ) -> dict[str, dict[str, dict[str, int]]]:
-    """Return the epoch of each damaged or removed node, by run ID and unfinished stream's ID."""
+    """Return the epoch of each damaged or removed node, by run ID and unfinished stream's ID.
+
+    The result also has an entry for each run that may have lost a final stream.
+    """
     damage_by_run: dict[str, dict[str, dict[str, int]]] = {}
     replies = await collect_blockers(context, list(nodes))
     for stream_id, blocker in (item for blockers in replies.values() for item in blockers.items()):
-        if blocker.missing_nodes:
+        if blocker.missing_nodes or blocker.may_abandon:
             damage_by_run.setdefault(get_run_id(stream_id), {})
         for name in blocker.removed_nodes if blocker.is_acceptable else blocker.damaged_nodes:
             streams = damage_by_run.setdefault(get_run_id(stream_id), {})
-            streams.setdefault(stream_id, {})[name] = nodes[name].epoch
+            streams.setdefault(stream_id, {})[name] = get_acceptance_epoch(nodes[name])
     return damage_by_run
 
 

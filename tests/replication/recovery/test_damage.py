@@ -264,6 +264,55 @@ def test_accepted_loss_is_in_every_result_and_covers_no_later_damage():
     check_race(steps, "hide_accepted_loss")
 
 
+@pytest.mark.parametrize("replication_factor", [3, 5])
+@pytest.mark.parametrize("remedy", ["return", "accept"])
+def test_acceptance_covers_no_disk_that_is_lost_before_the_others_have_recovered(
+    remedy, replication_factor
+):
+    async def steps(script):
+        *replicas, last = script.list_replicas()
+        lost_machines = replicas[: replication_factor // 2 + 1]
+        listings = script.block("ListStreams", targets=[last])
+        await empty_disks(lost_machines)
+        assert await script.client.accept_loss(replicas[0]) == "ok"
+        assert last.node_name not in script.checker.stored.streams[0].accepted_losses
+        await asyncio.sleep(CONVERGENCE_SECONDS)
+        volumes = await empty_disks([last])
+        script.unblock(listings)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
+        await require_refusals(script)
+        assert "accept-loss run" in " ".join(await read_problems(script))
+        if remedy == "return":
+            await swap_volumes([last], volumes)
+        else:
+            assert await script.client.accept_loss(replicas[0]) == "ok"
+        await asyncio.sleep(CONVERGENCE_SECONDS)
+        assert await script.client.submit(last, [RECORD]) == "ok"
+        assert await script.client.seal(last) == "ok"
+        assert (last.node_name in script.checker.stored.lost_disks) == (remedy == "accept")
+        assert remedy == "accept" or FIRST_RECORD in script.checker.sealed_records
+
+    run_script(steps, replication_factor, replication_factor)
+
+
+def test_acceptance_covers_no_node_that_is_removed_before_the_others_have_recovered():
+    async def steps(script):
+        a, b, c = script.list_replicas()
+        script.block("ListStreams", targets=[c])
+        await empty_disks([a, b])
+        assert await script.client.accept_loss(a) == "ok"
+        await asyncio.sleep(CONVERGENCE_SECONDS)
+        await progress.stop_machines([script.cluster.nodes.pop(c.node_name)])
+        await progress.complete_membership_changes(script.cluster, [c.node_name])
+        assert await script.client.submit(a, [OTHER_RECORD]) == "unavailable"
+        assert await script.client.accept_loss(a) == "ok"
+        assert c.node_name in script.checker.stored.streams[0].accepted_losses
+        await asyncio.sleep(CONVERGENCE_SECONDS)
+        assert await script.client.submit(a, [OTHER_RECORD]) == "ok"
+
+    run_script(steps, 4)
+
+
 def test_replica_that_recovers_thanks_to_an_accepted_loss_learns_of_it():
     async def steps(script):
         a, b, c = script.list_replicas()

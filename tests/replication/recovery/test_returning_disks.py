@@ -183,6 +183,29 @@ def test_disk_saves_the_late_records_of_a_stream_that_was_given_up():
     run_steps(steps)
 
 
+def test_disk_saves_the_archive_of_a_stream_that_was_given_up():
+    async def steps(cluster):
+        first, _, third = cluster.machines
+        await archive_run(cluster)
+        with pytest.raises(RunSealedError):
+            await submit_records(first, [9])
+        await asyncio.sleep(40)  # all archive the late stream
+        delete_files(first, "log/")  # freed segments
+        paths = ArchiveStore.get_path(f"{RUN_ID}#1"), "log/"
+        volume, _, _ = (delete_files(machine, paths) for machine in cluster.machines)
+        await start_machines(cluster.machines)
+        await accept_loss(third)
+        assert get_stored_run(cluster).streams[1].is_abandoned
+        await return_volume(first, volume)
+        await call_ingress(third, lambda ingress: ingress.runs.delete_run(RUN_ID))
+        await asyncio.sleep(4)
+        first.lose_power()
+        assert has_record(first, 9, "salvaged/")
+        assert not has_record(first, 9, "archives/")
+
+    run_steps(steps)
+
+
 async def apply_edits(machine, values):
     """Each of `values` becomes the run's pin and a label."""
     for value in values:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from forkline.metadata.model import Run, Stream
 from forkline.replication.blockers import describe_blocker, group_blockers
+from forkline.replication.lost_streams import get_acceptance_epoch
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import (
     Blocker,
@@ -29,20 +30,27 @@ logger = logging.getLogger(__name__)
 
 
 def find_blocker(
-    stream: Stream, items: dict[str, StreamListing], peers: set[str], lost_nodes: set[str]
+    stream: Stream, items: dict[str, StreamListing], peers: set[str], lost_nodes: dict[str, bool]
 ) -> Blocker | None:
     """Return None if the peers' `items` contain every batch that a quorum with this node confirmed.
 
     Such a quorum has majority - 1 other members, so R - majority + 1 caught-up peers include one.
     So do all `peers` together, even if they all restarted, unless a majority is damaged.
-    `peers` omits removed nodes. `lost_nodes` holds those, and this node if it is damaged.
+    `peers` omits removed nodes. `lost_nodes` holds those, and this node if it is damaged, each with
+    whether an operator has accepted that loss.
+
+    A disk counts as damaged until it has recovered, even if its loss is accepted. Otherwise the
+    acceptance would also cover the loss of the remaining copies, which would look like a minority.
     """
     if sum(item.is_caught_up for item in items.values()) > len(stream.replicas) - stream.majority:
         return None
-    damaged_nodes = {peer for peer, item in items.items() if item.is_damaged}
-    damaged_nodes |= lost_nodes - items.keys()
-    if len(damaged_nodes) >= stream.majority:
-        return Blocker(damaged_nodes=tuple(sorted(damaged_nodes)))
+    is_accepted_by_node = {name: lost_nodes[name] for name in lost_nodes.keys() - items.keys()} | {
+        peer: item.has_accepted_damage
+        for peer, item in items.items()
+        if item.is_damaged or item.has_accepted_damage
+    }
+    if len(is_accepted_by_node) >= stream.majority and not all(is_accepted_by_node.values()):
+        return Blocker(damaged_nodes=tuple(sorted(is_accepted_by_node)))
     awaited_nodes = peers - items.keys()
     return Blocker(awaited_nodes=tuple(sorted(awaited_nodes))) if awaited_nodes else None
 
@@ -215,9 +223,15 @@ class Repairer:
 
     def _find_blocker(self, stream: Stream, items: dict[str, StreamListing]) -> Blocker | None:
         replica, peers = self._replica, self._list_peers(stream)
-        lost_nodes = set(stream.replicas) - peers
-        if not replica.streams.is_damaged(stream):
-            lost_nodes.discard(replica.name)
+        table, nodes = replica.streams, replica.context.directory.nodes
+        state = table.states.get(stream.stream_id)
+        accepted_losses = state.accepted_losses if state else stream.accepted_losses
+        lost_nodes = {
+            name: accepted_losses.get(name, 0) >= get_acceptance_epoch(nodes[name])
+            for name in set(stream.replicas) - peers - {replica.name}
+        }
+        if (is_accepted := table.has_accepted_damage(stream)) or table.is_damaged(stream):
+            lost_nodes[replica.name] = is_accepted
         return find_blocker(stream, items, peers, lost_nodes)
 
     def _publish_blockers(self, blockers: dict[str, Blocker], listed: list[Stream]) -> None:
