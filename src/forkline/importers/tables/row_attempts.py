@@ -215,6 +215,8 @@ def _count_skipped_repeats(attempts: TableAttempts) -> Array | None:
     lists, number_count = group_rows(*keys)[0], int(ranks.max()) + 1
     if number_count > min(_MAX_NUMBERS_PER_ATTEMPT * np.bincount(lists).max(), len(ranks) / 2):
         return None
+    if np.array_equal(np.unique(attempts.count_by_test()), [1, number_count]):
+        return None  # The numbers may name sandboxes that have shared and private tests.
     order, counts = sort_rows(lists, ranks), np.empty(len(ranks), np.int64)
     previous_ranks = np.where(mark_changes(lists[order]), -1, np.roll(ranks[order], 1))
     counts[order] = np.maximum(0, ranks[order] - previous_ranks - 1)
