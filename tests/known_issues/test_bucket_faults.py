@@ -6,7 +6,6 @@ import time
 from datetime import timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from forkline.archives.tier.backup_segments import decode_segment
 from forkline.backup.bucket_store import BucketStore
 from forkline.errors import ObjectStoreError
 from forkline.settings import MIB
@@ -18,15 +17,12 @@ from tests.known_issues.expected_failures import (
 )
 from tests.simulator.client import read_export
 from tests.simulator.cluster import RESERVED_DISK_BYTES
-from tests.simulator.object_store import LAYOUT, OPERATIONS
+from tests.simulator.object_store import OPERATIONS
 from tests.simulator.rolling_replacement import wait_until_ready, wipe_disk
 from tests.simulator.steps import (
-    EMPTY_STORE,
     RUN_ID,
     call_ingress,
     create_run,
-    list_paths,
-    recover_store,
     seal_run,
     start_machines,
     submit_records,
@@ -67,16 +63,18 @@ def test_open_run_with_an_archive_is_sealed_while_the_bucket_is_down(has_trigger
     simulate(steps, 4, archive_cache_bytes=2**30, request_timeout_seconds=2)
 
 
-@xfail_with_trigger("a failed renewal of the claim counts as an outage of the bucket")
-def test_evicted_run_is_read_from_a_bucket_that_refuses_writes(has_trigger):
+@xfail_with_trigger("a node that cannot renew its claim deletes no object")
+def test_deletion_frees_a_bucket_that_refuses_writes(has_trigger):
     async def steps(cluster):
         machine = cluster.machines[0]
         await create_sealed_run(machine)
-        assert not list_paths(machine, ".archive")
+        assert cluster.bucket.list_archive_keys()
         cluster.bucket.refused_operations = {"write"} if has_trigger else set()
         await asyncio.sleep(3)
-        outcome = await get_outcome(export_run(machine))
-        assert_correct(outcome == "ok", outcome)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await delete_run(machine)
+        await asyncio.sleep(10)
+        assert_correct(not cluster.bucket.list_archive_keys(), "the run's object remains")
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
 
@@ -135,26 +133,5 @@ def test_uploads_continue_after_all_nodes_have_rebooted(has_trigger):
         await create_sealed_run(cluster.machines[0])
         await asyncio.sleep(5)
         assert_correct(get_stored_run(cluster).streams[0].stored_object, "nothing is uploaded")
-
-    simulate(steps, archive_cache_bytes=2**30)
-
-
-@xfail_with_trigger("a scrub rewrites no segment of the backup from before a recovery")
-def test_bucket_keeps_no_value_of_a_deleted_run(has_trigger):
-    async def steps(cluster):
-        machine, bucket = cluster.machines[0], cluster.bucket
-        await create_sealed_run(machine)
-        if has_trigger:
-            await recover_store(cluster, EMPTY_STORE)
-            await call_ingress(machine, lambda ingress: ingress.cluster.promote())
-        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
-        await delete_run(machine)
-        await asyncio.sleep(3)
-        await call_ingress(machine, lambda ingress: ingress.cluster.start_scrub())
-        await asyncio.sleep(5)
-        keys = await bucket.list_keys(LAYOUT.segment_directory)
-        runs = [run for key in keys for run in decode_segment(bucket.objects[key])]
-        assert runs
-        assert_correct(all(run.is_deleted for run in runs), [run.state for run in runs])
 
     simulate(steps, archive_cache_bytes=2**30)

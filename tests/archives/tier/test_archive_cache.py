@@ -1,10 +1,24 @@
-"""Requests that need several archives of which no node keeps a copy."""
+"""Requests that need archives of which no node keeps a copy."""
 
 import asyncio
 
 from tests.simulator import progress
-from tests.simulator.steps import create_run, list_paths, seal_run, submit_records
-from tests.simulator.unchecked_steps import get_outcome, get_stored_run, move_run, simulate
+from tests.simulator.client import read_export
+from tests.simulator.steps import (
+    RUN_ID,
+    call_ingress,
+    create_run,
+    list_paths,
+    seal_run,
+    submit_records,
+)
+from tests.simulator.unchecked_steps import (
+    create_sealed_run,
+    get_outcome,
+    get_stored_run,
+    move_run,
+    simulate,
+)
 
 STREAM_COUNT, FETCH_SECONDS, ATTEMPT_COUNT = 4, 4, 5
 
@@ -45,3 +59,15 @@ def test_resubmission_to_a_sealed_run_on_several_groups_succeeds_without_a_cache
         assert outcome == "ok"
 
     simulate(steps, 4, archive_cache_bytes=0)
+
+
+def test_evicted_run_is_read_from_a_bucket_that_refuses_writes():
+    async def steps(cluster):
+        machine = cluster.machines[0]
+        await create_sealed_run(machine)
+        assert is_evicted(cluster)
+        cluster.bucket.refused_operations = {"write"}
+        await asyncio.sleep(3)
+        assert await call_ingress(machine, lambda i: read_export(i.runs, RUN_ID, late=False))
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
