@@ -41,9 +41,7 @@ def _list_tag_columns(rows: TableRows, group_names: list[str]) -> dict[str, int]
     columns, names = rows.columns, rows.header.names
     automatic = {
         names[index]: index
-        for index in (
-            [] if rows.options.tag_columns and not rows.header.is_export else columns.others
-        )
+        for index in columns.others
         if index not in columns.models and names.count(names[index]) == 1
     }
     groups = zip(group_names, rows.header.find_columns(group_names), strict=True)
