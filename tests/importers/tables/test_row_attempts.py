@@ -5,6 +5,7 @@ import random
 import pandas as pd
 import pytest
 
+import forkline
 from forkline.errors import ConflictError, InvalidRecordError
 from tests.importers.table_files import (
     change_directory,
@@ -199,3 +200,93 @@ def test_two_rows_of_one_trial_are_first_advised_to_be_retries():
     ):
         open_files("a.csv")
     assert pool_files("a.csv", retry_column="at").estimate == 0.5
+
+
+def evaluate_file(name, at_least, **options):
+    records = open_files(name, **options).iterate_records()
+    return forkline.evaluate_gate(list(records), at_least=at_least).decision
+
+
+@pytest.mark.parametrize("first_retry", [0, 1])
+@pytest.mark.parametrize("design", ["equal trials", "random seeds", "lost row"])
+def test_retry_without_its_first_execution_is_missing_for_a_gate(design, first_retry):
+    def write_rows(retry_of_odd_tests):
+        rows = [
+            (f"t{test}", trial + 2 * test * (design == "random seeds"), retry, 1)
+            for test, retry in enumerate([first_retry, retry_of_odd_tests] * 50)
+            for trial in range(2)
+        ]
+        return write_table("a.csv", "test_id seed retry score", rows[design == "lost row" :])
+
+    options = {"has_planned_repeats": design == "lost row"}
+    assert evaluate_file(write_rows(first_retry), 0.8, **options) == "pass"
+    assert evaluate_file(write_rows(first_retry + 1), 0.8, **options) == "inconclusive"
+    assert evaluate_file(write_rows(first_retry + 1), 0.8) == "inconclusive"
+
+
+def test_lists_of_retries_keep_their_number_for_a_run_with_the_first_executions():
+    rows = [("a", 5, 1, 1), ("a", 7, 1, 1), ("b", 8, 1, 1), ("b", 9, 1, 0)]
+    (record,) = list_records(write_table("a.csv", "test_id seed retry score", rows))
+    assert (record.retry, record.scores) == (1, {"a": [1, 1], "b": [1, 0]})
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_retries_on_other_workers_never_count_beside_copies_or_replicates(seed):
+    rng, rows = random.Random(seed), []
+    replicate_count, has_times, has_seeds = 1 + seed % 3, seed // 3 % 2, seed // 6 % 2
+    cells = ["2026-01-01T10:00:00", "2026-01-01T11:00:00"] if has_times else [0, 1]
+    scores = [rng.randrange(2) for _ in range(80)]
+    for test, score in enumerate(scores):
+        workers, count = rng.sample(range(12), 12), replicate_count + (test % 16 == 0)
+        key = f"t{test}", test * has_seeds
+        rows += [(*key, f"w{workers.pop()}", cells[0], score) for _ in range(count)]
+        rows += [(*key, f"w{workers.pop()}", cells[1], 1) for _ in range(count * (1 - score))]
+    rng.shuffle(rows)
+    write_table("a.csv", "test_id seed worker retry score", rows)
+    result = pool_files("a.csv", has_planned_repeats=bool(has_seeds))
+    assert (result.estimate, result.missing_scores) == (pytest.approx(sum(scores) / 80), None)
+    expected = sorted(record.to_stored() for record in list_records("a.csv"))
+    write_table("a.csv", "test_id seed worker retry score", rows[::-1])
+    assert sorted(record.to_stored() for record in list_records("a.csv")) == expected
+
+
+@pytest.mark.parametrize("copy_count", [0, 1, 20])
+def test_speculative_copies_leave_a_gate_its_decision(copy_count):
+    rows = [(f"t{test}", f"w{test % 7}", 0, test % 2) for test in range(400)]
+    rows += [(f"t{test}", f"w{(test + 1) % 7}", 1, 1) for test in range(0, 400, 2)]
+    rows += [(f"t{test}", f"w{(test + 2) % 7}", 0, test % 2) for test in range(copy_count)]
+    write_table("a.csv", "test_id worker retry score", rows)
+    assert (evaluate_file("a.csv", 0.4), evaluate_file("a.csv", 0.6)) == ("pass", "fail")
+
+
+def write_replicates(lost_count):
+    rows = [(f"t{test}", "w0", 0, 1) for test in range(100)]
+    rows += [(f"t{test}", "w1", int(test < lost_count), 1) for test in range(100)]
+    return write_table("a.csv", "test_id worker retry score", rows)
+
+
+def test_replicate_worker_keeps_the_retry_of_its_lost_execution():
+    records = list_records(write_replicates(40))
+    assert {(x.trial, x.retry) for x in records} == {("w0", 0), ("w1", 0), ("w1", 1)}
+    assert evaluate_file("a.csv", 0.85) == "inconclusive"
+
+
+def test_retry_that_may_belong_to_either_worker_is_refused():
+    with pytest.raises(InvalidRecordError, match=r"test 't0' has a retry.*column `trial`"):
+        open_files(write_replicates(60))
+
+
+@pytest.mark.parametrize("time", ["2026-03-01T09:00:00Z", "1772355600"])
+@pytest.mark.parametrize("options", [{"retry_column": "at"}, {"repeat_columns": ["at"]}])
+def test_empty_time_is_refused_only_where_it_decides_the_order(options, time):
+    with pytest.raises(InvalidRecordError, match=r"a\.csv: line 2: test '0-case'.*no time"):
+        open_files(write_retried_table("a.csv", "at", (time, "")), **options)
+    write_table("a.csv", "test_id at score", [("a", time, 0), ("b", "", 1)])
+    assert pool_files("a.csv", **options).estimate == 0.5
+
+
+def test_attempt_numbers_order_attempts_without_a_time():
+    times = "2026-03-01T09:00:00Z", ""
+    rows = [(test_id, retry, times[retry], score) for test_id, retry, score in RETRIED_ROWS]
+    write_table("a.csv", "test_id attempt at score", rows)
+    assert pool_files("a.csv", repeat_columns=["at"]).estimate == 0.5

@@ -7,8 +7,9 @@ nothing, because tools list the newest row first or sort by score.
 import math
 import re
 from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from datetime import UTC, datetime
+from itertools import takewhile
 from typing import TypeAlias
 
 import numpy as np
@@ -24,6 +25,12 @@ Rank: TypeAlias = tuple[float, ...]  # the sort key of a repeat
 _TIME_NAME = re.compile(r"(.+_)?(time|timestamp|ts|date|datetime|at|start|started|created)(_.+)?")
 _MIN_UNIX_TIME = 1e9  # seconds in 2001; a duration is shorter
 _MAX_NUMBER_LENGTH = 64
+_MAX_COUNTER = 10_000  # a larger number is a time
+
+
+def are_counters(numbers: Iterable[float]) -> bool:
+    """Return whether `numbers` count executions or attempts, and are no times."""
+    return all(number % 1 == 0 and number <= _MAX_COUNTER for number in numbers)
 
 
 def _parse_number(text: str) -> float:
@@ -80,7 +87,11 @@ def _rank_column(name: str, test_ids: Column, texts: Column) -> dict[str, float]
 
 
 def rank_repeats(tables: Sequence[TableRows]) -> dict[str, Rank]:
-    """Return a sort key for each of the `repeat_names`. Equal keys have no known order."""
+    """Return a sort key for each of the `repeat_names`.
+
+    A key ends before its first empty time. Two keys have no known order if they are equal, or if
+    one is a prefix of the other.
+    """
     columns: dict[str, list[tuple[Column, Column]]] = defaultdict(list)
     cells_by_repeat: dict[str, dict[str, str | None]] = defaultdict(dict)
     for rows in tables:
@@ -103,11 +114,15 @@ def rank_repeats(tables: Sequence[TableRows]) -> dict[str, Rank]:
         name: _rank_column(name, *map(concatenate_columns, zip(*columns[name], strict=True)))
         for name in names
     }
-    return {
+    time_names = {name for name in names if not are_counters(ranks[name].values())}
+
+    def build_rank(cells: dict[str, str | None]) -> Rank:
+        known_names = takewhile(lambda name: cells.get(name) or name not in time_names, names)
         # A first attempt may have no number.
-        repeat: tuple(
-            ranks[name].get(cells_by_repeat[repeat].get(name) or "", -math.inf) for name in names
-        )
+        return tuple(ranks[name].get(cells.get(name) or "", -math.inf) for name in known_names)
+
+    return {
+        repeat: build_rank(cells_by_repeat[repeat])
         for rows in tables
         for repeat in rows.repeat_names.iterate_values()
     }
@@ -126,7 +141,7 @@ def has_one_counter(tables: Sequence[TableRows]) -> bool:
 
 
 def parse_retries(tables: Sequence[TableRows]) -> dict[str | None, float]:
-    """Return the number of each cell of the retry column. An empty cell is the first execution."""
+    """Return the number of each cell of the retry column. An empty cell is 0."""
     texts = {text for rows in tables for text in rows.read_texts(rows.columns.retry).values if text}
     numbers = (
         _parse_numbers(texts)

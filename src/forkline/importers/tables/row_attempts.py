@@ -19,14 +19,22 @@ from forkline.importers.tables.coded_columns import (
     gather,
     group_rows,
     hash_groups,
+    index_within_runs,
     mark_changes,
     sort_rows,
 )
-from forkline.importers.tables.repeat_order import has_one_counter, parse_retries, rank_repeats
+from forkline.importers.tables.repeat_order import (
+    are_counters,
+    has_one_counter,
+    parse_retries,
+    rank_repeats,
+)
 from forkline.importers.tables.row_scores import RowScores
-from forkline.importers.tables.table_rows import WorkerKey, join_columns
+from forkline.importers.tables.table_rows import WorkerKey, join_columns, locate_row
 
-_MAX_RETRY_COUNTER = 10_000  # a larger number is a time, and would give each row its own record
+# Several workers may have the first execution of one test and repeat. For up to the first share of
+# the tests, those are speculative copies. Above the second, they are the workers' planned trials.
+_MAX_SPECULATIVE_SHARE, _MIN_REPLICATED_SHARE = 0.25, 0.5
 # A column with more numbers for each attempt of the most repeated test numbers rows, not repeats.
 _MAX_NUMBERS_PER_ATTEMPT = 4
 _SINGLE_TRIAL = "0"  # of a table that has retries and no repeats
@@ -66,7 +74,7 @@ class TableAttempts:
             attempts, rows = group_rows(*keys)
             self.first_rows = gather(rows, attempts)
             self.select(rows)
-        ranks = rank_repeats(all_rows)
+        self.repeat_ranks = ranks = rank_repeats(all_rows)  # by name
         self.ranks = self.repeat_names.rank_values(ranks.get)  # by the code of a repeat
         self.has_retries = any(rows.columns.retry is not None for rows in all_rows)
         self.has_lists = self.has_retries or any(ranks)
@@ -75,6 +83,7 @@ class TableAttempts:
             lists, _ = group_rows(self.workers, self.tests)
             self.select(sort_rows(lists, gather(order, self.repeats), self.retries))
         self.skipped_counts: Array | None = None  # the repeats without a row before each attempt
+        self.is_missing: Array | None = None  # whether each attempt's scores are replaced by nulls
         # The record of each attempt, and the worker and the execution of each record.
         self.records: Array | None = None
         self.executions = list(enumerate([Execution(None)] * len(self.worker_keys)))
@@ -124,8 +133,49 @@ class _Trials:
             "/".join(filter(None, (*key.lineage, key.worker_id))) if has_own_trials else ""
             for key, _ in attempts.worker_keys
         )
-        scopes = gather(self._scopes.codes, attempts.workers)
-        self._trials, self._first_attempts = group_rows(scopes, tests, repeats)
+        # The code in `_scopes` of the worker whose trial each attempt belongs to.
+        self._owners = gather(self._scopes.codes, attempts.workers)
+        self._trials, self._first_attempts = group_rows(self._owners, tests, repeats)
+        if has_own_trials and attempts.has_retries:
+            self._owners = gather(self._find_trial_owners(), self._trials)
+            self._trials, self._first_attempts = group_rows(self._owners, tests, repeats)
+
+    def _find_lowest_retries(self) -> Array:
+        lowest = self._attempts.retries[self._first_attempts]
+        np.minimum.at(lowest, self._trials, self._attempts.retries)
+        return lowest
+
+    def _find_trial_owners(self) -> Array:
+        """Return the scope of each trial: its own, or that of the trial which it retries.
+
+        A worker's first row of a test and repeat may be later than another worker's. It is then a
+        retry of that worker's trial, unless most tests have more first executions than this one.
+        In that case it retries the worker's own trial, whose first execution has no row.
+        """
+        attempts, firsts = self._attempts, self._first_attempts
+        owners, retries = self._owners[firsts], self._find_lowest_retries()
+        cells, _ = group_rows(attempts.tests[firsts], attempts.repeats[firsts])
+        order = sort_rows(cells, retries, self._scopes.rank_values()[owners])
+        starts = np.flatnonzero(mark_changes(cells[order]))
+        lengths = np.diff(starts, append=len(order))
+        earliest = order[starts].repeat(lengths)
+        is_retry = retries[order] > retries[earliest]
+        if are_counters(attempts.retry_numbers):  # Times do not show a lost execution.
+            counts = np.sort(np.add.reduceat(~is_retry, starts, dtype=np.int64))
+            # The share of the tests and repeats that have a first execution at this index.
+            shares = 1 - counts.searchsorted(index_within_runs(lengths), "right") / len(counts)
+            is_retry &= shares <= _MIN_REPLICATED_SHARE
+            if len(ambiguous := order[is_retry & (shares > _MAX_SPECULATIVE_SHARE)]):
+                raise _build_order_error(
+                    attempts,
+                    firsts[ambiguous[0]],
+                    "has a retry on a worker without its first execution, and many tests have "
+                    "first executions on several workers. So it may retry another worker's "
+                    "attempt or a lost one. Delete the speculative copies, number the attempts in "
+                    "a column `trial`, or add a row without a score for each lost execution",
+                )
+        owners[order[is_retry]] = owners[earliest[is_retry]]
+        return owners
 
     def are_planned(self, has_planned_repeats: bool) -> bool:
         """Return whether each attempt is one score of a trial that no score has caused."""
@@ -147,19 +197,20 @@ class _Trials:
         """Give each trial and retry of a worker its record."""
         attempts = self._attempts
         retries, numbers = attempts.retries, attempts.retry_numbers
-        if not all(number % 1 == 0 and number <= _MAX_RETRY_COUNTER for number in numbers):
-            # The retry is the number of earlier executions of the trial.
+        if not are_counters(numbers):
+            # A time would give each row its own record, so count the trial's earlier executions.
             order, numbers = sort_rows(self._trials, retries), np.arange(len(retries))
             keys, retries = (self._trials[order], retries[order]), np.empty_like(numbers)
             tie_starts, trial_starts = (
                 np.maximum.accumulate(numbers * mark_changes(*x)) for x in (keys, keys[:1])
             )
             retries[order] = tie_starts - trial_starts
-        attempts.records, firsts = group_rows(attempts.workers, attempts.repeats, retries)
+        record_keys = attempts.workers, attempts.repeats, retries, self._owners
+        attempts.records, firsts = group_rows(*record_keys)
         workers, attempts.executions = attempts.workers[firsts], []
         for worker, scope, repeat, retry in zip(
             workers.tolist(),
-            self._scopes.list_cells(workers),
+            Column(self._owners, self._scopes.values).list_cells(firsts),
             attempts.repeat_names.list_cells(attempts.rows[firsts]),
             numbers[retries[firsts]],
             strict=True,
@@ -169,10 +220,69 @@ class _Trials:
 
     def remove_retries(self) -> None:
         """Keep the lowest retry of each trial, as the method would if it were declared."""
-        retries = self._attempts.retries
-        lowest = retries[self._first_attempts]
-        np.minimum.at(lowest, self._trials, retries)
-        self._attempts.select(retries == lowest[self._trials])
+        self._attempts.select(self._attempts.retries == self._find_lowest_retries()[self._trials])
+
+
+def _build_order_error(attempts: TableAttempts, index: int, predicate: str) -> InvalidRecordError:
+    """Return the refusal of the test of the attempt at `index`."""
+    rows, row = locate_row([table.rows for table in attempts.tables], int(attempts.rows[index]))
+    return InvalidRecordError(
+        f"{rows.table.file_name}: {rows.table.get_position(row)}: test "
+        f"{rows.test_ids[row]!r:.100} {predicate}"
+    )
+
+
+def _check_retry_times(attempts: TableAttempts) -> None:
+    """Refuse an execution without a time, if another of its test and repeat has one."""
+    if are_counters(attempts.retry_numbers):
+        return
+    all_rows = [table.rows for table in attempts.tables]
+    texts = join_columns(all_rows, lambda rows: rows.read_texts(rows.columns.retry))
+    if (has_time := texts.codes[attempts.rows] > 0).all():
+        return
+    cells, _ = group_rows(attempts.tests, attempts.repeats)
+    if len(untimed := np.flatnonzero(~has_time & np.isin(cells, cells[has_time]))):
+        raise _build_order_error(
+            attempts,
+            untimed[0],
+            "has several executions, and this one has no time in the retry column, so the first "
+            "is unknown; fill in the time, or number the retries from 0",
+        )
+
+
+def _check_repeat_times(attempts: TableAttempts) -> None:
+    """Refuse an attempt without a time, if that time decides which attempts of a test count."""
+    ranks, counts = attempts.repeat_ranks, attempts.count_by_test()
+    length = max(map(len, ranks.values()))
+    repeats = Column(attempts.repeats, attempts.repeat_names.values)
+    if not (is_untimed := repeats.match_rows(lambda x: len(ranks.get(x, ())) < length)).any():
+        return
+    order = sort_rows(attempts.tests, attempts.ranks[attempts.repeats])
+    tests = attempts.tests[order]
+    is_candidate = is_untimed[order] & (counts[tests - 1] > counts.min())
+    for index in np.flatnonzero(is_candidate[:-1] & (tests[:-1] == tests[1:])).tolist():
+        rank, next_rank = (ranks[repeats[item]] for item in order[index : index + 2])
+        if len(rank) < len(next_rank) and next_rank[: len(rank)] == rank:
+            raise _build_order_error(
+                attempts,
+                order[index],
+                "has more attempts than other tests, so only its first ones count, but this one "
+                "has no time in its repeat column; fill in the time, or pass --repeats planned if "
+                "no score chose these numbers",
+            )
+
+
+def _mark_lost_executions(attempts: TableAttempts, lowest_retry: int) -> None:
+    """Make each remaining retry a null. `lowest_retry` is an index in `retry_numbers`.
+
+    A gate takes a retry for a missing score if the first execution has no row. A list of repeats
+    has one `retry` for all of its scores, so it can say that only with a null.
+    """
+    if attempts.has_retries and are_counters(attempts.retry_numbers):
+        attempts.is_missing = attempts.retries > lowest_retry
+        # Another submission may have the first executions of all of these rows.
+        execution = Execution(None, int(attempts.retry_numbers[lowest_retry]))
+        attempts.executions = [(worker, execution) for worker, _ in attempts.executions]
 
 
 def _check_order(attempts: TableAttempts) -> None:
@@ -228,13 +338,23 @@ def arrange_attempts(tables: Sequence[RowScores]) -> TableAttempts:
     has_planned_repeats = tables[0].rows.options.has_planned_repeats
     if not (attempts := TableAttempts(tables)).has_lists:
         return attempts
+    _check_retry_times(attempts)
     if (trials := _Trials(attempts)).are_planned(has_planned_repeats):
         trials.declare_executions()
         return attempts
     trials.remove_retries()
-    if has_planned_repeats:
-        return attempts
+    lowest_retry = int(attempts.retries.min())
+    if not has_planned_repeats:
+        attempts = _order_repeats(attempts)
+    _mark_lost_executions(attempts, lowest_retry)
+    return attempts
+
+
+def _order_repeats(attempts: TableAttempts) -> TableAttempts:
+    """Return `attempts` as lists of which the method may count the first scores."""
+    tables = attempts.tables
     if np.ptp(attempts.count_by_test()):
+        _check_repeat_times(attempts)
         if count_keys(attempts.tests, attempts.ranks[attempts.repeats]) == len(attempts.tests):
             # The ranks order all attempts of each test. A file for each round of attempts must give
             # the result of one file.

@@ -186,11 +186,26 @@ class RowScores:
                 continue
             codes = gather(texts.codes, rows)
             if (found := find_summary_row(codes, is_plain, is_label, scores)) is not None:
-                raise InvalidRecordError(
-                    f"{self.rows.table.get_position(rows[found])}: the row with the "
-                    f"{self.rows.header.names[index]} {texts[rows[found]] or ''!r:.100} looks like "
-                    "a summary of other rows; delete it, or pass --no-summary-rows if it is a test"
-                )
+                raise self.build_summary_error(rows[found], index)
+
+    def build_summary_error(self, row: int, column_index: int) -> InvalidRecordError:
+        """Return the refusal of a summary row, which its cell in `column_index` names."""
+        cell = self.rows.read_texts(column_index)[row] or ""
+        return InvalidRecordError(
+            f"{self.rows.table.get_position(row)}: the row with the "
+            f"{self.rows.header.names[column_index]} {cell!r:.100} looks like a summary of other "
+            "rows; delete it, or pass --no-summary-rows if it is a test"
+        )
+
+    def list_selected_scores(self) -> tuple[Array, Array]:
+        """Return the row and the number of each score of the selected metric."""
+        all_rows, scores = [], []
+        for metrics, codes, cells in self.columns:
+            rows, items = cells.expand_cells(codes)
+            is_selected = metrics.match_rows({self.metric}.__contains__)[rows]
+            all_rows.append(np.arange(len(codes))[rows][is_selected])
+            scores.append(cells.numbers.astype(float)[items[is_selected]])
+        return np.concatenate(all_rows), np.concatenate(scores)
 
     def _select_metric(self, metrics: set[str]) -> str:
         if not metrics:

@@ -30,6 +30,7 @@ from forkline.importers.tables.repeats import check_repeats
 from forkline.importers.tables.row_attempts import TableAttempts, arrange_attempts
 from forkline.importers.tables.row_scores import RowScores
 from forkline.importers.tables.row_selection import has_match, select_rows
+from forkline.importers.tables.summary_files import check_summary_files
 from forkline.importers.tables.table_logs import build_logs
 from forkline.importers.tables.table_rows import TableRows, join_keys
 from forkline.importers.tables.table_scores import TableScores
@@ -158,6 +159,7 @@ def _import_plain_tables(all_rows: Sequence[TableRows]) -> list[ImportedLog]:
     check_one_model(models, all_rows[0].options)
     tables = _remove_copies(list(map(RowScores, all_rows)))
     check_repeats([table.rows for table in tables])
+    check_summary_files(tables)
     return build_logs(TableScores(arrange_attempts(tables), {}))
 
 

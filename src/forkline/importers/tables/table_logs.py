@@ -32,12 +32,8 @@ def _list_unscored_tests(attempts: TableAttempts) -> list[str]:
     """Return the tests of which no row has a score in the selected metric, not even a retry."""
     scored = set[str]()
     for table in attempts.tables:
-        for metrics, codes, cells in table.columns:
-            rows, items = cells.expand_cells(codes)
-            is_scored = metrics.match_rows({table.metric}.__contains__)[rows]
-            is_scored &= ~np.isnan(cells.numbers.astype(float))[items]
-            rows = np.arange(len(codes))[rows][is_scored]
-            scored.update(table.rows.test_ids.take_rows(rows).values)
+        rows, scores = table.list_selected_scores()
+        scored.update(table.rows.test_ids.take_rows(rows[~np.isnan(scores)]).values)
     return [key for key in attempts.test_ids.iterate_values() if key not in scored]
 
 
@@ -125,6 +121,10 @@ def build_logs(scores: TableScores, exported: Sequence[ExportedFields] = ()) -> 
     tag_fields = read_tag_fields(all_rows, unscored_tests)
     logs = _group_workers(scores, examples, tag_fields, exported)
     logs[0].gaps = attempts.gaps
+    if attempts.is_missing is not None and (count := np.count_nonzero(attempts.is_missing)):
+        logs[0].diagnostics.append(
+            f"{count:,} retries have no row for their first execution and count as missing"
+        )
     groups = Column.from_keys(map(id, scores.logs)).codes - 1
     index_tests = functools.cache(functools.partial(scores.index_tests, groups))
 

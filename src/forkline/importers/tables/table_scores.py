@@ -82,6 +82,8 @@ class TableScores:
             self.is_plain.astype(codes.dtype), gather(attempts.workers, attempt_indexes)
         )
         slot_codes[slots] = codes
+        if attempts.is_missing is not None and attempts.is_missing.any():
+            slot_codes[attempts.is_missing[attempt_indexes] & (cells.counts[slot_codes] > 0)] = 1
         if attempts.skipped_counts is not None:  # A skipped repeat is a null in each metric.
             counts = attempts.skipped_counts[attempt_indexes] + 1
             attempt_indexes, metric_codes = (
