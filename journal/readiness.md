@@ -72,6 +72,11 @@ passed `/readyz` meanwhile, and wiping the remaining holder lost records.
 A healthy cluster pays one small request to each peer. The comparison covers only the streams that a peer reports as changed, and waits 0.2 s for one
 silent peer. Under load, a dying ingress leaves its last appends on one survivor, so the probe pulls them at once instead of failing.
 
+## Evidence in place of known risks
+
+0.5.0 still passed in five states that each lost or blocked data, because it failed only for the risks that it listed.
+[The bug's entry](bugs/ready-without-redundancy.md) has the rule that replaced the list, and a review of every signal of health.
+
 ## The resulting rule
 
 To learn what it lacks, a node compares its disk with etcd and its peers, and is unready meanwhile. It does so at each
@@ -88,8 +93,14 @@ missing data is, and on how the node found out:
 | No peer | Ready. `cluster status` names the run | Ready |
 | No peer that answers, and some are down | Ready on an intact disk. A new or old disk waits until those peers start or are removed | Ready |
 
-While removals may have left an archive on only one node, that node is unready, and so is every node on a new disk.
+The table decides whether a node has caught up. Each `/readyz` then polls etcd and asks the peers, which takes up to 0.8 s, and fails in these cases:
 
-Each `/readyz` asks the peers. If one of them is silent or catching up, the node first copies whatever only one of the
-others holds, so such a request takes up to 0.8 s. If the node has lost contact with etcd while its peers have not, it can
-overlook a run that was created or sealed in the first 3.5 s of that.
+| Case | Exception |
+|---|---|
+| The node lacks something that exactly one answering peer holds. It first tries to copy that | |
+| It lacks an archive that no answering peer holds, and a silent peer may | That peer has reported that it lacks the archive |
+| Silent, removed and recovering nodes are a majority of one of its unarchived streams, and one is silent | |
+| It cannot read etcd, a peer has failed, and too few of the others remember the changes since its last poll | |
+| It or a peer has a deficit | It is an endpoint; or a member refuses connections, and has not answered since this node's start; or a member has yet to be restarted with a higher replication factor than 1 or 2 |
+
+A peer that has been down since the node's start does not count as silent. A node on a new disk also waits while any stream is on only one node.

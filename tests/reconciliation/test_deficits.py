@@ -26,7 +26,12 @@ from tests.simulator.readiness_checks import are_members_ready, is_node_ready
 from tests.simulator.reducers import create_record
 from tests.simulator.rolling_replacement import drop_messages, wait_until_ready, wipe_disk
 from tests.simulator.script import RECORD, Script, Steps, run_script
-from tests.simulator.unchecked_steps import disconnect_store, partition_machines, stop_cleanly
+from tests.simulator.unchecked_steps import (
+    disconnect_store,
+    partition_machines,
+    restart_with_settings,
+    stop_cleanly,
+)
 
 
 def check_readiness_bug(steps: Steps, bug_name: str, violation: str, *shape: int) -> None:
@@ -166,6 +171,21 @@ def test_cluster_with_a_deficit_starts_one_node_at_a_time():
         await wait_until_ready(cluster, machines)
 
     run_script(steps, 4, 3)
+
+
+@pytest.mark.parametrize("old_factor", [1, 2])
+def test_replication_factor_rises_by_restarts_in_any_order(old_factor):
+    """Only the first node by name changes the size of the home groups, and it restarts last."""
+
+    async def steps(script: Script) -> None:
+        cluster = script.cluster
+        for machine in reversed(cluster.machines):
+            await wait_until_ready(cluster, cluster.machines)
+            await restart_with_settings([machine], replication_factor=3)
+            await asyncio.sleep(3)
+        await wipe_once_ready(script, cluster.machines[0])
+
+    run_script(steps, 3, old_factor)
 
 
 def test_another_node_becomes_the_endpoint_if_the_first_dies():

@@ -57,9 +57,12 @@ class ClusterImage:
     def find_single_copies(self) -> set[SingleCopy]:
         """Return the acknowledged records that exactly one disk has.
 
-        A node cannot know of a flipped bit or a damaged object before it reads them.
+        A node cannot know of a flipped bit or a damaged object before it reads them. A replaced
+        store may not show which streams are uploaded.
         """
-        if any(machine.may_be_corrupt for machine in self._cluster.machines):
+        cluster = self._cluster
+        may_hide_uploads = cluster.has_object_store() and cluster.metadata.was_replaced
+        if may_hide_uploads or any(machine.may_be_corrupt for machine in cluster.machines):
             return set()
         contents = {machine: b"".join(files) for machine, files in self._contents.items()}
         copies = set()
@@ -90,6 +93,7 @@ class ClusterImage:
             for subject, names, quorum_size in groups
             if len(voters := sorted(self._voting_names.intersection(names) - removed_names))
             <= quorum_size
+            and not removed_names.issuperset(names)  # no wipe can harm it further
         }
 
     def _iterate_logged_streams(self) -> Iterator[Stream]:

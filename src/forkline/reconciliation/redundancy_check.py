@@ -7,7 +7,7 @@ probe reads the metadata store and asks every peer, and passes only if it can sh
 2. No replica has a deficit, so wiping one node loses and blocks nothing while all members are
    ready: `deficits`. `deficit_reporter` keeps some nodes ready during a deficit.
 
-The one exception is a cold start, in which an operator may start the next node only once this one
+The exception is a cold start, in which an operator may start the next node only once this one
 is ready. A peer that is down and has never answered this process is therefore presumed to have its
 data. That peer is not ready itself, and its own probes follow its start.
 """
@@ -15,10 +15,11 @@ data. That peer is not ready itself, and its own probes follow its start.
 import asyncio
 from collections.abc import Callable
 
+from forkline.archives.archive_placement import get_membership
 from forkline.reconciliation.catch_up import INSPECTION_TIMEOUT_SECONDS, CatchUp
 from forkline.reconciliation.copy_comparison import CopyComparison, PeerStates
 from forkline.reconciliation.deficit_reporter import DeficitReporter
-from forkline.reconciliation.deficits import DeficitFinder
+from forkline.reconciliation.deficits import MIN_FAULT_TOLERANT_FACTOR, DeficitFinder
 from forkline.reconciliation.redundancy_messages import (
     DelegateDeficit,
     RedundancyReport,
@@ -83,6 +84,7 @@ class RedundancyCheck:
             is_caught_up=self._catch_up.is_caught_up,
             is_recovering=bool(self._repairer.list_recovering_streams()),
             has_metadata_copy=self._witness.has_metadata_copy,
+            replication_factor=get_membership(self._context).replication_factor,
             removed_names=self._context.directory.list_removed_names(),
             deficit=self._deficits.find_deficit(),
             is_delegate=self._reporter.is_delegate,
@@ -100,14 +102,21 @@ class RedundancyCheck:
         await self._comparison.require_two_holders(
             peers, self._deficits.list_logged_groups(), has_polled, started_at + MAX_CHECK_SECONDS
         )
-        nodes = self._context.directory.nodes
-        is_cold_start = any(
-            nodes[name].membership == "member" and not self._has_answered(name)
-            for name in refused_names
-        )
-        if not is_cold_start:
+        if not self._awaits_start(reports, refused_names):
             await self._reporter.require_no_deficit(self._deficits.find_deficit(), reports)
         self._reporter.record_pass(reports)
+
+    def _awaits_start(self, reports: dict[str, RedundancyReport], refused_names: set[str]) -> bool:
+        """Whether a deficit may last until a start for which the operator awaits this probe.
+
+        That is the first start of a member after a cold start, or its restart with a replication
+        factor that tolerates faults. The probes that follow that start report the deficit.
+        """
+        membership = get_membership(self._context)
+        factors = {reports[name].replication_factor for name in membership.list_members(reports)}
+        factors.add(membership.replication_factor)
+        is_rising = len(factors) > 1 and min(factors) < MIN_FAULT_TOLERANT_FACTOR
+        return is_rising or not all(map(self._has_answered, membership.list_members(refused_names)))
 
     def _has_answered(self, name: str) -> bool:
         return name in self._reported_names or self._repairer.has_listed_peer(name)

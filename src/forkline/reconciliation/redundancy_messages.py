@@ -23,6 +23,7 @@ class RedundancyReport(msgspec.Struct, frozen=True, kw_only=True):
     is_caught_up: bool  # as in `ReplicaStatus`
     is_recovering: bool  # it may lack batches of open streams that its node has confirmed
     has_metadata_copy: bool  # as in `ReplicaStatus`
+    replication_factor: int
     removed_names: list[str]  # the removals that `deficit` takes into account
     deficit: Deficit | None
     is_delegate: bool  # it has accepted a `DelegateDeficit`

@@ -138,7 +138,8 @@ spec:
   ports:
     - {name: https, port: 7400}
 ---
-# One address of the ready nodes, for browsers and clients without failover.
+# One address of the ready nodes, for browsers and clients without failover. While the cluster
+# lacks redundancy, about half of the nodes stay ready for this Service.
 apiVersion: v1
 kind: Service
 metadata:
