@@ -37,6 +37,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     may_hold_last_copy: bool = False  # after removals, or after the replication factor has risen
     missing_archive_count: int  # runs with sealed records that this node should hold and does not
     has_checked_archives: bool = True  # false until it has compared all runs with its disk
+    may_lack_results: bool = False  # it has yet to copy sealed results to its copy of the metadata
     is_stale: bool = False  # no comparison with etcd and its peers for 10 s, so it may lack more
     # Its runs that are on fewer answering nodes than the replication factor, or on a leaving one.
     under_replicated_run_count: int = 0
@@ -89,6 +90,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     metadata_used_bytes: int | None = None
     metadata_quota_bytes: int | None = None
     under_replicated_run_count: int = 0  # runs with too few copies on the members that answer
+    # Those of `problems` that name blocked or lost runs, or a home group that serves only reads.
+    blocking_problem_count: int = 0
     replacements: list[NodeReplacement] = []
     is_healthy: bool = False  # no problem, every node ready, and the metadata store available
 

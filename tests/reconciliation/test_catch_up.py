@@ -453,6 +453,9 @@ def test_last_holder_after_removals_is_unready(is_sweep_delayed, monkeypatch):
             await stop_cleanly([machine])
             del cluster.nodes[machine.node_name]
             await progress.run_operation(cluster, ClusterService.remove_node, machine.node_name)
+            while is_expected and machine.node_name in cluster.list_homes("x")[0].names:
+                await asyncio.sleep(0.1)  # the home group has a deficit until its handoff ends
+            await asyncio.sleep(1 if is_expected else 0)
             await assert_readiness(cluster, [holder], is_expected, 1)
         await wait_until_ready(cluster, [holder])
         assert sum(bool(list_paths(x, ".archive")) for x in cluster.nodes.values()) > 1

@@ -7,6 +7,7 @@ from forkline.archives.archive_manager import NO_OBJECT_STORE_MESSAGE, ArchiveMa
 from forkline.archives.archive_placement import get_replica_rank
 from forkline.archives.archive_transfer import CHECK_TIMEOUT_SECONDS
 from forkline.archives.descriptions import read_file_description
+from forkline.archives.result_copies import ResultCopier
 from forkline.archives.run_queue import RunQueue
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Run, StoredObject
@@ -15,8 +16,10 @@ from forkline.replication.result_reader import ReadResult
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import Handlers, PeerRequest, call_replicas
+from forkline.utils.concurrency import repeat_forever
 
 WORKER_COUNT = 8
+COPY_INTERVAL_SECONDS = 0.25
 TAKEOVER_SECONDS = 5.0  # for each rank
 
 
@@ -30,7 +33,8 @@ class ResultArchiver:
     """Abridges `Run.result`, and serves the whole reply afterwards.
 
     Invariant: a result is abridged only after it was read from the primary stream's object, or else
-    from the archives of all its replicas. A disk that had stored the whole value keeps the reply.
+    from the archives of all its replicas. A disk that had stored the whole value keeps the reply,
+    and any other obtains it through `copier`.
     """
 
     def __init__(
@@ -39,6 +43,7 @@ class ResultArchiver:
         self.queue = RunQueue()
         # This node's own turns, until a retry fails too: a replica that is down must return first.
         self.pending_ids: set[str] = set()
+        self.copier = ResultCopier(replica.context, witness, self.read_result)
         self._context = replica.context
         self._archives = replica.archives
         self._witness = witness
@@ -50,6 +55,9 @@ class ResultArchiver:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
+            group.create_task(
+                repeat_forever(self.copier.copy_missing_results, COPY_INTERVAL_SECONDS)
+            )
             for _ in range(WORKER_COUNT):
                 group.create_task(self.queue.run_worker(self._process_run))
 
@@ -78,7 +86,9 @@ class ResultArchiver:
         elif not _has_digest(result := await self._witness.read_result(run.run_id), run):
             result = await self._read_file(run)
         if result is None or not _has_digest(result, run):
-            raise UnavailableError(f"{self._context.settings.name} has no intact copy of it")
+            raise UnavailableError(
+                f"{self._context.settings.name} has no intact copy of it", lacks_result=True
+            )
         return result
 
     async def _process_run(self, run_id: str) -> None:

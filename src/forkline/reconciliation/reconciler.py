@@ -268,6 +268,7 @@ class Reconciler:
             pending_runs=self._run_reconciler.list_pending_runs(),
             has_checked_archives=self._has_swept_without(request.removed_names)
             and request.membership_key in (None, self._membership_key),
+            may_lack_results=self._witness.copies.may_lack_results,
             is_stale=age_seconds > MAX_COMPARISON_AGE_SECONDS + self.compute_poll_interval(),
             under_replicated_run_count=len(self._run_reconciler.under_replicated_ids)
             + len(further_ids),

@@ -197,4 +197,6 @@ class Sweeper:
             if stream.is_final:
                 await self._archiver.verifier.verify_archive(stream)
                 await self._archiver.producer.add_description(run, stream)
+        if self._replica.archives.has_intact_archive(run.primary_stream.stream_id):
+            await self._run_reconciler.results.copier.copy_from_archive(run)
         self._run_reconciler.mark_if_pending(run)

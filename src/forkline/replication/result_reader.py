@@ -44,10 +44,9 @@ class ResultReader:
     async def _fetch_result(self, run: Run) -> bytes:
         """Ask this node, then the run's nodes, and only then the object store."""
         context, stream = self._context, run.primary_stream
-        own_name, directory = context.settings.name, context.directory
-        names = context.registry.get_layout().list_holders(run.run_id).union(stream.replicas)
-        peers = sorted(names - {own_name, *directory.list_removed_names()})
-        attempts = [([own_name], False)] * (own_name in names) + [(peers, False)]
+        own_name, peers = context.settings.name, list_result_peers(context, run)
+        is_holder = own_name in _list_holders(context, run)
+        attempts = [([own_name], False)] * is_holder + [(peers, False)]
         if stream.stored_object:
             attempts += [([own_name], True), (peers, True)]
         for asked_names, may_download in attempts:
@@ -77,3 +76,13 @@ class ResultReader:
                 elif hashlib.sha256(call.result()).digest() == request.run.result_digest:
                     return call.result()
         raise failure
+
+
+def list_result_peers(context: NodeContext, run: Run) -> list[str]:
+    """Return the other nodes whose disks can have the sealed reply of `run`."""
+    excluded_names = {context.settings.name, *context.directory.list_removed_names()}
+    return sorted(_list_holders(context, run) - excluded_names)
+
+
+def _list_holders(context: NodeContext, run: Run) -> set[str]:
+    return context.registry.get_layout().list_holders(run.run_id).union(run.primary_stream.replicas)

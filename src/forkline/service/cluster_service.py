@@ -150,8 +150,9 @@ class ClusterService:
         )
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
-        problems += refusals[:1] + await self._describe_blockers(replicas)
-        problems += (home_problems := self._describe_lost_homes(layout))
+        blocker_problems, blocker_count = await self._describe_blockers(replicas)
+        home_problems = self._describe_lost_homes(layout)
+        problems += refusals[:1] + blocker_problems + home_problems
         problems += filter(None, map(_describe_problem, nodes, statuses))
         problems += (
             f"node {name}: {replica.object_store.error}"
@@ -198,6 +199,7 @@ class ClusterService:
             is_restored_copy=is_restored_copy,
             problems=[UNINITIALIZED_MESSAGE] if is_uninitialized and not refusals else problems,
             warnings=warnings + [replacement.message for replacement in replacements],
+            blocking_problem_count=blocker_count + len(home_problems),
             replacements=replacements,
             metadata_used_bytes=usage.used_bytes if usage else None,
             metadata_quota_bytes=usage.quota_bytes if usage else None,
@@ -380,10 +382,11 @@ class ClusterService:
         nodes = self._context.directory.nodes
         return [describe_lost_home(n, nodes) for n in find_lost_homes(layout, nodes).values()]
 
-    async def _describe_blockers(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
+    async def _describe_blockers(self, replicas: dict[str, ReplicaStatus]) -> tuple[list[str], int]:
+        """Return the problems, and how many of them are blockers other than a running restore."""
         replies = await collect_blockers(self._context, list(replicas))
         groups = group_blockers(item for blockers in replies.values() for item in blockers.items())
-        return [
+        problems = [
             *(describe_blocker(blocker, stream_ids) for blocker, stream_ids in groups.items()),
             *(
                 f"node {n} has not listed its blocked runs in time"
@@ -391,6 +394,7 @@ class ClusterService:
                 if n not in replies
             ),
         ]
+        return problems, sum(not blocker.is_restoring for blocker in groups)
 
     def _list_nodes(self) -> list[Node]:
         nodes = sorted(self._context.directory.nodes.items())
@@ -538,4 +542,6 @@ def _describe_problem(node: Node, status: NodeStatus) -> str | None:
         )
     if not replica.has_checked_archives:
         return f"node {node.name} is still checking its archives"
+    if replica.may_lack_results:
+        return f"node {node.name} is copying sealed results from its peers"
     return None

@@ -31,6 +31,7 @@ from forkline.replication.witness.token_chain import COVER_INTERVAL_SECONDS, Tok
 from forkline.replication.witness.witness_messages import StaleMetadataError
 from forkline.replication.witness.witness_store import (
     FOREIGN_PREFIX,
+    RESULTLESS_PREFIX,
     UNSETTLED_PREFIX,
     ClockReading,
     Completeness,
@@ -332,6 +333,21 @@ class Witness:
     async def list_foreign_runs(self, after: str, limit: int) -> list[Run]:
         with self._defer_fatal_errors():
             return await self.copies.list_indexed_runs(FOREIGN_PREFIX, after, limit)
+
+    async def list_runs_without_result(self, after: str, limit: int) -> list[Run]:
+        """Return the next runs whose results were abridged before this disk stored them."""
+        if not self.copies.may_lack_results:
+            return []
+        async with self._write_lock:
+            with self._defer_fatal_errors():
+                runs = await self.copies.list_indexed_runs(RESULTLESS_PREFIX, after, limit)
+            self.copies.may_lack_results = bool(runs or after)
+        return runs
+
+    async def write_results(self, results: Iterable[tuple[Run, bytes | None]]) -> None:
+        async with self._write_lock:
+            with self._defer_fatal_errors():
+                await self.copies.write_results(results)
 
     async def read_result(self, run_id: str) -> bytes | None:
         with self._defer_fatal_errors():

@@ -8,7 +8,8 @@ Keys of the table:
     expiry/UPTIME/RUN_ID     empty; the sealed, unpinned runs in the order of their seals
     unsettled/RUN_ID         empty; the copies without `Run.is_settled`, which a start must read
     foreign/RUN_ID           empty; the copies with `Run.has_foreign_objects`
-    results/RUN_ID           the sealed reply, compressed, if it was stored before its abridgement
+    results/RUN_ID           the sealed reply, compressed, once the copy has only its digest
+    resultless/RUN_ID        empty; the copies with a digest whose sealed reply is yet to be fetched
     coverage                 `TokenCoverage`
     uncovered/REVISION/RUN_ID  empty; the copies that have changed since a token covered them
     i/ and t/                see `forkline.replication.witness.listing_index`
@@ -56,6 +57,7 @@ EXPIRY_PREFIX = "expiry/"
 UNSETTLED_PREFIX = "unsettled/"
 FOREIGN_PREFIX = "foreign/"
 RESULTS_PREFIX = "results/"
+RESULTLESS_PREFIX = "resultless/"
 PASS_PAGE_SIZE = 500
 TIME_INDEX_PAGE_SIZE = 50_000  # entries; enough to share the pages that one transaction changes
 COVERAGE_KEY = "coverage"
@@ -162,6 +164,7 @@ class WitnessStore:
         self.write_listeners: list[Callable[[int], Awaitable[None]]] = []
         self.coverage = TokenCoverage()
         self.defers_time_index = False  # whether `write` omits the new entries of that index
+        self.may_lack_results = True  # false only while the index `RESULTLESS_PREFIX` is empty
         self._disk = disk
         self._table = table
         self._reads = CallBatcher(self._read_each)
@@ -234,7 +237,7 @@ class WitnessStore:
         return [copy.run for copy in _decode_copies(values).values()]
 
     async def list_indexed_runs(self, prefix: str, after: str, limit: int) -> list[Run]:
-        """Like `list_runs`, for the index `UNSETTLED_PREFIX` or `FOREIGN_PREFIX`."""
+        """Like `list_runs`, for an index of run IDs such as `UNSETTLED_PREFIX`."""
 
         def read_values() -> dict[str, bytes]:
             start, end = f"{prefix}{after}\x01", prefix + PREFIX_END
@@ -250,6 +253,21 @@ class WitnessStore:
             return copy.run.result if copy else None
         values = await self._run_operation(self._table.read_values, [RESULTS_PREFIX + run_id])
         return next(map(zlib.decompress, values.values()), None)
+
+    async def write_results(self, results: Iterable[tuple[Run, bytes | None]]) -> None:
+        """Store the runs' sealed replies, or give up those that are None.
+
+        It must not overlap with `write`, which can replace a run's copy.
+        """
+        values: dict[str, bytes | None] = {}
+        by_run_id = {run.run_id: (run.result_digest, result) for run, result in results}
+        for run_id, copy in (await self.read_copies(by_run_id)).items():
+            digest, result = by_run_id[run_id]
+            if digest == copy.run.result_digest:
+                values[RESULTLESS_PREFIX + run_id] = None
+                values |= {RESULTS_PREFIX + run_id: zlib.compress(result, 1)} if result else {}
+        if values:
+            await self._run_operation(self._table.write, values)
 
     async def search_copies(self, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
         if self.header.lacks_time_index:
@@ -283,8 +301,11 @@ class WitnessStore:
             if changed := copy or previous:
                 encoded = msgspec.msgpack.encode(copy) if copy else None
                 values[COPIES_PREFIX + changed.run.run_id] = encoded
-            if previous and previous.run.result:
-                values |= _build_result_writes(previous.run, copy.run if copy else None)
+            result_writes = _build_result_writes(
+                previous.run if previous else None, copy.run if copy else None
+            )
+            self.may_lack_results |= b"" in result_writes.values()
+            values |= result_writes
             if copy and not header.has_stored_objects and copy.run.has_stored_objects:
                 header = msgspec.structs.replace(header, has_stored_objects=True)
         if self.defers_time_index:
@@ -364,12 +385,16 @@ def _format_expiry_key(uptime_seconds: float, run_id: str) -> str:
     return f"{EXPIRY_PREFIX}{round(uptime_seconds * 1000):016d}/{run_id}"
 
 
-def _build_result_writes(previous: Run, run: Run | None) -> dict[str, bytes | None]:
-    """Keep the sealed reply of `previous` for as long as the copy has only its digest."""
-    key = RESULTS_PREFIX + previous.run_id
+def _build_result_writes(previous: Run | None, run: Run | None) -> dict[str, bytes | None]:
+    """Keep the sealed reply for as long as the copy has only its digest, or note its absence."""
+    if previous and previous.result_digest:
+        keys = RESULTS_PREFIX + previous.run_id, RESULTLESS_PREFIX + previous.run_id
+        return {} if run and run.result_digest else dict.fromkeys(keys)
     if not (run and run.result_digest):
-        return {key: None} if previous.result_digest else {}
-    return {} if previous.result_digest else {key: zlib.compress(previous.result or b"", 1)}
+        return {}
+    if previous and previous.result:
+        return {RESULTS_PREFIX + run.run_id: zlib.compress(previous.result, 1)}
+    return {RESULTLESS_PREFIX + run.run_id: b""}
 
 
 def _is_tombstone(copy: RunCopy | None) -> bool:
