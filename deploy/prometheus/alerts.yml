@@ -26,6 +26,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Runs that wait for a node or a disk: {{ $value }}. See `forkline cluster status`."
+      - alert: ForklineOperatorNeeded
+        expr: max by (job) (forkline_cluster_blocking_problems) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Runs are blocked or lost, or cannot be created. `forkline cluster status` names the remedy."
+      # It covers every problem of the status, also those without a rule of their own.
+      - alert: ForklineUnhealthy
+        expr: max by (job) (forkline_cluster_healthy) == 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "`forkline cluster status` has failed for 30 minutes, and says why."
       - alert: ForklineNodeReplacement
         expr: max by (job, state) (forkline_cluster_replacements{state=~"blocked|removed"}) > 0
         for: 5m

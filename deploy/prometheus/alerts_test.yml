@@ -48,6 +48,24 @@ tests:
           - {labels: '{alertname="ForklineRunsBlocked", severity="critical"}', value: 1}
           - {labels: '{alertname="ForklineNodeReplacement", severity="warning"}', value: 1}
 
+  - name: a lost majority without open runs, which only the status names
+    interval: 1m
+    input_series:
+      - *node-up
+      - {series: 'forkline_cluster_blocking_problems{job="forkline", instance="a"}', values: 0x9 1x40}
+      - {series: 'forkline_cluster_healthy{job="forkline", instance="a"}', values: 1x9 0x40}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 14m}
+      - expr: *firing
+        eval_time: 39m
+        exp_samples:
+          - {labels: '{alertname="ForklineOperatorNeeded", severity="critical"}', value: 1}
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="ForklineOperatorNeeded", severity="critical"}', value: 1}
+          - {labels: '{alertname="ForklineUnhealthy", severity="critical"}', value: 1}
+
   - name: etcd loses a member, and then its quorum
     interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 """A health check fails on a node that cannot serve, and only then."""
 
 import asyncio
+import os
 from unittest import mock
 from unittest.mock import AsyncMock, Mock
 
@@ -11,6 +12,7 @@ from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.quota import StoreUsage
 from forkline.replication.replica_messages import PeekStream
+from forkline.server.metrics import Metrics
 from forkline.service.cluster_service import ClusterService
 from forkline.storage.log import LOG_DIRECTORY
 from tests.migrations.test_upgraded_nodes import imitate_earlier_release
@@ -21,6 +23,7 @@ from tests.simulator.steps import (
     call_ingress,
     create_run,
     delete_files,
+    remove_node,
     seal_run,
     start_machines,
     submit_records,
@@ -32,6 +35,7 @@ from tests.simulator.unchecked_steps import (
     disconnect_store,
     get_cluster_status,
     get_outcome,
+    get_stored_run,
     restart_with_settings,
     set_draining,
     simulate,
@@ -160,6 +164,37 @@ def test_status_fails_until_a_reconnected_node_has_what_it_missed(is_store_reach
         assert node.get_status().missing_archive_count == 0
 
     simulate(steps)
+
+
+@pytest.mark.parametrize(("node_count", "remedy"), [(3, "accept-loss"), (6, "runs delete")])
+def test_status_counts_the_problems_that_need_an_operator(node_count, remedy):
+    """No run is open, so no replica has a blocked stream."""
+
+    async def steps(cluster):
+        await create_sealed_run(cluster.machines[0])
+        await progress.wait_for_status(cluster)
+        lost = [cluster.nodes[name] for name in get_stored_run(cluster).primary_stream.replicas]
+        survivor = next((m for m in cluster.machines if m not in lost), lost[0])
+        assert (await get_cluster_status(survivor)).blocking_problem_count == 0
+        for machine in lost if node_count == 6 else lost[1:]:
+            machine.lose_power()
+            machine.file_system.restore_snapshot({})
+        assert (await get_cluster_status(survivor)).blocking_problem_count == 0
+        for machine in lost:
+            if node_count == 6:
+                await remove_node(survivor, machine.node_name)
+            else:
+                machine.start()
+        await asyncio.sleep(20)
+        status = await get_cluster_status(survivor)
+        assert status.blocking_problem_count == 1
+        assert remedy in status.problems[0]
+        metrics = Metrics([], os.memfd_create("counters"), 1, 0)
+        lines = metrics.render_exposition(survivor.node_name, status).splitlines()
+        assert b"forkline_cluster_blocking_problems 1.0" in lines
+        assert b"forkline_cluster_healthy 0.0" in lines
+
+    simulate(steps, node_count)
 
 
 def test_members_stay_ready_after_most_nodes_were_drained_and_stopped():

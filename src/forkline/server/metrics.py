@@ -176,7 +176,17 @@ def _collect_cluster(node_name: str, cluster: ClusterStatus | None) -> Iterator[
     yield GaugeMetricFamily(
         "forkline_replica_up", "1 if this node's replica process answers.", replica is not None
     )
+    yield GaugeMetricFamily(
+        "forkline_cluster_healthy",
+        "1 if `forkline cluster status` passes on this node.",
+        cluster is not None and cluster.is_healthy,
+    )
     if cluster is not None:
+        yield GaugeMetricFamily(
+            "forkline_cluster_blocking_problems",
+            "Problems of the status that name blocked or lost runs, or a read-only home group.",
+            cluster.blocking_problem_count,
+        )
         states = GaugeMetricFamily(
             "forkline_cluster_nodes", "Nodes by state, as this node sees them.", labels=["state"]
         )
