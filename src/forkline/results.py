@@ -442,6 +442,8 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     verdict_reason: str | None = None  # why `verdict` does not follow from `interval` alone
     # As in `Result`, for `difference`: set if the workers of either run may have effects on it.
     worker_effects_interval: Interval | None = None
+    # If the runs are compared as means: the estimate by test of each that has only scored records.
+    per_test_estimates: list[float | None] = []
     # The rest is set if both runs use SCORE_METHOD_VERSION. `difference` is then over their common
     # tests, or over all tests if they have none in common. Means set only
     # `distribution_free_interval` and `filled_estimates`.
@@ -456,6 +458,8 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     incomplete_metrics: list[str] = []  # the other `metrics` in which a run lacks scores
     # The differences of the runs' rates, for each k at which no attempt may be a copy or a retry.
     repeated_pass_rates: list[RepeatedPassRate] = []
+    # The (test, tag) pairs on which the runs disagree, of the tags that weight or cluster tests.
+    tag_conflict_count: int = 0
     slice_count: int = 0
     slices: list[SliceDifference] = []  # 32: the largest and most changed, by tag and value
     a_higher_count: int = 0  # common tests that score higher in `a`

@@ -1,14 +1,19 @@
 """Every option of the method is accepted, validated and resolved alike by every interface."""
 
 import dataclasses
+import json
+import random
 import shlex
 
+import msgspec
 import pytest
 
-from forkline.cli.method_selection import MethodSelection, format_method_options
+from forkline.cli.method_selection import MethodSelection
 from forkline.client.async_client import MethodArguments
 from forkline.client.exchange import build_options_query
 from forkline.errors import InvalidRequestError
+from forkline.gates.export_options import format_method_options
+from forkline.gates.policy import parse_policy
 from forkline.request_validation import build_pooling_options, resolve_pooling_options
 from forkline.schema import MethodOptions, RunConfig
 from forkline.server.query_parameters import PoolingQuery
@@ -33,6 +38,54 @@ def test_every_interface_has_every_option():
 def test_options_survive_a_query_string(arguments):
     overrides = parse_query(build_options_query(arguments)[1:], PoolingQuery).parse_overrides()
     assert resolve_pooling_options([RunConfig()], overrides) == build_pooling_options(**arguments)
+
+
+def generate_arguments(rng):
+    def draw_name():
+        parts = ["a", "1", "=", ",", " ", ":", "<", '"', "'", "{", "}", "-", "&", "%", "+", "é"]
+        return "".join(rng.choices(parts, k=rng.randint(1, 5)))
+
+    def draw_mapping(values):
+        return {draw_name(): rng.choice(values) for _ in range(rng.randint(1, 3))}
+
+    ranges, scores = [(-1, 1), (0, 1e20), (-1e-7, 0.5)], [0, "random", "unknown"]
+    arguments = {
+        "confidence": rng.uniform(0.5, 0.999),
+        "fixed_kinds": rng.sample(["prompt", "base_model"], rng.randint(1, 2)),
+        "score_range": rng.choice([*ranges, draw_mapping(ranges), draw_mapping(ranges)]),
+        "branch_depth": rng.randrange(3),
+        "missing_score": rng.choice([*scores, draw_mapping(scores), draw_mapping(scores)]),
+        "max_missing_share": rng.random(),
+        "repeats": "planned",
+        "stratum_weights": draw_mapping([1, 0.25, 1e-9]),
+        "precisions": "independent",
+    } | {name: draw_name() for name in ("cluster_by", "metric", "stratify_by", "weight_by")}
+    assert arguments.keys() == {*MethodOptions.__struct_fields__}
+    return {k: v for k, v in arguments.items() if k == "stratify_by" or rng.random() < 0.6}
+
+
+def parse_flags(flags):
+    fields = {}
+    for flag, text in map(shlex.split, flags):
+        name = flag[2:].replace("-", "_").replace("kind", "kinds")
+        if name in ("fixed_kinds", "score_range", "missing_score", "stratum_weights"):
+            fields.setdefault(name, []).append(text)
+        else:
+            is_number = name in ("confidence", "branch_depth", "max_missing_share")
+            fields[name] = json.loads(text) if is_number else text
+    return MethodSelection(**fields).build_arguments()
+
+
+def test_random_options_survive_flags_a_query_and_a_policy():
+    rng = random.Random(0)
+    for _ in range(500):
+        expected = build_pooling_options(**generate_arguments(rng))
+        arguments = msgspec.to_builtins(expected)
+        assert build_pooling_options(**parse_flags(format_method_options(arguments))) == expected
+        query = parse_query(build_options_query(arguments)[1:], PoolingQuery)
+        assert resolve_pooling_options([RunConfig()], query.parse_overrides()) == expected
+        [check] = parse_policy({"check": [{"name": "a", "at_least": 0, **arguments}]})
+        assert build_pooling_options(**check.method_arguments) == expected
 
 
 @pytest.mark.parametrize(

@@ -132,7 +132,7 @@ def _encode_runs(runs: RecordsByName) -> dict[str, list[bytes]]:
     stored: dict[str, list[bytes]] = {}
     for name, records in runs.items():
         try:
-            stored[str(name)] = IndexedRecords(encode_records(records))
+            stored[str(name)] = IndexedRecords(encode_records(records), is_compared=True)
         except InvalidRecordError as error:
             raise prefix_error(error, f"run {name!r}") from None
     return stored

@@ -3,7 +3,6 @@
 import dataclasses
 import json
 import re
-import shlex
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -108,35 +107,47 @@ class MethodSelection:
 
         arguments = dataclasses.asdict(self) | {
             "fixed_kinds": self.fixed_kinds and tuple(sorted(set(map(str, self.fixed_kinds)))),
-            "score_range": _parse_by_name("--score-range", self.score_range, _parse_bounds),
-            "missing_score": _parse_by_name(
-                "--missing-score", _split_assignments(self.missing_score), _parse_number
+            "score_range": _parse_by_name(
+                "--score-range", list(map(_split_pair, self.score_range or ())), _parse_bounds
             ),
-            "stratum_weights": _parse_by_name(
-                "--stratum-weights", _split_assignments(self.stratum_weights), _parse_number
-            ),
+            "missing_score": _parse_numbers("--missing-score", self.missing_score),
+            "stratum_weights": _parse_numbers("--stratum-weights", self.stratum_weights),
             "where": parse_assignments("--where", where) or None,
         }
         build_pooling_options(**arguments)
         return {name: value for name, value in arguments.items() if value not in (None, [])}
 
 
-def _parse_by_name(option: str, texts: list[str] | None, parse: Callable[[str], object]) -> object:
-    """Return the one value of `option`, or its values of the form NAME=VALUE as a dict."""
-    if texts and len(texts) == 1 and "=" not in texts[0]:
-        return parse(texts[0])
-    return {name: parse(text) for name, text in parse_assignments(option, texts).items()} or None
+def _parse_by_name(
+    option: str, pairs: list[tuple[str | None, str]], parse: Callable[[str], object]
+) -> object:
+    """Return the one unnamed value of `option`, or its named values as a dict."""
+    if len(pairs) == 1 and pairs[0][0] is None:
+        return parse(pairs[0][1])
+    texts: dict[str, str] = {}
+    for name, text in pairs:
+        if not name:
+            raise InvalidRequestError(f"{option} must have the form NAME=VALUE, got {text!r}")
+        if texts.setdefault(name, text) != text:
+            raise InvalidRequestError(f"{option} {name!r} is both {texts[name]!r} and {text!r}")
+    return {name: parse(text) for name, text in texts.items()} or None
 
 
-def _split_assignments(texts: list[str] | None) -> list[str]:
-    """Return `a=1,b=2` and its JSON form as `a=1` and `b=2`. A name may hold a comma."""
-    assignments = []
+def _split_pair(text: str) -> tuple[str | None, str]:
+    """Split NAME=VALUE. A name may hold an equals sign, and a value holds none."""
+    name, _, value = text.rpartition("=")
+    return (name, value) if name else (None, text)
+
+
+def _parse_numbers(option: str, texts: list[str] | None) -> object:
+    """Parse `1`, `a=1,b=2` or the JSON form of the latter. A name may hold a comma."""
+    pairs: list[tuple[str | None, str]] = []
     for text in texts or ():
         try:
-            assignments += [f"{name}={value}" for name, value in json.loads(text).items()]
+            pairs += [(name, str(value)) for name, value in json.loads(text).items()]
         except (ValueError, AttributeError):  # not a JSON object
-            assignments += re.findall(r"([^=]*=[^,]*|[^=]+),?\s*", text) or [text]
-    return assignments
+            pairs += map(_split_pair, re.findall(r"([^=]*=[^,]*|[^=]+),?\s*", text) or [text])
+    return _parse_by_name(option, pairs, _parse_number)
 
 
 def _parse_number(text: str) -> float | str:
@@ -145,21 +156,3 @@ def _parse_number(text: str) -> float | str:
         return float(text)
     except ValueError:
         return text
-
-
-def format_method_options(arguments: dict[str, Any]) -> list[str]:
-    """Return the options that give `pool` the keyword `arguments`, quoted for a shell."""
-    from forkline.schema import DEFAULT_CONFIDENCE
-
-    options = []
-    for name, value in arguments.items():
-        texts = [] if (name, value) == ("confidence", DEFAULT_CONFIDENCE) else [str(value)]
-        if name == "fixed_kinds":
-            name, texts = "fixed_kind", list(value)
-        elif name == "score_range":
-            ranges = value.items() if isinstance(value, dict) else [(None, value)]
-            texts = [f"{f'{key}=' if key else ''}{low!r},{high!r}" for key, (low, high) in ranges]
-        elif isinstance(value, dict):
-            texts = [f"{key}={item}" for key, item in value.items()]
-        options += [f"--{name.replace('_', '-')} {shlex.quote(text)}" for text in texts]
-    return options

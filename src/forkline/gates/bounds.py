@@ -13,7 +13,7 @@ from typing import Literal
 import msgspec
 
 from forkline.errors import InvalidRequestError, RunIncompleteError
-from forkline.gates.evidence import GateEvidence
+from forkline.gates.evidence import GateEvidence, name_late_records_in_errors
 from forkline.gates.gate_schema import GateOptions, MissingShare
 from forkline.gates.missing_parts import (
     MissingPart,
@@ -58,19 +58,13 @@ def compute_gate_interval(
     """
     name = name or ("distribution_free_interval" if options.distribution_free else "interval")
     gated = _cover_per_test_estimates(_cover_clusters(evidence, options, name), evidence)
-    if evidence.amended_document is None or options.allow_incomplete:
+    if (amended := evidence.amended) is None or options.allow_incomplete:
         return gated
-    amended = replace(evidence, document=evidence.amended_document)
-    notes, extends_workers = [], False
-    for run, before, after in zip(evidence.inputs, evidence.results, amended.results, strict=True):
-        late_count = after.record_count - before.record_count
-        notes += [f"{run.name} has late records"] * (late_count > 0)
-        new_worker_count = after.worker_count - before.worker_count
-        extends_workers |= bool(after.metrics) and late_count > new_worker_count
-    if not (extends_workers or gated.parts):
-        # A test that only a surplus worker names is not missing from the other side.
-        options = msgspec.structs.replace(options, allow_different_tests=True)
-    interval = _cover_clusters(amended, options, name).interval
+    sides = zip(evidence.inputs, evidence.results, amended.results, strict=True)
+    names = [run.name for run, before, after in sides if after.record_count > before.record_count]
+    with name_late_records_in_errors():
+        interval = compute_gate_interval(amended, options, name).interval
+    notes = [f"{item} has late records" for item in names]
     return _include_bounds(gated, interval.lower, interval.upper, notes)
 
 
@@ -158,10 +152,13 @@ def _count_missing_tests(
 def _cover_per_test_estimates(gated: GateInterval, evidence: GateEvidence) -> GateInterval:
     """Scores that face means are pooled as means, which weighs shared tests more than private."""
     lowest, highest = evidence.value_range or (-math.inf, math.inf)
-    for run, result, sign in zip(evidence.inputs, evidence.results, (1, -1), strict=False):
-        if run.per_test_estimate is None or result.estimate is None:
+    document = evidence.document
+    estimates = document.per_test_estimates if isinstance(document, Comparison) else []
+    sides = zip(evidence.inputs, evidence.results, estimates, (1, -1), strict=False)
+    for run, result, estimate, sign in sides:
+        if estimate is None or result.estimate is None:
             continue
-        interval, shift = gated.interval, sign * (run.per_test_estimate - result.estimate)
+        interval, shift = gated.interval, sign * (estimate - result.estimate)
         if abs(shift) > 1e-6 * (interval.upper - interval.lower):
             note = f"{run.name} is compared as means, and by test it differs by {abs(shift):.2g}"
             lower, upper = max(lowest, interval.lower + shift), min(highest, interval.upper + shift)

@@ -7,7 +7,12 @@ from forkline.gates.bounds import compute_gate_interval, get_metric
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import Decision, GateOptions, GateReport, MissingSummary
 from forkline.gates.next_step import find_next_step
-from forkline.gates.refusals import check_bounds, check_evidence, check_pending_records
+from forkline.gates.refusals import (
+    check_bounds,
+    check_evidence,
+    check_export_options,
+    check_pending_records,
+)
 from forkline.gates.repeated_attempts import compute_pass_rate
 from forkline.gates.verdicts import decide_verdicts
 from forkline.results import Comparison, Result
@@ -42,6 +47,7 @@ def evaluate_gate(evidence: GateEvidence, options: GateOptions) -> GateReport:
             check(options.allow_incomplete)
         if evidence.conflict:
             raise ConflictError(evidence.conflict)
+        check_export_options(evidence)
         return report
     check_evidence(evidence, options)
     gated = compute_gate_interval(evidence, options)

@@ -1,13 +1,24 @@
 """The input of a gate: pooled documents and summaries, and no record."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
+from forkline.errors import ConflictError, InvalidRequestError
 from forkline.gates.completeness import Completeness
 from forkline.results import Comparison, Result, SurveySummary
 from forkline.schema import PoolingOptions
 
 ValueRange = tuple[float, float]
+
+
+@contextlib.contextmanager
+def name_late_records_in_errors() -> Iterator[None]:
+    """Say in each refusal of the block that it is about `GateEvidence.amended`."""
+    try:
+        yield
+    except (ConflictError, InvalidRequestError) as error:
+        raise type(error)(f"with the late records, {error}", **error.details) from None
 
 
 @dataclass(frozen=True)
@@ -18,8 +29,9 @@ class GateInput:
     completeness: Completeness = field(default_factory=Completeness)
     survey: SurveySummary = field(default_factory=SurveySummary)
     declared_metric: str | None = None  # of its records that have only a mean
-    # Its estimate by test, if all of its records have scores and the other side has means.
-    per_test_estimate: float | None = None
+    option_marks: Collection[str] = ()  # the options of each export among its records, as JSON
+    # The options of the method that the caller or the run has chosen. They override those marks.
+    chosen_names: Collection[str] = ()
 
 
 @dataclass(frozen=True)
@@ -30,8 +42,8 @@ class GateEvidence:
     options: PoolingOptions
     inputs: Sequence[GateInput]
     conflict: str | None = None  # why imported scores are not one measurement
-    # `document` with the late records, if a run has those and expected workers.
-    amended_document: Result | Comparison | None = None
+    # The same gate's evidence with the late records, if a run has those and expected workers.
+    amended: "GateEvidence | None" = None
 
     @property
     def results(self) -> tuple[Result, ...]:
@@ -59,17 +71,12 @@ class GateEvidence:
         completeness = run.completeness.add_result(self.results[side])
         return completeness.add_partial_inputs(run.survey.marked_gaps)
 
-    def add_amended_document(self, document: Result | Comparison | None) -> "GateEvidence":
-        """Return a copy with `amended_document`. Pass None if pooling has refused the records."""
-        if document and document.interval:
-            return replace(self, amended_document=document)
+    def add_amended(self, amended: "GateEvidence | None") -> "GateEvidence":
+        """Return a copy with `amended`. Pass None if pooling has refused the late records."""
+        if amended and amended.document.interval:
+            return replace(self, amended=amended)
         conflict = "late records cannot be pooled with their run; --allow-incomplete ignores them"
         return replace(self, conflict=self.conflict or conflict)
-
-    def needs_per_test_estimate(self, side: int) -> bool:
-        """Return whether one input has only scored records, and is still pooled as means."""
-        result = self.results[side]
-        return result.estimate is not None and not (result.metrics or result.unscored_record_count)
 
     def is_pending(self, side: int) -> bool:
         """Return whether one input is an open run that still expects records."""

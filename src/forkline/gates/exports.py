@@ -1,11 +1,11 @@
 """The marks by which an export says what its run lacks, and how that run is pooled."""
 
-from collections.abc import Iterable
 from typing import Any
 
 import msgspec
 
 from forkline.gates.completeness import Completeness
+from forkline.gates.export_options import omit_defaults
 from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
@@ -22,13 +22,17 @@ def get_run_arguments(run: RunInfo | RunConfig) -> dict[str, Any]:
     return {name: value for name, value in get_method_fields(run).items() if value is not None}
 
 
+def get_declared_options(run: RunInfo | RunConfig) -> dict[str, Any]:
+    """Return those of `get_run_arguments` that differ from the defaults."""
+    return omit_defaults(MethodOptions(**get_run_arguments(run)))
+
+
 def format_run_options(run: RunInfo | RunConfig) -> str:
     """Return the options of the method that `run` has as JSON, or "" if all are the defaults."""
-    arguments = get_run_arguments(run)
-    if arguments.get("metric") == DEFAULT_METRIC:
-        del arguments["metric"]
-    options = MethodOptions(**arguments)
-    return "" if options == MethodOptions() else msgspec.json.encode(options).decode()
+    options = get_declared_options(run)
+    if options.get("metric") == DEFAULT_METRIC:
+        del options["metric"]
+    return msgspec.json.encode(options).decode() if options else ""
 
 
 def build_export_marks(
@@ -49,25 +53,3 @@ def build_export_marks(
     if run.expected_workers and not (lacks_others or is_late):
         surplus = str(max(0, (run.worker_count or 0) - run.expected_workers))
     return marks | {OPTIONS_EXPORT_FIELD: format_run_options(run), SURPLUS_EXPORT_FIELD: surplus}
-
-
-def list_omitted_options(
-    marks: Iterable[str], options: MethodOptions, metric: str | None
-) -> list[str]:
-    """Return a sentence for each option in the export `marks` for which `options` has the default.
-
-    `metric` is the pooled one.
-    """
-    sentences, given = [], msgspec.to_builtins(options)
-    for text in marks:
-        try:
-            declared = msgspec.to_builtins(msgspec.json.decode(text, type=MethodOptions))
-        except msgspec.DecodeError as error:
-            sentences.append(f"{OPTIONS_EXPORT_FIELD} is invalid: {error}")
-            continue
-        sentences += [
-            f"an input is compared without its option {name}={value!r}"
-            for name, value in declared.items()
-            if name not in given and (name, value) != ("metric", metric)
-        ]
-    return sentences

@@ -49,7 +49,7 @@ def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInte
     if not gated.parts:
         message = (
             "Seal a copy with the late records (`forkline runs amend --add-late`), and gate that."
-            if evidence.amended_document
+            if evidence.amended
             else "Report per-test scores on both sides."
         )
         return NextStep(action="rerun_missing", message=message, expected_decision="inconclusive")

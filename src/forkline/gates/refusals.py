@@ -7,7 +7,14 @@ from typing import get_args
 
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
 from forkline.gates.bounds import get_metric
-from forkline.gates.evidence import GateEvidence
+from forkline.gates.evidence import GateEvidence, GateInput, name_late_records_in_errors
+from forkline.gates.export_options import (
+    ONE_SIDED_OPTION_NAMES,
+    find_omitted_options,
+    format_method_options,
+    omit_defaults,
+    parse_option_marks,
+)
 from forkline.gates.gate_schema import GateOptions
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import NO_CLUSTERS, Comparison, Interval, Result, ResultWarning
@@ -17,7 +24,41 @@ _MAX_ORDER_Z_SCORE = 4.0
 
 
 def check_evidence(evidence: GateEvidence, options: GateOptions) -> None:
-    """Refuse an estimate that may not be the one that the options ask for, or may be biased."""
+    """Refuse an estimate that may not be the one that the options ask for, or may be biased.
+
+    Each refusal applies to the runs as they were sealed, and to the runs with their late records.
+    """
+    _check_records(evidence, options)
+    if evidence.amended:
+        with name_late_records_in_errors():
+            _check_records(evidence.amended, options)
+
+
+def check_export_options(evidence: GateEvidence) -> None:
+    """Raise `InvalidRequestError` if an export is pooled without the options of its run."""
+    for side, (run, result) in enumerate(zip(evidence.inputs, evidence.results, strict=True)):
+        used = omit_defaults(evidence.options.select_side(side))
+        used["metric"] = result.metric or evidence.options.metric
+        if not (omitted := find_omitted_options(run.option_marks, run.chosen_names, used)):
+            continue
+        subject, remedy = f"{run.name} is", "pass"
+        if run_id := run.completeness.run_id:
+            subject = f"run {run_id!r} holds"
+            if evidence.inputs[1:] and not ONE_SIDED_OPTION_NAMES.isdisjoint(omitted):
+                remedy = "a flag would apply to both sides, so submit that to a run with"
+        flags = " ".join(format_method_options(omitted))
+        raise InvalidRequestError(f"{subject} the export of a run with options; {remedy} {flags}")
+
+
+def _get_declared_metric(run: GateInput) -> str | None:
+    """Return the metric of the records of `run` that have only a mean, if anything names it."""
+    marked = (mark.get("metric") for mark in parse_option_marks(run.option_marks))
+    return run.declared_metric or next(filter(None, marked), None)
+
+
+def _check_records(evidence: GateEvidence, options: GateOptions) -> None:
+    if not evidence.conflict:  # It names the log whose clusters a mark declares too.
+        check_export_options(evidence)
     for side in range(len(evidence.inputs)):
         evidence.get_completeness(side).check_bounded(options.allow_incomplete)
         _check_result(evidence, options, side)
@@ -27,13 +68,37 @@ def check_evidence(evidence: GateEvidence, options: GateOptions) -> None:
         raise ConflictError(evidence.conflict)
     metric = evidence.options.metric
     has_names = any(item.unscored_record_count < item.record_count for item in evidence.results)
-    known_metrics = None, DEFAULT_METRIC, *(run.declared_metric for run in evidence.inputs)
+    known_metrics = None, DEFAULT_METRIC, *map(_get_declared_metric, evidence.inputs)
     if metric not in known_metrics and not has_names:
         raise InvalidRequestError(
             f"no record has scores, so none names the metric {metric!r}; omit --metric"
         )
     if isinstance(evidence.document, Comparison):
         _check_comparison(evidence.document, evidence, options)
+
+
+def check_metric(result: Result, message_prefix: str = "") -> None:
+    """Raise `InvalidRequestError` if `result` has records but no metric to estimate."""
+    if not result.record_count or result.estimate is not None:
+        return
+    if result.weight_error:
+        field = result.weight_error.partition(" ")[0]
+        raise InvalidRequestError(message_prefix + result.weight_error, field=field)
+    if "ambiguous_metric" in result.warnings:
+        message = (
+            f"metric is required, because {result.unscored_record_count} records have only a mean "
+            f"and the others have several metrics"
+        )
+    elif result.unscored_record_count:
+        message = (
+            f"metric must have a score in every record that has scores, because some records have "
+            f"only a mean, got {result.metric!r}"
+        )
+    elif result.metrics:
+        message = f"metric must be one of {list(result.metrics)}, got {result.metric!r}"
+    else:
+        message = f"metric {result.metric!r} has no estimate, because every score is null"
+    raise InvalidRequestError(message_prefix + message, field="metric")
 
 
 def check_metric_of_means(result: Result, declared_metric: str | None, metric: str | None) -> None:
@@ -50,7 +115,7 @@ def check_metric_of_means(result: Result, declared_metric: str | None, metric: s
 def _check_result(evidence: GateEvidence, options: GateOptions, side: int) -> None:
     run, result = evidence.inputs[side], evidence.results[side]
     name, cluster_by = run.name, evidence.options.cluster_by
-    check_metric_of_means(result, run.declared_metric, evidence.options.metric)
+    check_metric_of_means(result, _get_declared_metric(run), evidence.options.metric)
     if unknown := sorted({*result.warnings} - {*get_args(ResultWarning)}):
         raise ConflictError(
             f"{name} has the warnings {unknown} of a later release; upgrade Forkline here"
@@ -60,8 +125,11 @@ def _check_result(evidence: GateEvidence, options: GateOptions, side: int) -> No
         raise InvalidRequestError(f"{name} has {metrics}; choose a metric with --metric")
     if not result.record_count:
         raise ConflictError(f"{name} has no records")
+    if not evidence.get_completeness(side).is_open:  # Later records may give it an estimate.
+        check_metric(result, f"{name}: ")
     if result.interval is None:
-        raise ConflictError(f"{name} has no score for this --metric and --where")
+        cause = result.weight_error or "no score for this --metric and --where"
+        raise ConflictError(f"{name} has {'no estimate: ' * bool(result.weight_error)}{cause}")
     summary = result.metrics.get(result.metric or "")
     has_no_cluster = not summary or (
         "missing_cluster_tag" in result.warnings and result.cluster_count == summary.test_count
@@ -147,6 +215,13 @@ def _check_comparison(comparison: Comparison, evidence: GateEvidence, options: G
         is_waived = options.allow_different_tests or options.allow_incomplete
         if not (is_waived or options.expected_worker_tests):
             _check_sample_counts(evidence, side)
+    if comparison.tag_conflict_count and not options.allow_tag_conflicts:
+        raise ConflictError(
+            f"{' and '.join(run.name for run in evidence.inputs)} give one test ID different "
+            f"values of a tag that the options use, in {comparison.tag_conflict_count:,} cases; "
+            "give both the same tags, or pass --allow-tag-conflicts to use the value that sorts "
+            "first"
+        )
     assert comparison.test_counts is not None
     if not (comparison.test_counts.common or options.allow_different_tests):
         raise ConflictError(

@@ -37,7 +37,7 @@ def compute_pass_rate(
     document = evidence.document
     counts = document.test_counts if isinstance(document, Comparison) else None
     causes = [part.description for part in gated.parts if gated.has_counted_parts]
-    causes += ["a run has late records"] * bool(evidence.amended_document)
+    causes += ["a run has late records"] * bool(evidence.amended)
     causes += ["a run is open"] * gated.is_sequential
     causes += ["the runs have different tests"] * bool(
         counts and options.allow_different_tests and counts.only_a + counts.only_b

@@ -127,24 +127,34 @@ def _find_slice_reason(
 
 def _decide_metric(evidence: GateEvidence, options: GateOptions, name: str) -> ScoreDifference:
     """Return the difference in the metric `name`, with the verdict of a gate that names it."""
-    comparison, amended = evidence.document, evidence.amended_document
+    comparison, amended = evidence.document, evidence.amended and evidence.amended.document
     assert isinstance(comparison, Comparison)
     assert not isinstance(amended, Result)
-    item, score_range = comparison.metrics[name], evidence.options.get_score_range(name)
+    item = comparison.metrics[name]
     if name != comparison.a.metric and get_verdict(item.interval) == "inconclusive":
         return _withhold_verdict(item, None)  # The method has not imputed its null scores.
     has_shares = any(result.metrics[name].missing_share for result in evidence.results)
     lacks_scores = name in comparison.incomplete_metrics and not has_shares
     if not options.allow_incomplete and (lacks_scores or (amended and name not in amended.metrics)):
         return _withhold_verdict(item, f"{name} lacks scores; gate it with --metric")
-    evidence = dataclasses.replace(
-        evidence,
-        document=_select_metric(comparison, name, score_range),
-        amended_document=amended and _select_metric(amended, name, score_range),
-        options=replace(evidence.options, metric=name),
-    )
-    outcome = _compute_verdict(evidence, options)
+    outcome = _compute_verdict(_select_evidence(evidence, name), options)
     return _set_verdict(item, outcome.verdict, outcome.reason)
+
+
+def _select_evidence(evidence: GateEvidence, name: str) -> GateEvidence:
+    """Return the evidence of a gate that chooses the metric `name`."""
+    comparison, amended = evidence.document, evidence.amended
+    assert isinstance(comparison, Comparison)
+    return dataclasses.replace(
+        evidence,
+        document=_select_metric(comparison, name, evidence.options.get_score_range(name)),
+        options=replace(evidence.options, metric=name),
+        inputs=[
+            dataclasses.replace(run, chosen_names={*run.chosen_names, "metric"})
+            for run in evidence.inputs
+        ],
+        amended=amended and _select_evidence(amended, name),
+    )
 
 
 def _select_metric(

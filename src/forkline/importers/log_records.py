@@ -22,7 +22,11 @@ from forkline.importers.model.imported_log import (
 )
 from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
-from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.export_mark import (
+    INCOMPLETE_EXPORT_FIELD,
+    LATE_EXPORT_FIELD,
+    OPTIONS_EXPORT_FIELD,
+)
 from forkline.records.ingest import encode_mapping
 
 # Pure Python encodes fewer scores in less time than Numba takes to load.
@@ -34,6 +38,8 @@ _MAX_ABSENT_LOG_COUNT = 100  # keeps a record's metadata within its limit
 def build_metadata(log: ImportedLog, description: dict[str, Any]) -> dict[str, object]:
     """Return what a verdict must know of `log`, wherever its records are pooled."""
     marks = {INCOMPLETE_EXPORT_FIELD: log.gaps[0][:_MAX_GAP_LENGTH]} if log.gaps else {}
+    if log.late_run_id:
+        marks[LATE_EXPORT_FIELD] = log.late_run_id
     if log.run_options:
         marks[OPTIONS_EXPORT_FIELD] = log.run_options[0]
     elif log.cluster_by:

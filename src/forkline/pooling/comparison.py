@@ -1,16 +1,16 @@
 """Offline comparisons and gates: those of the cluster in one process."""
 
-from collections.abc import Hashable, Iterable, Sequence
-from dataclasses import replace
+from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
+from dataclasses import dataclass, replace
 from itertools import chain
 from typing import Unpack
 
 import msgspec
 
+from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.gates import decision
-from forkline.gates.completeness import Completeness
 from forkline.gates.evidence import GateEvidence, GateInput
-from forkline.gates.exports import list_omitted_options
+from forkline.gates.export_options import apply_side_marks, omit_defaults
 from forkline.gates.gate_schema import GateArguments, GateOptions, GateReport, split_gate_arguments
 from forkline.gates.policy import PolicyLike, PolicyReport, evaluate_checks
 from forkline.gates.verdicts import decide_verdicts
@@ -22,25 +22,44 @@ from forkline.pooling.pool import (
     RunRecords,
     ScoreArguments,
     encode_records,
-    pool_stored,
     run_rounds,
     validate_roster,
 )
-from forkline.pooling.surveys.record_survey import RecordSurvey, add_import_checks, compute_survey
+from forkline.pooling.surveys.gate_evidence import build_evidence
+from forkline.pooling.surveys.record_survey import (
+    RecordSurvey,
+    add_import_checks,
+    check_imported_options,
+    compute_survey,
+)
 from forkline.records.encoding import Buffer
 from forkline.records.placeholders import ValidRoster
 from forkline.records.roster_entries import RosterLike
 from forkline.request_validation import build_pooling_options
-from forkline.results import Comparison, Result
+from forkline.results import Comparison, Result, SurveySummary
 from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
 
 
 class IndexedRecords(list[bytes]):
     """Stored records that keep their index, and its cached sums, from one gate to the next."""
 
-    def __init__(self, records: Iterable[bytes]) -> None:
+    def __init__(self, records: Iterable[bytes], is_compared: bool = False) -> None:
+        """`is_compared` says that a gate on these records alone is part of an analysis of many."""
         super().__init__(records)
         self.reductions: dict[Hashable, LocalReduction] = {}
+        self.is_compared = is_compared
+
+
+@dataclass(frozen=True)
+class LocalRun:
+    """One input of a gate in this process: records in memory, files, or a downloaded run."""
+
+    description: GateInput  # without what its records show
+    records: IndexedRecords
+    roster: ValidRoster | None = None
+    late_records: Sequence[bytes] = ()
+    # Returns its result with the fields that only its source knows, such as the expected workers.
+    complete_result: Callable[[Result, SurveySummary], Result] = lambda result, _: result
 
 
 def _get_reduction(
@@ -92,9 +111,9 @@ def compare(
         InvalidRequestError: An argument is invalid, or selects no test of a run.
     """
     options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
-    return decide_verdicts(
-        _collect_evidence([records_a, records_b], options, GateOptions(), roster), GateOptions()
-    )
+    gate, chosen_names = GateOptions(), omit_defaults(options).keys()
+    evidence = _collect_evidence([records_a, records_b], options, chosen_names, gate, roster)
+    return decide_verdicts(evidence, gate)
 
 
 class RecordGateArguments(GateArguments, ScoreArguments, total=False):
@@ -126,7 +145,9 @@ def evaluate_gate(
     """
     gate, method_arguments = split_gate_arguments(arguments)
     runs = [records] if baseline_records is None else [records, baseline_records]
-    evidence = _collect_evidence(runs, build_pooling_options(**method_arguments), gate, roster)
+    options = build_pooling_options(**method_arguments)
+    chosen_names = [name for name, value in method_arguments.items() if value is not None]
+    evidence = _collect_evidence(runs, options, chosen_names, gate, roster)
     return decision.evaluate_gate(evidence, gate)
 
 
@@ -154,48 +175,77 @@ def evaluate_policy(
 def _collect_evidence(
     runs: Sequence[RunRecords],
     options: PoolingOptions,
+    chosen_names: Collection[str],
     gate: GateOptions,
     roster: RosterLike | None,
 ) -> GateEvidence:
-    stored = [_store_records(records, options) for records in runs]
-    document, surveys = pool_and_survey(stored, options, [validate_roster(roster)] * len(runs))
-    evidence = GateEvidence(document, options, ())
-    inputs = []
-    for side, (result, survey) in enumerate(zip(evidence.results, surveys, strict=True)):
-        omitted = tuple(list_omitted_options(survey.option_marks, options, result.metric))
-        name = "AB"[side] if runs[1:] else "the run"
-        inputs.append(GateInput(name, Completeness(partial_inputs=omitted), survey.summary))
-    evidence = add_per_test_estimates(replace(evidence, inputs=inputs), stored)
-    return add_import_checks(evidence, surveys, gate, is_run_metric=options.metric is None)
+    valid_roster = validate_roster(roster)
+    local_runs = [
+        LocalRun(GateInput(name), _store_records(records, options), valid_roster)
+        for name, records in zip("AB" if runs[1:] else ["the run"], runs, strict=True)
+    ]
+    return collect_local_evidence(local_runs, options, chosen_names, gate)
 
 
-def add_per_test_estimates(evidence: GateEvidence, runs: Sequence[Sequence[bytes]]) -> GateEvidence:
-    """Return `evidence` with the `per_test_estimate` of each of its `runs` that needs one."""
-    inputs = list(evidence.inputs)
-    for side in filter(evidence.needs_per_test_estimate, range(len(runs))):
-        estimate = pool_stored(runs[side], evidence.options.select_side(side)).estimate
-        inputs[side] = replace(inputs[side], per_test_estimate=estimate)
-    return replace(evidence, inputs=inputs)
-
-
-def pool_and_survey(
-    runs: Sequence[Iterable[Buffer]],
+def collect_local_evidence(
+    runs: Sequence[LocalRun],
     options: PoolingOptions,
-    rosters: Sequence[ValidRoster | None],
-    needs_worker_layout: bool = False,
-) -> tuple[Result | Comparison, list[RecordSurvey]]:
-    """Return `pool_stored` of one run or `compare_stored` of two, and the survey of each."""
+    chosen_names: Collection[str],
+    gate: GateOptions,
+    has_checked_definitions: bool = False,
+) -> GateEvidence:
+    """Pool one run or compare two, and then again with their late records.
+
+    Args:
+        chosen_names: The `options` that the caller has passed.
+        has_checked_definitions: Whether the caller checks the definitions of the imported scores
+            itself, as it can with the names of their files. That excludes the late records.
+    """
+    is_run_metric = "metric" not in chosen_names
+    evidence, surveys = _pool_runs(runs, options, chosen_names)
+    if runs[1:] or runs[0].records.is_compared:
+        # A stored run is pooled with the options that it declares, here as in its cluster.
+        marks = [() if run.completeness.run_id else run.option_marks for run in evidence.inputs]
+        if (marked_options := apply_side_marks(options, marks, chosen_names)) is not options:
+            evidence, surveys = _pool_runs(runs, marked_options, chosen_names)
+    if has_checked_definitions:
+        check_imported_options(evidence, surveys)
+    else:
+        evidence = add_import_checks(evidence, surveys, gate, is_run_metric)
+    if not any(run.late_records for run in runs):
+        return evidence
+    runs = [replace(x, records=IndexedRecords(chain(x.records, x.late_records))) for x in runs]
+    try:
+        amended, surveys = _pool_runs(runs, evidence.options, chosen_names)
+    except (InvalidRecordError, InvalidRequestError):
+        return evidence.add_amended(None)
+    return evidence.add_amended(add_import_checks(amended, surveys, gate, is_run_metric))
+
+
+def _pool_runs(
+    runs: Sequence[LocalRun], options: PoolingOptions, chosen_names: Collection[str]
+) -> tuple[GateEvidence, list[RecordSurvey]]:
+    document: Result | Comparison
     if len(runs) == 1:
-        side = _get_reduction(runs[0], options, 1, rosters[0])
-        return side.compute_result(options), [survey_reduction(side)]
-    comparison, sides = _compare_runs(
-        [run if isinstance(run, list) else list(run) for run in runs],
-        options,
-        1,
-        needs_worker_layout,
-        rosters,
-    )
-    return comparison, list(map(survey_reduction, sides))
+        reduction = _get_reduction(runs[0].records, options, 1, runs[0].roster)
+        result, surveys = reduction.compute_result(options), [survey_reduction(reduction)]
+        document = runs[0].complete_result(result, surveys[0].summary)
+    else:
+        needs_layout = any(run.description.completeness.expected_workers for run in runs)
+        item, sides = _compare_runs(
+            [run.records for run in runs], options, 1, needs_layout, [run.roster for run in runs]
+        )
+        surveys = list(map(survey_reduction, sides))
+        result_a, result_b = (
+            run.complete_result(result, survey.summary)
+            for run, result, survey in zip(runs, (item.a, item.b), surveys, strict=True)
+        )
+        document = msgspec.structs.replace(item, a=result_a, b=result_b)
+    inputs = [
+        replace(run.description, chosen_names={*run.description.chosen_names, *chosen_names})
+        for run in runs
+    ]
+    return build_evidence(document, options, inputs, surveys), surveys
 
 
 def survey_reduction(reduction: LocalReduction) -> RecordSurvey:
@@ -217,7 +267,7 @@ def compare_stored(
 
 
 def _compare_runs(
-    runs: list[list[Buffer]],
+    runs: Sequence[Sequence[Buffer]],
     options: PoolingOptions,
     partition_count: int,
     needs_worker_layout: bool,

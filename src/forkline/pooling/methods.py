@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
+from forkline.gates.refusals import check_metric
 from forkline.pooling.design.mean_clusters import add_cluster_margins
 from forkline.pooling.design.score_scale import choose_scale
 from forkline.pooling.design.strata import find_weight_error
@@ -108,30 +109,6 @@ def _explain_no_estimate(result: Result) -> Explanation:
     )
 
 
-def check_metric(result: Result, message_prefix: str = "") -> None:
-    """Raise `InvalidRequestError` if `result` has records but no metric to estimate."""
-    if not result.record_count or result.estimate is not None:
-        return
-    if result.weight_error:
-        field = result.weight_error.partition(" ")[0]
-        raise InvalidRequestError(message_prefix + result.weight_error, field=field)
-    if "ambiguous_metric" in result.warnings:
-        message = (
-            f"metric is required, because {result.unscored_record_count} records have only a mean "
-            f"and the others have several metrics"
-        )
-    elif result.unscored_record_count:
-        message = (
-            f"metric must have a score in every record that has scores, because some records have "
-            f"only a mean, got {result.metric!r}"
-        )
-    elif result.metrics:
-        message = f"metric must be one of {list(result.metrics)}, got {result.metric!r}"
-    else:
-        message = f"metric {result.metric!r} has no estimate, because every score is null"
-    raise InvalidRequestError(message_prefix + message, field="metric")
-
-
 def needs_union(a: RecordColumns, b: RecordColumns) -> bool:
     """Return whether `compute_comparison` queries the union of the runs."""
     return not (_is_scored(a) and _is_scored(b))
@@ -165,7 +142,22 @@ def compute_comparison(
     )
     for side, run in enumerate(runs):
         check_metric(run.result, f"side {'AB'[side]} of the comparison: ")
-    return (yield from compare_means(runs[0], runs[1], union, options))
+    comparison = yield from compare_means(runs[0], runs[1], union, options)
+    estimates = yield from gather_rounds(
+        route_queries(side, _estimate_by_test(columns, options.select_side(side), metric))
+        for side, columns in enumerate((a, b))
+    )
+    return msgspec.structs.replace(comparison, per_test_estimates=estimates)
+
+
+def _estimate_by_test(
+    columns: RecordColumns, options: PoolingOptions, metric: str
+) -> Rounds[float | None]:
+    """Return the estimate of one side alone, or None unless all of its records have scores."""
+    run = yield from _design_scored_run(columns, options, metric)
+    if not run or (yield from _report_no_estimate(columns, options, metric, run)):
+        return None
+    return (yield from _pool_by_test(run, columns)).result.estimate
 
 
 def compute_summary(columns: RecordColumns, options: PoolingOptions) -> Rounds[RunSummary | None]:

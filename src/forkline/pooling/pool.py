@@ -9,13 +9,14 @@ from typing import Any, Protocol, TypeAlias, TypeVar, Unpack
 
 import msgspec
 
+from forkline.gates.refusals import check_metric
 from forkline.importers import FileSet
 from forkline.importers.model.import_options import ArrowTable, ImportOptions, select_method_fields
 from forkline.pooling.answers.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
 from forkline.pooling.index.kinds import build_fixed_mask
 from forkline.pooling.index.record_chunk import join_buffers
-from forkline.pooling.methods import check_metric, compute_explanation, compute_result
+from forkline.pooling.methods import compute_explanation, compute_result
 from forkline.pooling.queries.evidence_queries import (
     Query,
     RecordColumns,

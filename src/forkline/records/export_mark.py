@@ -4,6 +4,7 @@ Metadata is no part of a record's ID or of a result, and it stays with the recor
 filtered, split or concatenated. Every line of the export remains a record.
 """
 
+import functools
 import re
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -72,7 +73,8 @@ def list_marked_gaps(marks_by_record: Iterable[Mapping[str, str]]) -> list[str]:
 def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
     """Return `ndjson`, which is whole lines, with `marks` in the metadata of each record.
 
-    An empty mark removes the stored one, which a record has if it was copied from another run.
+    A record that was copied from another run has that run's marks. An empty mark removes the
+    stored one, except for the options, which the copy's own override one by one.
     """
     all_marks = {name: text for name, text in marks.items() if text}
     common_marks = {name: text for name, text in all_marks.items() if name != SURPLUS_EXPORT_FIELD}
@@ -89,6 +91,10 @@ def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
         metadata = _FIELDS_DECODER.decode(encoded)
         added = all_marks if _UNNAMED_WORKER_KEY in encoded else common_marks
         kept = {name: value for name, value in metadata.items() if name not in marks}
+        if OPTIONS_EXPORT_FIELD in marks and OPTIONS_EXPORT_FIELD in metadata:
+            stored_text = str(msgspec.json.decode(metadata[OPTIONS_EXPORT_FIELD]) or "")
+            if text := _override_options(stored_text, marks[OPTIONS_EXPORT_FIELD]):
+                added = added | {OPTIONS_EXPORT_FIELD: text}
         gap, stored_gap = added.get(INCOMPLETE_EXPORT_FIELD), metadata.get(INCOMPLETE_EXPORT_FIELD)
         if gap and stored_gap is not None and can_cancel_gap(gap):
             # Late records or a roster must not cancel the stored mark, which `gap` replaces.
@@ -102,6 +108,20 @@ def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
             line = _encode_line(fields, kept | added)
         lines.append(line)
     return b"".join(lines)
+
+
+@functools.lru_cache(maxsize=8)
+def _override_options(stored_text: str, text: str) -> str:
+    """Return the options in `text`, and the others in `stored_text`, as JSON."""
+    if not (stored_text and text):
+        return stored_text or text
+    try:
+        stored, options = map(_FIELDS_DECODER.decode, (stored_text, text))
+    except msgspec.DecodeError:
+        return stored_text  # Gates refuse the copy because of it, and must refuse its export.
+    if "stratify_by" in options and options["stratify_by"] != stored.get("stratify_by"):
+        stored.pop("stratum_weights", None)
+    return msgspec.json.encode(stored | options).decode()
 
 
 def _encode_line(fields: Mapping[str, object], metadata: Mapping[str, object]) -> bytes:

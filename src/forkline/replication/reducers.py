@@ -84,7 +84,7 @@ class GateRequest(msgspec.Struct, frozen=True):
     # By run ID: what the metadata shows. The reducer adds what the results and the records show.
     completeness: dict[str, Completeness] = {}
     late: tuple[Selection, ...] = ()  # of the runs that have expected workers
-    is_run_metric: bool = True  # the caller has not chosen `options.metric`
+    chosen_names: tuple[str, ...] = ()  # of the `options` that the caller has passed
     sealed_result: bytes | None = None  # of one run, if it is current and has these `options`
     needs_verdicts_only: bool = False  # of two runs; nothing is then refused
 

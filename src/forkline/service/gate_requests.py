@@ -70,7 +70,7 @@ async def build_gate_request(
         gate or GateOptions(),
         completeness,
         tuple(late),
-        is_run_metric=overrides.get("metric") is None,
+        chosen_names=tuple(name for name, value in overrides.items() if value is not None),
         sealed_result=await _find_current_result(lifecycle, runs[0], options)
         if len(runs) == 1
         else None,

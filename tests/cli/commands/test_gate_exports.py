@@ -136,7 +136,7 @@ def test_library_and_sandbox_command_see_the_mark(cluster, client, run_id, tmp_p
 
 
 @pytest.mark.parametrize("name", ["export.jsonl", "export.csv", "export.parquet"])
-@pytest.mark.parametrize("config", [{}, {"expected_workers": 40}, {"branch_depth": 1}])
+@pytest.mark.parametrize("config", [{}, {"expected_workers": 40}, {"confidence": 0.9}])
 def test_library_verdict_reads_the_marks_of_every_format(
     client, run_on_cluster, run_id, name, config
 ):

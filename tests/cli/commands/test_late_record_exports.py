@@ -74,3 +74,11 @@ def test_late_table_cancels_no_gap_of_an_unscored_record(export_tables, run_id, 
     records = RECORDS + [UNSCORED_RECORD] * (not is_late)
     paths = export_tables(run_id, records, LATE_RECORDS + [UNSCORED_RECORD] * is_late)
     assert any("have no scores" in gap for gap in list_gaps(*paths))
+
+
+def test_late_table_alone_passes_no_gate(export_tables, run_on_cluster, run_id):
+    _, late = export_tables(run_id)
+    run_on_cluster("runs", "submit", f"{run_id}-copy", late, "--create", "--seal")
+    for source in late, f"{run_id}-copy":
+        outcome = run_on_cluster("check", source, "--at-least", "0", exit_code=4)
+        assert "main export is absent" in outcome.stderr

@@ -1,5 +1,6 @@
 """What gates read of files and runs: records, their metadata, and late records."""
 
+import json
 from pathlib import Path
 
 import pandas as pd
@@ -141,12 +142,14 @@ def test_gate_covers_the_gate_on_the_amended_run(client, run_on_cluster, run_id,
     assert bound == pytest.approx(min(expected_bounds))
 
 
-def test_baseline_does_not_lack_the_tests_of_late_workers(client, run_on_cluster, run_id):
+def test_baseline_lacks_the_tests_of_late_workers(client, run_on_cluster, run_id):
     create_run(client, run_id, build_records(BETTER), expected_workers=20)
     with pytest.raises(forkline.RunSealedError):
         client.submit(run_id, {"worker_id": "surplus", "scores": {f"slow-{t}": 0 for t in BETTER}})
     create_run(client, f"{run_id}-b", build_records(BASELINE))
-    run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0")
+    arguments = "compare", run_id, f"{run_id}-b", "--at-least=0"
+    run_on_cluster(*arguments, exit_code=3)
+    run_on_cluster(*arguments, "--allow-different-tests")
 
 
 @pytest.mark.parametrize("interface", ["http", "command"])
@@ -215,7 +218,9 @@ def test_late_workers_replace_missing_ones_only_if_they_are_on_the_roster(
     run_on_cluster("check", run_id, "--at-least=0.7", exit_code=exit_code)
 
 
-def test_observation_of_a_late_execution_is_no_missing_test(client, run_on_cluster, run_id):
+def test_observation_of_a_late_execution_counts_as_in_the_amended_run(
+    client, run_on_cluster, run_id
+):
     def build_mean(worker, estimate, output):
         evidence = [*(f"t{worker}-{n}" for n in range(50)), f"{output}-{worker}"]
         fields = {"estimate": estimate + worker / 500, "precision": 1000, "sample_count": 50}
@@ -226,4 +231,56 @@ def test_observation_of_a_late_execution_is_no_missing_test(client, run_on_clust
         create_run(client, name, records, expected_workers=20)
     with pytest.raises(forkline.RunSealedError):
         client.submit(run_id, build_mean(3, 0.81, "other"))
-    run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0")
+    run_on_cluster("runs", "amend", run_id, f"{run_id}-amended", "--add-late")
+    for name in run_id, f"{run_id}-amended":
+        arguments = "compare", name, f"{run_id}-b", "--at-least=0"
+        assert "--allow-different-tests" in run_on_cluster(*arguments, exit_code=4).stderr
+        run_on_cluster(*arguments, "--allow-different-tests")
+        run_on_cluster(*arguments, "--score-range=0,1")
+
+
+def test_unnamed_metric_of_a_run_stands_for_none_of_several_columns(client, run_on_cluster, run_id):
+    create_run(client, run_id, build_records(BASELINE))
+    write_table("a.csv", list(BETTER), reward=list(BETTER.values()), cost=0.5)
+    arguments = "compare", "a.csv", run_id, "--at-most=0.5"
+    assert "cost, score" in run_on_cluster(*arguments, "--metric=cost", exit_code=2).stderr
+    run_on_cluster(*arguments, "--score-column=reward")
+
+
+def test_planned_repeats_of_a_baseline_do_not_import_the_candidate(client, run_on_cluster, run_id):
+    test_ids = [f"owner__repo-{index}" for index in range(40)]
+    scores = dict.fromkeys(test_ids, 0)
+    create_run(client, run_id, build_records(scores), repeats="planned")
+    Path("reports").mkdir()
+    for name, passed, failed in (
+        ("first", test_ids[:10], test_ids[10:]),
+        ("rerun", test_ids[10:], []),
+    ):
+        counts = {"total_instances": len(passed + failed), "resolved_instances": len(passed)}
+        report = counts | {"resolved_ids": passed, "unresolved_ids": failed}
+        Path(f"reports/model.{name}.json").write_text(json.dumps(report))
+    comparison = run_on_cluster("compare", "reports", run_id, "--json").parse_json()
+    assert comparison["difference"] == pytest.approx(0.25)
+
+
+def test_excluded_late_retry_does_not_lower_the_expected_workers(client, run_on_cluster, run_id):
+    records = [{"worker_id": f"w{n}", "trial": "0", "scores": {f"t{n}": 1}} for n in range(3)]
+    create_run(client, run_id, records, expected_workers=4)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit(run_id, records[0] | {"worker_id": "retry", "retry": 1})
+    options = "--add-late", "--exclude-worker=retry", "--allow-incomplete"
+    run_on_cluster("runs", "amend", run_id, f"{run_id}-amended", *options)
+    assert client.get_run(f"{run_id}-amended").expected_workers == 4
+
+
+def test_excluded_rerun_of_a_file_does_not_lower_the_expected_workers(
+    client, run_on_cluster, run_id
+):
+    client.create_run(run_id, expected_workers=3)
+    for test_ids in TEST_IDS[:9], TEST_IDS[:10], TEST_IDS[10:]:
+        run_on_cluster("runs", "submit", run_id, write_table("a.csv", test_ids, score=1))
+    client.seal(run_id, allow_incomplete=True)
+    interrupted = min(client.export_records(run_id), key=lambda record: len(record.scores))
+    options = "--exclude-worker", interrupted.worker_id, "--allow-incomplete"
+    run_on_cluster("runs", "amend", run_id, f"{run_id}-amended", *options)
+    assert client.get_run(f"{run_id}-amended").expected_workers == 3

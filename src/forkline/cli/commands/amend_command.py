@@ -95,22 +95,27 @@ class Amendment:
         return result
 
     def _count_excluded_jobs(self) -> int:
-        """Count the excluded workers, as far as they count toward `expected_workers`."""
+        """Count the excluded workers, as far as they count toward `expected_workers`.
+
+        A declared retry or a possible rerun of another worker's job fills no slot of its own.
+        """
         excluded = self._excluded_workers
         if self._source.roster_digest or not excluded:
             return len(excluded)
-        if not self._client.get_survey(self._source.run_id).retry_worker_count:
+        survey = self._client.get_survey(self._source.run_id)  # of the sealed records
+        if not (self._late_lines or survey.retry_worker_count or survey.has_imports):
             return len(excluded)
+        from forkline.pooling.comparison import survey_reduction
         from forkline.pooling.pool import LocalReduction
-        from forkline.pooling.surveys.record_survey import count_retry_workers
         from forkline.records.record_files import parse_record_chunks
 
-        def count_retries(lines: Iterator[bytes]) -> int:
-            reduction = LocalReduction(parse_record_chunks(line + b"\n" for line in lines))
-            return reduction.run_rounds(count_retry_workers(reduction.columns))
+        def count_repeated_jobs(lines: Iterator[bytes]) -> int:
+            item = survey_reduction(LocalReduction(parse_record_chunks(x + b"\n" for x in lines)))
+            return item.summary.retry_worker_count + len(item.get_imports().possible_reruns)
 
-        kept_count = count_retries(itertools.filterfalse(self._is_excluded, self._iterate_lines()))
-        return max(0, len(excluded) - count_retries(self._iterate_lines()) + kept_count)
+        kept_lines = itertools.filterfalse(self._is_excluded, self._iterate_lines())
+        removed_count = count_repeated_jobs(self._iterate_lines()) - count_repeated_jobs(kept_lines)
+        return max(0, len(excluded) - max(0, removed_count))
 
     def _build_roster(self) -> "Roster | None":
         """Return the source's roster without the excluded workers, unless nothing remains."""

@@ -13,12 +13,12 @@ from typing import TYPE_CHECKING, Annotated, BinaryIO, TypeVar, cast
 
 import typer
 
-from forkline.cli.method_selection import format_method_options
 from forkline.cli.options import ConnectionOptions, Labels, parse_assignments
 from forkline.cli.sources.roster_files import write_sidecar
 from forkline.cli.views.output import print_outcome
 from forkline.cli.views.text import format_count, print_diagnostic
 from forkline.errors import InvalidRequestError, UnavailableError
+from forkline.gates.export_options import format_method_options
 
 if TYPE_CHECKING:
     from forkline.client import Client

@@ -30,9 +30,10 @@ def plan_runs(
 ) -> None:
     """Say how many tests, repeats and branches two runs need for `compare` to find a difference."""
     from forkline.cli.sources.file_source import FileSource
-    from forkline.cli.sources.source_options import check_export_options, resolve_arguments
+    from forkline.cli.sources.source_options import resolve_arguments
     from forkline.cli.sources.source_reader import open_sources
     from forkline.cli.views.terminal import build_table, print_sections
+    from forkline.errors import InvalidRequestError
     from forkline.pooling.planning import plan
 
     given = method.build_arguments(where)
@@ -40,7 +41,9 @@ def plan_runs(
         arguments = resolve_arguments(given, [source])
         if isinstance(source, FileSource):
             explanation = source.compute_explanation(arguments)
-            check_export_options(source, explanation.result, given, arguments)
+            used = arguments | {"metric": explanation.result.metric or arguments.get("metric")}
+            if omission := source.describe_omitted_options(given, used):
+                raise InvalidRequestError(omission)
             source.print_partial_inputs()  # A pilot may be partial.
         else:
             explanation = source.client.get_explanation(source.name, **arguments)

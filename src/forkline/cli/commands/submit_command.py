@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from forkline.cli.import_selection import ImportSelection
-from forkline.cli.method_selection import MethodSelection, format_method_options
+from forkline.cli.method_selection import MethodSelection
 from forkline.cli.options import (
     AllowIncompleteFlag,
     ConnectionOptions,
@@ -27,6 +27,7 @@ from forkline.errors import (
     RunExistsError,
     RunNotFoundError,
 )
+from forkline.gates.export_options import format_method_options
 from forkline.records.record_layout import DEFAULT_METRIC
 
 if TYPE_CHECKING:

@@ -153,7 +153,9 @@ class AnalysisCommand:
     def _answer_queries(self, analysis: Analysis[T], sources: dict[AnalyzedRun, Source]) -> T:
         from forkline.pooling.comparison import IndexedRecords
 
-        read_records = functools.cache(lambda source: IndexedRecords(source.iterate_records()))
+        read_records = functools.cache(
+            lambda source: IndexedRecords(source.iterate_records(), is_compared=True)
+        )
         by_name, counter = {run.name: item for run, item in sources.items()}, itertools.count(1)
         with show_progress("Comparing", unit="gates") as set_progress:
 

@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from forkline.cli.method_selection import format_method_options
 from forkline.cli.sources.roster_files import read_sidecar
 from forkline.cli.views.progress_bar import show_progress
 from forkline.cli.views.text import print_diagnostic
@@ -19,17 +18,18 @@ from forkline.errors import (
     InvalidRequestError,
 )
 from forkline.gates.completeness import Completeness, check_complete
+from forkline.gates.export_options import find_omitted_options, format_method_options
 from forkline.gates.exports import get_run_arguments
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
 from forkline.request_validation import build_pooling_options
 from forkline.results import (
     Explanation,
     Result,
+    SurveySummary,
 )
 from forkline.schema import (
-    MethodOptions,
     Roster,
+    RunConfig,
 )
 
 if TYPE_CHECKING:  # A gate on runs loads no importer.
@@ -102,10 +102,13 @@ class FileSource:
         if roster := given or read_sidecar(self._paths):
             self.roster = ValidRoster(roster)
 
+    def list_runs(self) -> Sequence[RunConfig]:
+        """Return the configuration of each archived run among the files."""
+        return self.files.archived_runs.configs
+
     def list_declarations(self) -> list[dict[str, Any]]:
         """Return the options of the method that the logs declare, and those of each archive."""
-        configs = self.files.archived_runs.configs
-        return [self.files.get_pooling_arguments(), *map(get_run_arguments, configs)]
+        return [self.files.get_pooling_arguments(), *map(get_run_arguments, self.list_runs())]
 
     @property
     def gaps(self) -> list[str]:
@@ -148,16 +151,7 @@ class FileSource:
 
         They are known once the records have been read.
         """
-        omitted: dict[str, Any] = {}
-        for text in sorted(self.files.run_options):
-            try:
-                options = msgspec.json.decode(text, type=MethodOptions)
-            except msgspec.DecodeError as error:
-                message = f"{self.name}: {OPTIONS_EXPORT_FIELD} is invalid: {error}"
-                raise InvalidRecordError(message) from None
-            for name, value in msgspec.to_builtins(options).items():
-                if name not in given and used.get(name) != value:
-                    omitted[name] = value
+        omitted = find_omitted_options(self.files.run_options, given, used | given)
         flags = " ".join(format_method_options(omitted))
         return f"{self.name} is the export of a run with options; pass {flags}" if flags else None
 
@@ -195,7 +189,7 @@ class FileSource:
             explanation, result=self.add_source_fields(explanation.result)
         )
 
-    def add_source_fields(self, result: Result) -> Result:
+    def add_source_fields(self, result: Result, _: SurveySummary | None = None) -> Result:
         """Return `result`, marked as incomplete if there are `gaps`."""
         return msgspec.structs.replace(
             result,

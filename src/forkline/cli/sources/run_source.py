@@ -23,6 +23,7 @@ from forkline.gates.exports import get_run_arguments
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import (
     Result,
+    SurveySummary,
 )
 from forkline.schema import (
     RunInfo,
@@ -78,17 +79,22 @@ class RunSource:
         """The result under the run's own options."""
         return self.client.get_result(self.name)
 
+    def list_runs(self) -> list[RunInfo]:
+        """Return the run, as `FileSource` returns those of its archives."""
+        return [self.run]
+
     def list_declarations(self) -> list[dict[str, Any]]:
         """Return the options of the method that the run was created with."""
         return [get_run_arguments(self.run)]
 
     @functools.cached_property
     def roster(self) -> ValidRoster | None:
-        """The roster if it lists tests, which pooling in this process then needs."""
+        """The roster, if pooling in this process needs it for its tests or for late workers."""
         from forkline.records.placeholders import ValidRoster
 
-        has_tests = self.run.planned_entry_count
-        return ValidRoster(self.client.export_roster(self.name)) if has_tests else None
+        run = self.run
+        is_needed = run.planned_entry_count or (run.roster_digest and run.has_late_records)
+        return ValidRoster(self.client.export_roster(self.name)) if is_needed else None
 
     def refresh(self) -> None:
         """Read the run again, and its result when that is next used."""
@@ -144,26 +150,37 @@ class RunSource:
         chunks = self.client.export_ndjson(self.name, late=True, raw=True, for_gate=True)
         return list(parse_record_chunks(chunks))
 
-    def add_source_fields(self, result: Result) -> Result:
-        """Return `result` with the fields that only the run knows."""
-        if result.missing_cell_count is not None:  # It was pooled with a roster that lists tests.
-            from forkline.pooling.surveys.roster_status import keep_own_workers
+    def add_source_fields(self, result: Result, survey: SurveySummary) -> Result:
+        """Return `result` with the fields that only the run knows. It may have late records."""
+        from forkline.pooling.surveys.roster_status import keep_own_workers
 
-            own = self.result
-            result = result if self.run.planned_entry_count else keep_own_workers(result, own)
-            return msgspec.structs.replace(
-                result, run_id=own.run_id, state=own.state, lost_disks=own.lost_disks
-            )
-        fields = (
-            "run_id",
-            "state",
-            "expected_workers",
-            "is_incomplete",
-            "missing_worker_count",
-            "lost_disks",
+        own = self.result
+        if result.record_count > own.record_count and own.expected_workers:
+            own = self._count_late_workers(result, survey)
+        result = msgspec.structs.replace(
+            result, run_id=own.run_id, state=own.state, lost_disks=own.lost_disks
         )
+        if result.missing_cell_count is not None:  # It was pooled with a roster that lists tests.
+            return result if self.run.planned_entry_count else keep_own_workers(result, own)
         return msgspec.structs.replace(
             result,
-            worker_layout=result.worker_layout if self.result.is_incomplete else None,
-            **{field: getattr(self.result, field) for field in fields},
+            worker_layout=result.worker_layout if own.is_incomplete else None,
+            expected_workers=own.expected_workers,
+            is_incomplete=own.is_incomplete,
+            missing_worker_count=own.missing_worker_count,
+        )
+
+    def _count_late_workers(self, amended: Result, survey: SurveySummary) -> Result:
+        """Return the run's result with the worker counts of `amended`, which has late records."""
+        own = self.result
+        assert own.expected_workers
+        count = max(0, own.expected_workers - amended.worker_count + survey.retry_worker_count)
+        if self.run.roster_digest:
+            is_own_roster = self.run.planned_entry_count or amended.missing_cell_count is None
+            count = (amended if is_own_roster else own).missing_worker_count or 0
+        return msgspec.structs.replace(
+            own,
+            worker_count=amended.worker_count,
+            is_incomplete=count > 0,
+            missing_worker_count=count,
         )

@@ -12,9 +12,6 @@ from forkline.errors import (
     InvalidRequestError,
 )
 from forkline.request_validation import apply_overrides, build_pooling_options
-from forkline.results import (
-    Result,
-)
 from forkline.schema import (
     DESIGN_OPTION_NAMES,
     SIDE_OPTION_NAMES,
@@ -68,21 +65,13 @@ def _resolve_side_arguments(source: Source, arguments: dict[str, Any]) -> dict[s
     return {name: own[name] for name in SIDE_OPTION_NAMES if name in own}
 
 
-def check_export_options(
-    source: Source, result: Result, given: dict[str, Any], arguments: dict[str, Any]
-) -> None:
-    """Refuse the `result` of an export that was pooled without the options of its run."""
-    used = arguments | {"metric": result.metric or arguments.get("metric")}
-    used |= _resolve_side_arguments(source, arguments)
-    if isinstance(source, FileSource) and (message := source.describe_omitted_options(given, used)):
-        raise InvalidRequestError(message)
-
-
 def build_local_options(sources: Sequence[Source], arguments: dict[str, Any]) -> PoolingOptions:
     """Return the options with which this process pools one source, or compares two."""
     if len(sources) == 1:
         return build_pooling_options(**arguments)
     sides = [_resolve_side_arguments(source, arguments) for source in sources]
+    if sides[0].get("fixed_kinds") == sides[1].get("fixed_kinds"):  # as in the cluster
+        arguments = arguments | {"fixed_kinds": sides[0].get("fixed_kinds")}
     return build_pooling_options(**arguments, sides=sides)
 
 

@@ -27,6 +27,7 @@ from forkline.errors import (
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.schema import (
     RUN_ID_PATTERN,
+    SIDE_OPTION_NAMES,
     RunInfo,
 )
 
@@ -75,7 +76,13 @@ def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
     if not names or len(names | run_names) == 1:
         return
     all_names = sorted((source_names if run_names else names) | run_names)
-    if len({*all_names} - {DEFAULT_METRIC}) > 1 and given_metric != DEFAULT_METRIC:
+    # An unnamed metric stands for the only metric of a file, and not for each of several.
+    is_one_of_several = given_metric and any(len(log.scores) > 1 for log in logs)
+    has_named_scores = any(x.result.metrics for x in sources if isinstance(x, RunSource))
+    is_ambiguous = is_one_of_several and (has_named_scores or not run_names)
+    if (is_ambiguous or len({*all_names} - {DEFAULT_METRIC}) > 1) and (
+        given_metric != DEFAULT_METRIC
+    ):
         raise InvalidRequestError(
             f"the inputs have the metrics {format_names(all_names)}; choose one that both have "
             f"with --metric, or pass --metric {DEFAULT_METRIC} if these are one metric"
@@ -167,7 +174,8 @@ def open_sources(
         from forkline.importers.checks.consistency import check_consistency
         from forkline.importers.model.run_labels import apply_run_labels
 
-        run_arguments = resolve_arguments(arguments, list(runs.values()))
+        declared = resolve_arguments(arguments, list(runs.values()))
+        run_arguments = {k: v for k, v in declared.items() if k not in SIDE_OPTION_NAMES}
         options = selection.build_options(arguments, allow_incomplete, run_arguments)
         for item in runs.values():
             options = apply_run_labels(options, item.run.labels)

@@ -135,6 +135,8 @@ class MatrixPair:
                 return _count_branch_pairs(tests, query)
             case queries.SliceAgreementQuery():
                 return _count_slice_agreement(tests, query, self._cache)
+            case queries.TagAgreementQuery():
+                return _count_tag_conflicts(tests, query)
             case queries.ChangedTestsQuery():
                 return _find_changed_tests(tests, side, query.limit)
             case queries.HoldersQuery():
@@ -308,6 +310,20 @@ def _count_slice_agreement(
     differs = (codes_a == a.find_code(query.value)) != (codes_b == b.find_code(query.value))
     masks = differs, codes_a < len(a.hashes), codes_b < len(b.hashes)
     return np.array([counts[mask].sum() for mask in masks])
+
+
+def _count_tag_conflicts(tests: _PairedTests, query: queries.TagAgreementQuery) -> Array:
+    count = 0
+    for name in query.tags:
+        a, b, _ = tests.common.get_tags(name)
+        codes_a, codes_b = tests.take_rows(a.codes), tests.take_rows(b.codes)
+        has_both = (codes_a < len(a.hashes)) & (codes_b < len(b.hashes))
+        codes_a, codes_b = codes_a[has_both], codes_b[has_both]
+        differs = a.hashes[codes_a] != b.hashes[codes_b]
+        if name == query.weight_tag:
+            differs &= a.numbers[codes_a] != b.numbers[codes_b]
+        count += int(np.count_nonzero(differs))
+    return np.array([count])
 
 
 def _find_changed_tests(tests: _PairedTests, side: int, limit: int) -> queries.ChangedTests:

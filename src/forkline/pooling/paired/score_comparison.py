@@ -137,6 +137,7 @@ def compare_scores(
     omitted_by_a, omitted_by_b = yield from gather_rounds(
         _find_omitted_tests(pair, side, [a, b], common_count) for side in range(2)
     )
+    tag_conflict_count = yield from _count_tag_conflicts(pair, options)
     return Comparison(
         a=a.result,
         b=b.result,
@@ -163,6 +164,7 @@ def compare_scores(
             if name != metric and any(_lacks_scores(run, name, item) for run in (a, b))
         ],
         repeated_pass_rates=rates,
+        tag_conflict_count=tag_conflict_count,
         slice_count=slice_count,
         slices=slices,
         a_higher_count=higher_in_a.count,
@@ -170,6 +172,16 @@ def compare_scores(
         a_higher_tests=_list_changed_tests(higher_in_a, offset),
         b_higher_tests=_list_changed_tests(higher_in_b, offset),
     )
+
+
+def _count_tag_conflicts(pair: MetricPair, options: PoolingOptions) -> Rounds[int]:
+    """A test that only one run has in the slice of `where` is no conflict, but missing."""
+    tags = {*filter(None, (options.cluster_by, options.stratify_by, options.weight_by))}
+    if not tags:
+        return 0
+    query = queries.TagAgreementQuery(pair.sample, sorted(tags), options.weight_by)
+    [counts] = yield [pair.whole_runs.build_query(query)]
+    return int(counts[0])
 
 
 def _count_tests(run: RunSummary) -> int:

@@ -195,6 +195,16 @@ class SliceAgreementQuery(SampleQuery, frozen=True):
     value: str
 
 
+class TagAgreementQuery(SampleQuery, frozen=True):
+    """Counts the (test, tag) pairs of `sample` that have different values in the runs.
+
+    The answer has one element. The values of `weight_tag` are compared as numbers.
+    """
+
+    tags: list[str]
+    weight_tag: str | None
+
+
 class ChangedTests(QueryPart, frozen=True):
     """The tests that score higher in one run than in the other."""
 

@@ -26,7 +26,7 @@ from forkline.pooling.structure.declared_trials import find_first_executions
 from forkline.pooling.surveys.import_survey import summarize_imports
 from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
-from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
+from forkline.records.record_limits import LATE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.results import Result, SurveySummary
 
@@ -70,6 +70,8 @@ def compute_survey(
     exports.accept_export(format_export_id(len(kept), hash_sorted_ids(columns.record_ids.data)))
     gaps = exports.describe_partial_exports()
     gaps += list_marked_gaps(marks for marks, keys in groups if marks for _ in keys)
+    if sum(len(keys) for marks, keys in groups if LATE_EXPORT_FIELD in marks) == len(kept):
+        gaps.append("all records are from a --late export, whose run's main export is absent")
     imports = import_error = None
     try:
         imports = summarize_imports(columns, kept[:, NOTE])

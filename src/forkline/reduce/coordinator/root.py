@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from forkline.errors import CorruptDataError, StorageFullError
-from forkline.gates.refusals import check_metric_of_means
+from forkline.gates.refusals import check_metric, check_metric_of_means
 from forkline.gates.repeated_looks import add_sequential_interval
 from forkline.pooling import methods
 from forkline.pooling.answers.run_index import RecordOrder, RunIndex
@@ -232,7 +232,7 @@ class Root:
             purpose: Purpose = "seal" if is_prepared and options == run_options else "poll"
             result = await self._get_result(selection, options, purpose)
         if options != run_options:  # the run's own metric may have yet to be reported
-            methods.check_metric(result)
+            check_metric(result)
             check_metric_of_means(result, selection.config.metric, options.metric)
         result = await self._set_run_fields(result, selection, state)
         return msgspec.json.encode(replace(explanation, result=result) if explanation else result)
@@ -249,7 +249,7 @@ class Root:
         if len(selections) == 1:
             result = await self._get_result(selections[0], options, "comparison")
             if options != selections[0].config.get_pooling_options():
-                methods.check_metric(result)
+                check_metric(result)
             return await complete_result(result, selections[0]), []
         own, b = selections
         a = await self._apply_baseline_roster(own, b)

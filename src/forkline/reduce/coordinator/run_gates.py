@@ -11,8 +11,10 @@ from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.gates.completeness import Completeness
 from forkline.gates.decision import evaluate_gate
 from forkline.gates.evidence import GateEvidence, GateInput
+from forkline.gates.exports import get_declared_options
 from forkline.gates.verdicts import decide_verdicts
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
+from forkline.pooling.surveys.gate_evidence import build_evidence
 from forkline.pooling.surveys.record_survey import RecordSurvey, add_import_checks, compute_survey
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.run_summaries import RunSummaries
@@ -48,53 +50,48 @@ class RunGates:
         return msgspec.json.encode(await self.get_summary(request.selection))
 
     async def _collect_evidence(self, request: GateRequest) -> GateEvidence:
-        selections = request.selections
-        document, surveys = await self._read_document(request)
-        surveys = surveys or [await self._get_survey(selections[0], request.options)]
-        evidence, inputs = GateEvidence(document, request.options, ()), []
-        for side, selection in enumerate(selections):
-            run = GateInput(
-                "AB"[side] if request.needs_verdicts_only else selection.run_id,
-                request.completeness.get(selection.run_id, Completeness()),
-                surveys[side].summary,
-                selection.config.get_pooling_options().metric,
-            )
-            if evidence.needs_per_test_estimate(side):
-                alone, _ = await self.pool_selections(
-                    [selection], request.options.select_side(side)
-                )
-                assert isinstance(alone, Result)
-                run = dataclasses.replace(run, per_test_estimate=alone.estimate)
-            inputs.append(run)
-        evidence = dataclasses.replace(evidence, inputs=inputs)
-        if any(survey.summary.has_imports for survey in surveys):
-            evidence = await asyncio.to_thread(
-                add_import_checks, evidence, surveys, request.gate, request.is_run_metric
-            )
-        return await self._add_late_records(evidence, request)
-
-    async def _read_document(self, request: GateRequest) -> SurveyedDocument:
-        if request.sealed_result:
-            return msgspec.json.decode(request.sealed_result, type=Result), []
-        return await self.pool_selections(request.selections, request.options)
-
-    async def _add_late_records(self, evidence: GateEvidence, request: GateRequest) -> GateEvidence:
-        """Pool each run again as the union of its sealed and its late streams."""
+        """A run with late records is pooled again, as the union of its sealed and late streams."""
+        evidence = await self._pool_evidence(request)
         if not request.late:
             return evidence
-        selections = [
+        selections = tuple(
             msgspec.structs.replace(
                 item,
                 others=(*item.others, *(x for x in request.late if x.run_id == item.run_id)),
                 sealed_missing_count=None,
             )
             for item in request.selections
-        ]
+        )
+        request = msgspec.structs.replace(request, selections=selections, sealed_result=None)
         try:
-            amended, _ = await self.pool_selections(selections, request.options)
+            return evidence.add_amended(await self._pool_evidence(request))
         except (InvalidRecordError, InvalidRequestError):
-            amended = None
-        return evidence.add_amended_document(amended)
+            return evidence.add_amended(None)
+
+    async def _pool_evidence(self, request: GateRequest) -> GateEvidence:
+        document, surveys = await self._read_document(request)
+        surveys = surveys or [await self._get_survey(request.selections[0], request.options)]
+        inputs = [
+            GateInput(
+                "AB"[side] if request.needs_verdicts_only else selection.run_id,
+                request.completeness.get(selection.run_id, Completeness()),
+                declared_metric=selection.config.get_pooling_options().metric,
+                chosen_names={*request.chosen_names, *get_declared_options(selection.config)},
+            )
+            for side, selection in enumerate(request.selections)
+        ]
+        evidence = build_evidence(document, request.options, inputs, surveys)
+        if not any(survey.summary.has_imports for survey in surveys):
+            return evidence
+        is_run_metric = "metric" not in request.chosen_names
+        return await asyncio.to_thread(
+            add_import_checks, evidence, surveys, request.gate, is_run_metric
+        )
+
+    async def _read_document(self, request: GateRequest) -> SurveyedDocument:
+        if request.sealed_result:
+            return msgspec.json.decode(request.sealed_result, type=Result), []
+        return await self.pool_selections(request.selections, request.options)
 
     async def get_summary(self, selection: Selection) -> SurveySummary:
         return (await self._get_survey(selection, selection.config)).summary
