@@ -53,6 +53,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_scrubbing: bool  # also while it compares the runs with its disk, after a start or a drain
     has_metadata_copy: bool = True  # whether its disk has its part of the store, and may vote on it
     metadata_error: str | None = None  # why it refuses the metadata store
+    metadata_refusal: str | None = None  # the last error, while a healthy etcd fails its requests
     object_store: ObjectStoreStatus | None = None  # None: the cluster has none
 
 

@@ -18,6 +18,7 @@ from forkline.storage.log import LOG_DIRECTORY
 from tests.migrations.test_upgraded_nodes import imitate_earlier_release
 from tests.simulator import progress
 from tests.simulator.faults import list_process_names
+from tests.simulator.metadata import SimulatedStore
 from tests.simulator.steps import (
     RUN_ID,
     call_ingress,
@@ -230,9 +231,10 @@ def test_only_a_forming_cluster_advises_a_recovery(layout_version):
     service._context = context = AsyncMock()
     service._quota_probe = Mock(get_value=AsyncMock(return_value=False))
     context.directory.nodes = {}
+    context.registry.store.get_refusal = lambda: None
     context.registry.read_layout.return_value = Layout(version=layout_version), 1
     context.transport.call.return_value = Mock(
-        metadata_error=None, has_metadata_copy=False, damaged_run_count=0
+        metadata_error=None, metadata_refusal=None, has_metadata_copy=False, damaged_run_count=0
     )
     with pytest.raises(UnavailableError, match="votes once") as raised:
         asyncio.run(service.check_ready())
@@ -269,4 +271,35 @@ def test_log_that_outlasts_a_restore_is_named_with_a_remedy_that_frees_it(monkey
             assert (status.replica.pending_run_count, status.replica.pending_runs) == (0, [])
 
     imitate_earlier_release(monkeypatch)
+    simulate(steps)
+
+
+def test_node_that_a_healthy_etcd_refuses_is_unready():
+    async def steps(cluster):
+        first, second, _ = cluster.machines
+        assert await check_ready(first) == "ok"
+        for loop in first.replica_loop, first.ingress.loop:
+
+            def get_refusal(store, loop=loop):
+                return "wrong password" if store._loop is loop else None
+
+            with mock.patch.object(SimulatedStore, "get_refusal", get_refusal):
+                assert await check_ready(first) != "ok"
+                assert await check_ready(second) == "ok"
+                if loop is first.replica_loop:
+                    status = await get_cluster_status(second)
+                    assert "wrong password" in status.problems[0]
+                    assert not status.is_healthy
+        assert await check_ready(first) == "ok"
+
+    simulate(steps)
+
+
+def test_status_names_an_etcd_member_that_does_not_serve():
+    async def steps(cluster):
+        failing = AsyncMock(return_value=["https://etcd-2:2379"])
+        with mock.patch.object(SimulatedStore, "list_failing_urls", failing):
+            (warning,) = (await get_cluster_status(cluster.machines[0])).warnings
+        assert "etcd member https://etcd-2:2379" in warning
+
     simulate(steps)

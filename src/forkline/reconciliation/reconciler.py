@@ -283,10 +283,12 @@ class Reconciler:
             corruption_count=log.damaged_batch_count + self._archiver.verifier.corruption_count,
             is_scrubbing=bool(self._sweeper.requested_sweeps)
             or self.poller.needs_store_sweep
+            or replica.store.has_damaged_segments()
             or bool(self._tier and self._tier.scrubber.is_scrubbing),
             object_store=self._get_object_store_status(),
             has_metadata_copy=self._witness.has_metadata_copy and not self._has_unrecorded_repair(),
             metadata_error=str(refusal) if refusal else self._witness.other_claim,
+            metadata_refusal=replica.context.registry.store.get_refusal(),
         )
 
     def _get_object_store_status(self) -> ObjectStoreStatus | None:

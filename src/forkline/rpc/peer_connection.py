@@ -21,7 +21,7 @@ from forkline.rpc.transport import Endpoint
 
 PeerKey: TypeAlias = tuple[bytes, bytes]
 
-WIRE_VERSION = 5
+WIRE_VERSION = 6
 FRAME_HEADER = struct.Struct("<IQ?")  # body size, call ID, whether the body is an error
 TOKEN_SIZE = 32
 MAX_FRAME_BYTES = 2**30

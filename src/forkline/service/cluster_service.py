@@ -67,6 +67,7 @@ QUOTA_MESSAGE = (
     "etcd is past its quota, so no run can be created, sealed or deleted, and no node can start; "
     f"if that lasts, {RAISE_QUOTA_ADVICE}"
 )
+REFUSAL_MESSAGE = "etcd is healthy, and keeps failing the requests of"
 NO_VOTE_MESSAGE = "votes once it has copied the metadata and reached the other nodes of its group"
 STALE_MESSAGE = (
     "has not compared its disk with etcd and its peers recently, and may lack records; if that "
@@ -145,8 +146,19 @@ class ClusterService:
             warnings.append(usage.format_warning())
         nodes = self._list_nodes()
         membership = get_membership(self._context)
+        if is_metadata_available:
+            warnings += (
+                f"the etcd member {url} does not serve, so etcd may not survive the loss of "
+                "another; repair it before you stop a host"
+                for url in await self._context.registry.store.list_failing_urls()
+            )
         replicas, under_replicated_count = await self._count_live_copies(
             await collect_statuses(self._context)
+        )
+        problems += (
+            f"{REFUSAL_MESSAGE} node {name}: {replica.metadata_refusal}"
+            for name, replica in replicas.items()
+            if replica.metadata_refusal
         )
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
@@ -230,6 +242,11 @@ class ClusterService:
         if status.metadata_error:
             raise UnavailableError(
                 f"the metadata store is behind the nodes' disks; {RECOVERY_HINT}"
+            )
+        # A replica that has resumed without etcd sends no request, but this process does.
+        if status.metadata_refusal or self._context.registry.store.get_refusal():
+            raise UnavailableError(
+                f"{REFUSAL_MESSAGE} this node; see `forkline cluster status`", needs_operator=True
             )
         if not (status.has_metadata_copy or status.damaged_run_count):
             layout = await self._require_no_lost_home()
