@@ -21,6 +21,7 @@ from forkline.schema import PoolingOptions
 # Records with only a mean may have other values of a tag. If they have many times the tests of the
 # scored records, any tag could then have enough, so they count for at most this share of those.
 _MAX_UNTAGGED_RATIO = 0.5
+_ITERATION_COUNT = 16  # of a fixed point that rises monotonically
 
 
 def add_cluster_margins(
@@ -69,14 +70,18 @@ def _select_scored_records(columns: RecordColumns, metric: str, cluster_by: str 
 
 
 def _skew_margin(margin: float, result: Result) -> tuple[float, float]:
-    """Effects are normal on the probit scale, so the margin toward the middle of a range grows."""
+    """Return the margins below and above, each with the variance that its bound would have.
+
+    Effects are normal on the probit scale, so clusters vary most in the middle of a range.
+    """
     assert result.estimate is not None
     lowest, highest = result.score_range or (0.0, 0.0)
     if not lowest < result.estimate < highest:
         return margin, margin
     width, normal = highest - lowest, NormalDist()
-    rate = min(max((result.estimate - lowest) / width, 1e-9), 1 - 1e-9)
-    center = normal.inv_cdf(rate)
-    step = margin / width / normal.pdf(center)
-    below, above = rate - normal.cdf(center - step), normal.cdf(center + step) - rate
-    return max(margin, width * below), max(margin, width * above)
+    is_high = result.estimate - lowest > highest - result.estimate
+    rate = max(1e-9, min(result.estimate - lowest, highest - result.estimate) / width)
+    density, inward = normal.pdf(normal.inv_cdf(rate)), margin
+    for _ in range(_ITERATION_COUNT):
+        inward = margin * normal.pdf(normal.inv_cdf(min(0.5, rate + inward / width))) / density
+    return (inward, margin) if is_high else (margin, inward)
