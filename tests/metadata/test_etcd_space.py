@@ -6,13 +6,14 @@ import itertools
 import pytest
 
 from forkline.errors import ConfigurationError
-from forkline.metadata import cached_read, etcd_space
+from forkline.metadata import cached_read, etcd_space, member_health
 from forkline.metadata.endpoints import MetadataQuotaError
+from forkline.metadata.etcd_messages import ALARM_PATH, DEFRAGMENT_PATH, HEALTH_PATH, Alarm
 from forkline.metadata.quota import StoreUsage, parse_usage
 from forkline.node.local_metadata import run_metadata
 from forkline.utils.concurrency import retry_while_unavailable
 from tests.metadata.etcd_quota import SMALL_QUOTA_ARGUMENTS, SMALL_QUOTA_BYTES, exceed_quota
-from tests.metadata.mock_members import connect_store
+from tests.metadata.mock_members import build_reply, connect_store, run_with_members
 
 VALUE = bytes(20_000)
 
@@ -107,3 +108,22 @@ def test_sqlite_has_no_quota(tmp_path):
 def test_usage_is_parsed_only_with_a_positive_quota(quota, expected):
     exposition = b"etcd_mvcc_db_total_size_in_use_in_bytes 16384\netcd_server_quota_backend_bytes "
     assert parse_usage(exposition + quota + b"\n") == expected
+
+
+def test_silent_member_is_not_defragmented_before_the_alarm_is_cleared(monkeypatch):
+    monkeypatch.setattr(member_health, "HEALTH_TIMEOUT_SECONDS", 1)
+    paths = {"answering": [], "silent": []}
+
+    async def answer_request(request):
+        paths["answering"].append(request.path)
+        return build_reply(7, alarms=[Alarm(alarm="NOSPACE")])
+
+    async def hold_request(request):
+        paths["silent"].append(request.path)
+        if request.path == HEALTH_PATH:
+            await asyncio.Event().wait()
+        return build_reply(7, alarms=[Alarm(alarm="NOSPACE")])
+
+    run_with_members([answer_request, hold_request], lambda store: store.compact(), 30)
+    assert DEFRAGMENT_PATH not in paths["silent"]
+    assert [*paths["answering"], *paths["silent"]].count(ALARM_PATH) >= 2

@@ -152,3 +152,10 @@ def test_returning_seal_contradicts_a_stream_that_went_on_without_it(lost_names,
     stored = run.replace_stream("run#0", accepted_losses=dict.fromkeys(lost_names, 0))
     assert merge_returning_copy(seal_run(run), stored, was_replaced=False).state == "sealed"
     assert bool(merge_returning_copy(seal_run(run), stored, was_replaced=True)) == is_merged
+
+
+def test_deletion_does_not_enlarge_an_archived_run():
+    run = replace(RUN.replace_stream("r1#0", state="archived", manifest=None), result_digest=b"d")
+    tombstone = replace(run, config=RunConfig(), result=None, result_digest=None, is_deleted=True)
+    assert len(encode_value(tombstone)) < len(encode_value(run))
+    assert decode_value(encode_value(tombstone), Run) == tombstone

@@ -154,6 +154,9 @@ class EtcdSpace:
         """Shrink each member's file, whose size the quota limits."""
         logger.warning("etcd is near or past its quota; defragmenting its members")
         for url in self._endpoints.urls:  # one at a time: a member blocks while it defragments
+            if await self._endpoints.health.is_silent(url):  # The alarm must not wait for it.
+                logger.warning("cannot defragment the etcd member %s: no reply", url)
+                continue
             try:
                 await self._compact_history(url, revision)
                 await self._send_maintenance(url, etcd_messages.DEFRAGMENT_PATH, msgspec.Struct())

@@ -45,6 +45,10 @@ class MemberHealth:
         pairs = zip(self._urls, replies, strict=True)
         return sorted(url for url, (status, _) in pairs if not 0 < status < 500)
 
+    async def is_silent(self, url: str) -> bool:
+        status, _ = await self._fetch_health(url)
+        return not status
+
     async def close(self) -> None:
         await self._checks.cancel_all()
 

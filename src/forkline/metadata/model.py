@@ -463,7 +463,9 @@ def get_run_id(stream_id: str) -> str:
 def encode_value(value: msgspec.Struct) -> bytes:
     payload = msgspec.msgpack.encode(value)
     version = UNCOMPRESSED_FORMAT_VERSION
-    if isinstance(value, Run) and (value.result_digest or value.has_stored_objects):
+    if isinstance(value, Run) and (
+        value.result_digest or value.has_stored_objects or value.is_deleted
+    ):
         compressor = zlib.compressobj(wbits=-12, memLevel=4, zdict=COMPRESSION_DICTIONARY)
         version, payload = FORMAT_VERSION, compressor.compress(payload) + compressor.flush()
     return bytes([version]) + xxh3_64_digest(payload, seed=version) + payload

@@ -3,8 +3,10 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator
+from contextlib import suppress
 
 from forkline.metadata.damage import DamagedEntryError, decode_entry
+from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.model import Run
 from forkline.metadata.registry import (
     ACTIVE_PREFIX,
@@ -21,6 +23,7 @@ from forkline.replication.disks.disk_history import Checkpoint, DiskHistory
 ROOT_PREFIX = "forkline/"
 DAMAGED_PREFIX = "forkline/damaged/"
 SKIPPED_PREFIXES = (CLUSTER_ID_KEY, GENERATION_KEY, DAMAGED_PREFIX)
+QUOTA_RETRY_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -63,9 +66,16 @@ async def rewrite_entries(registry: Registry, stale_revision: int) -> None:
                 return
         await registry.commit({entry.key: entry.revision}, writes)
 
+    async def rewrite_within_quota(entry: Entry, store_revision: int) -> None:
+        """Wait for a compaction. A new pass would write the same active runs, and fail again."""
+        while True:
+            with suppress(MetadataQuotaError):
+                return await rewrite_entry(entry, store_revision)
+            await asyncio.sleep(QUOTA_RETRY_SECONDS)
+
     async for entries in _iterate_entries(registry):
         _, revision = await registry.store.list_prefix(CLUSTER_ID_KEY, limit=1)
-        await asyncio.gather(*(rewrite_entry(entry, revision) for entry in entries))
+        await asyncio.gather(*(rewrite_within_quota(entry, revision) for entry in entries))
 
 
 async def _iterate_entries(registry: Registry) -> AsyncIterator[list[Entry]]:
