@@ -6,9 +6,9 @@
 
 **Cause.** A copy of the prefix has the marker and the claim, and nothing tied either to one location.
 
-**Fix.** A process writes and deletes only once most nodes that answer have its URL, and its bucket has a marker that was committed after its start. So every start outdates all other copies of the prefix. A promotion commits a new marker first, and is refused unless every node that answers can read it, which covers endpoints too. It leaves the nodes that are down out of the claim, because etcd has their directories in the original. Each deletion reads the marker and the claim again, since the last probe can precede a pause.
+**Fix.** A process writes and deletes only once most nodes that answer have its URL, and its bucket has a marker that was committed after its start. Most nodes must have read that marker, which covers equal URLs with different endpoints. So every start outdates all other copies of the prefix. A promotion commits a new marker first, and is refused unless every node that answers can read it. It leaves the nodes that are down out of the claim, because etcd has their directories in the original. Each deletion reads the marker and the claim again, since the last probe can precede a pause.
 
-**Rejected.** Refusing a location whose claim has missed a renewal: a delayed write can put the claim back, and the cluster would then refuse its own bucket. A marker is written once. Markers alone: the first node to start would choose the location, even the one with the old URL. So it still is if the URLs are equal and only the endpoints differ, but the others then fail the status.
+**Rejected.** Refusing a location whose claim has missed a renewal: a delayed write can put the claim back, and the cluster would then refuse its own bucket. A marker is written once. Markers alone: the first node to start would choose the location, even the one with the old URL.
 
 **Cost.** An empty object for each start, which stays. A started node uploads only once a majority has answered, and the bucket has accepted a write. Two more reads for each deletion.
 

@@ -465,6 +465,26 @@ def test_node_with_the_url_from_before_a_move_writes_nothing_and_fails_the_statu
     run_script(steps, archive_cache_bytes=0)
 
 
+def test_node_that_restarts_with_the_endpoint_of_a_current_copy_displaces_no_peer():
+    async def steps(script):
+        cluster, (first, *others) = script.cluster, script.cluster.machines
+        first.bucket = copy_bucket(cluster)
+        expected_objects = first.bucket.objects.copy()
+        await script.restart(first)
+        await asyncio.sleep(3)
+        assert [machine.get_status().object_store.error for machine in others] == [None, None]
+        await seal_run(script)
+        await wait_until(lambda: get_stream(script).stored_object)
+        assert {key: value for key, value in first.bucket.objects.items() if value} == {
+            key: value for key, value in expected_objects.items() if value
+        }
+        assert "endpoint" in first.get_status().object_store.error
+        first.bucket = cluster.bucket
+        await script.restart(first)
+
+    run_script(steps, archive_cache_bytes=0)
+
+
 def test_cluster_that_returns_to_an_outdated_copy_of_its_prefix_writes_nothing():
     async def steps(script):
         cluster, outdated = script.cluster, copy_bucket(script.cluster)

@@ -36,8 +36,9 @@ class ObjectStoreMonitor:
     cluster's objects for lost.
 
     A copy of the prefix has the marker too. So a process writes and deletes only once most nodes
-    have its URL, and its bucket has a marker that is newer than the process. Markers are never
-    deleted, because a metadata store that returns to an earlier state names an earlier one.
+    have its URL, and its bucket has a marker that is newer than the process. A marker is
+    committed only if most nodes can read it. None is deleted, because a metadata store that returns
+    to an earlier state names an earlier one.
     """
 
     def __init__(
@@ -55,6 +56,7 @@ class ObjectStoreMonitor:
         self._layout = layout
         self._marker = _Marker()  # as last read from the metadata store
         self._initial_store_id: bytes | None = None  # at this process's first read
+        self._new_store_id = b""  # of a marker that this process has written, to commit it
         self._has_common_url = False
         self._is_usable = asyncio.Event()
 
@@ -143,13 +145,15 @@ class ObjectStoreMonitor:
         if (claim := await self._ownership.read_own_claim()) is None:
             return FOREIGN_OWNER_MESSAGE
         if not self._has_common_url:
-            same_names, other_names, _ = await compare_locations(self._context)
-            if len(other_names) >= len(same_names):
-                return f"{self._describe_other_urls(other_names)}; correct --object-store-url"
+            if refusal := await self._find_minority_refusal(None):
+                return refusal
             self._has_common_url = True
         try:
             if marker.store_id in (b"", self._initial_store_id):
-                store_id = await self._write_marker()
+                store_id = self._new_store_id = self._new_store_id or await self._write_marker()
+                key = self._layout.format_marker_key(store_id)
+                if refusal := await self._find_minority_refusal(key):
+                    return refusal
                 try:
                     await self._commit_marker(store_id, marker)
                 except UnavailableError:  # a marker that a peer has just committed serves as well
@@ -161,6 +165,14 @@ class ObjectStoreMonitor:
                 logger.warning("%s", error)
             return str(error)
         return None
+
+    async def _find_minority_refusal(self, new_key: str | None) -> str | None:
+        same_names, other_names, _ = await compare_locations(self._context, new_key)
+        if len(other_names) < len(same_names):
+            return None
+        return (
+            f"{self._describe_other_urls(other_names)}; correct --object-store-url or the endpoint"
+        )
 
     def _describe_other_urls(self, names: list[str]) -> str:
         settings = self._context.settings
