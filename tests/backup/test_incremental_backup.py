@@ -142,3 +142,22 @@ def test_backup_of_0_4_0_is_restored_continued_and_pruned(open_client, tmp_path)
     assert (client.get_run("plain").is_pinned, client.count_late_records("late")) == (True, 2)
     assert not write_backup(client, directory).failures
     assert prune_backups(directory, 1) == (1, 0)
+
+
+def test_backups_of_0_5_0_are_restored_continued_and_pruned(open_client, tmp_path):
+    """The second is incremental, and has a deletion, an unpin, a label edit and further records."""
+    client, directory = open_client(), tmp_path / "backup"
+    with tarfile.open(Path(__file__).parent / "fixtures" / "backup-0.5.0.tar.xz") as archive:
+        archive.extractall(directory)
+    entries = read_manifest(directory / "manifest-000002.jsonl").entries
+    assert restore_backup(client, directory).run_counts == {"sealed": 4, "open": 1, "deleted": 1}
+    for run_id in "plain", "roster", "late", "unpinned":
+        assert client.export_result(run_id).decode() == entries[run_id].result
+        assert len(export_raw(client, run_id)) == 10
+    assert [run.run_id for run in client.list_runs() if run.is_pinned] == ["plain"]
+    assert client.get_run("plain").labels == {"m": "2"}
+    assert (len(export_raw(client, "open")), client.count_late_records("late")) == (2, 1)
+    client.promote_cluster()
+    client.unpin_run("plain")
+    assert not write_backup(client, directory).failures
+    assert prune_backups(directory, 1) == (2, 2)

@@ -158,6 +158,18 @@ def test_pruning_keeps_records_that_a_manifest_of_0_5_0_has_lost(
     assert (prune_backups(tmp_path, 1, messages.append), messages) == ((2, 2), [])
 
 
+def test_manifest_that_pruning_has_reduced_stops_no_restore_of_the_newest(
+    open_client, entry_with_late_records, tmp_path
+):
+    """The cluster has accepted the loss, and has since been restored into another."""
+    for number, cluster_id in (2, entry_with_late_records.cluster_id), (3, "other"):
+        entry = drop_late_records(entry_with_late_records, cluster_id=cluster_id)
+        content = encode_manifest(Manifest({"a": entry}, {}))
+        (tmp_path / f"manifest-{number:06d}.jsonl").write_bytes(content)
+    assert prune_backups(tmp_path, 1) == (1, 0)
+    assert restore_backup(open_client(), tmp_path).run_counts == {"sealed": 1}
+
+
 def test_pruning_keeps_an_archive_whose_successor_is_damaged(open_client, tmp_path):
     source, target = open_client(), open_client()
     create_run(source, "other")

@@ -20,6 +20,7 @@ from forkline.backup.backup_files import (
     MANIFEST_PATTERN,
     RunEntry,
     get_creation_fields,
+    get_manifest_number,
     list_manifests,
     open_archive,
     read_manifest,
@@ -73,10 +74,13 @@ def restore_backup(
         raise InvalidRequestError(f"{location} has no file named {MANIFEST_PATTERN}")
     *earlier_names, name = names
     manifest_path = store.locate_file(name)
-    entries, failures, *_ = read_manifest(store, name)
+    entries, failures, format_version, *_ = read_manifest(store, name)
     failures = {run_id: reason for run_id, reason in failures.items() if run_id not in entries}
     # Earlier releases recorded no failure for these.
-    regressions = find_regressions(store, entries, earlier_names)
+    compared_names = earlier_names
+    if format_version >= 5 and get_manifest_number(name) - 1 not in map(get_manifest_number, names):
+        compared_names = []  # pruning has left those for records that this one is known to lack
+    regressions = find_regressions(store, entries, compared_names)
     gaps = {run_id: regression.reason for run_id, regression in regressions.items()} | failures
     if run_ids:
         gaps, failures = {run_id: gaps[run_id] for run_id in run_ids if run_id in gaps}, {}
