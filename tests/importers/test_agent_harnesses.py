@@ -247,3 +247,84 @@ def test_surplus_attempts_hide_no_absent_task(tmp_path, is_copy):
     first = results["simulations"][:2]
     results["simulations"] = first + [x | {"id": x["id"] + "x" * (not is_copy)} for x in first]
     assert "2 of its 4 attempts" in pool_files(write_json(path, results))[1][0]
+
+
+def import_separately(*paths, **options):
+    """Return the records of a run that has received each of `paths` from its own command."""
+    records = []
+    for path in paths:
+        with FileSet([path], ImportOptions(**options), print) as files:
+            records += files.iterate_records()
+    return records
+
+
+def write_graded_job(directory, reward, source=None):
+    """Write 100 trials with IDs. They are regrades of those of the job `source`, if it is given."""
+    write_harbor_job(directory, {"agent": [[reward]] * 100}, directory.name)
+    for path in directory.glob("*/result.json"):
+        fields = {"id": f"{directory.name}/{path.parent.name}"}
+        if source:
+            source_trial = {"action": "regrade", "trial_id": f"{source}/{path.parent.name}"}
+            fields["config"] = {"source_trial": source_trial}
+        write_json(path, json.loads(path.read_text()) | fields)
+    return directory
+
+
+@pytest.mark.parametrize("options", [{}, {"test_id": "name"}, {"worker_id": "job"}])
+@pytest.mark.parametrize("sources", [(None, "a"), ("c", "c"), ("c", "a")])
+def test_harbor_attempt_is_not_pooled_with_its_regrade(tmp_path, sources, options):
+    first = write_graded_job(tmp_path / "a", 1, sources[0])
+    regrade = write_graded_job(tmp_path / "b", 0, sources[1])
+    with pytest.raises(ConflictError, match="graded twice"):
+        pool_files(tmp_path, **options)
+    with pytest.raises(ConflictError, match="graded twice"):
+        forkline.evaluate_gate(import_separately(first, regrade, **options), at_least=0)
+    with pytest.raises(ConflictError, match=r"graded twice.*--allow-mixed-scoring"):
+        forkline.evaluate_gate(import_separately(first), import_separately(regrade), at_least=0)
+
+
+def test_harbor_regrade_is_pooled_with_other_attempts_and_with_its_copy(tmp_path):
+    regrade = write_graded_job(tmp_path / "b", 0, "a")
+    copy = write_graded_job(tmp_path / "copy" / "b", 0, "a")
+    assert pool_files(regrade, copy, write_graded_job(tmp_path / "c", 1))[0].estimate == 0.5
+
+
+@pytest.mark.parametrize("name", ["b/results.json", "b/results.json.gz", "m.run.json"])
+def test_swe_bench_report_without_a_model_is_not_pooled_with_another(tmp_path, name):
+    paths = tmp_path / "a" / "results.json", tmp_path / name
+    write_swe_bench_report(paths[0], range(20), lambda index: True)
+    write_swe_bench_report(paths[1], range(20), lambda index: False)
+    if name.endswith(".gz"):
+        paths[1].write_bytes(gzip.compress(paths[1].read_bytes()))
+    with pytest.raises(ConflictError, match=r"names no model.*MODEL\.RUN_ID\.json"):
+        pool_files(*paths)
+    with pytest.raises(ConflictError, match="names no model"):
+        forkline.evaluate_gate(import_separately(*paths), at_least=0)
+    for options in {"allow_mixed_models": True}, {"has_planned_repeats": True}:
+        assert pool_files(*paths, **options)[0].estimate == 0.5
+        records = import_separately(*paths, **options)
+        assert forkline.evaluate_gate(records, at_least=0).decision == "pass"
+    sides = map(import_separately, paths)
+    assert forkline.evaluate_gate(*sides, at_least=0).decision == "pass"
+
+
+def test_shards_and_copies_of_swe_bench_reports_need_no_model(tmp_path):
+    for name, start in ("a", 0), ("copy", 0), ("b", 10):
+        write_swe_bench_report(tmp_path / name / "results.json", range(start, start + 10), bool)
+    assert pool_files(tmp_path)[0].estimate == 0.95
+
+
+def test_compressed_swe_bench_report_has_the_model_of_its_name(tmp_path):
+    write_swe_bench_report(tmp_path / "m.a.json", range(10), bool)
+    write_swe_bench_report(path := tmp_path / "m.b.json.gz", range(10, 20), bool)
+    path.write_bytes(gzip.compress(path.read_bytes()))
+    assert pool_files(tmp_path)[0].estimate == 0.95
+
+
+def test_rerun_of_failures_does_not_count_under_the_worker_id_of_its_report(tmp_path):
+    paths = tmp_path / "m.first.json", tmp_path / "m.rerun.json"
+    write_swe_bench_report(paths[0], range(20), lambda index: index < 8)
+    write_swe_bench_report(paths[1], range(8, 20), lambda index: True)
+    assert pool_files(*paths, worker_id="job")[0].estimate == 0.4
+    with pytest.raises(ConflictError, match="1 to 2 trials"):
+        forkline.evaluate_gate(import_separately(*paths, worker_id="job"), at_least=0)

@@ -18,6 +18,7 @@ from forkline.importers.model.imported_log import (
     TagFields,
     check_reported_score,
     describe_samples,
+    hash_content,
     shorten_name,
 )
 from forkline.importers.model.json_values import iterate_json_values
@@ -59,6 +60,7 @@ class AgentJob:
     planned_attempt_count: int = 1  # of each test, if `planned_count` is set
     has_planned_repeats: bool = False  # unequal numbers of attempts all count
     gaps: list[str] = field(default_factory=list)
+    result_ids: dict[str, str] = field(default_factory=dict)  # as in `ImportedLog`
     settings: dict[str, object] = field(default_factory=dict)  # these two are as in `ImportedLog`
     scoring: dict[str, object] = field(default_factory=dict)
 
@@ -154,6 +156,8 @@ def _convert_job(job: AgentJob, options: ImportOptions) -> ImportedLog:
             {item.test_id: {**tags, **item.tags} for item in job.episodes}, options.required_tags
         ),
         model=job.model,
+        job_hash=None if retry or job.has_planned_repeats else hash_content(job.job_id)[:16],
+        result_ids=job.result_ids,
         task=job.task,
         settings=job.settings,
         scoring=job.scoring,

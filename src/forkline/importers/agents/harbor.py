@@ -48,16 +48,22 @@ class _AgentConfig(Struct):
     kwargs: dict[str, Any] = {}
 
 
+class _SourceTrial(Struct):
+    trial_id: str | None = None
+
+
 class _Config(Struct):
     timeout_multiplier: float = 1.0
     agent_timeout_multiplier: float | None = None
     agent: _AgentConfig | None = None
+    source_trial: _SourceTrial | None = None  # of a regrade, which runs only the verifier again
 
 
 class _Trial(_Step, kw_only=True):
     task_name: str
     trial_name: str
     agent_info: _Agent
+    id: str | None = None
     source: str | None = None
     config: _Config | None = None
     verifier_result: _Verifier | None = None
@@ -77,6 +83,11 @@ class _Trial(_Step, kw_only=True):
         steps = [self] if self.agent_result else self.step_results or []
         costs = [step.agent_result.cost_usd for step in steps if step.agent_result]
         return None if None in costs or not costs else sum(filter(None, costs))
+
+    def list_attempt_ids(self) -> list[str]:
+        """Return the IDs of the trials that are known to grade this execution of the agent."""
+        source = self.config.source_trial if self.config else None
+        return list(filter(None, (self.id, source.trial_id if source else None)))
 
     def list_agent_names(self) -> list[str]:
         model = self.agent_info.model_info
@@ -145,6 +156,7 @@ def _build_job(job: _Job, key: str, trials: list[_Trial]) -> AgentJob:
         ],
         start_time=job.started_at,
         zeroed_metrics=names,
+        result_ids={key: x.id or x.trial_name for x in trials for key in x.list_attempt_ids()},
         reported_score=next((item for item in reported if isinstance(item, int | float)), None),
         settings={
             "agent.version": first.agent_info.version,

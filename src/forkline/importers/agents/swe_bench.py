@@ -24,10 +24,11 @@ def read_swe_bench_report(data: bytes, path: Path | None) -> list[AgentJob]:
     scores: dict[str, float | None] = dict.fromkeys(report.error_ids + report.incomplete_ids)
     scores |= dict.fromkeys(report.unresolved_ids + report.empty_patch_ids, 0.0)
     scores |= dict.fromkeys(report.resolved_ids, 1.0)
+    file_name = path.name.removesuffix(".gz") if path else ""  # MODEL.RUN_ID.json
     job = AgentJob(
         job_id=f"swe-bench/{hash_content(scores)[:16]}",
         task=None,
-        model=(path and path.stem.rpartition(".")[0]) or None,  # The file is MODEL.RUN_ID.json.
+        model=Path(file_name).stem.rpartition(".")[0] or None,
         metric="resolved",
         episodes=[
             Episode(name, {"resolved": score}, {"repo": name.rpartition("-")[0].replace("__", "/")})

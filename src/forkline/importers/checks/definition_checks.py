@@ -4,9 +4,11 @@ import re
 from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 
 from forkline.errors import ConflictError
-from forkline.importers.checks.score_definition import DefinedScores
+from forkline.importers.checks.score_definition import DefinedScores, ImportSummary
 from forkline.importers.checks.trial_counts import build_rerun_error
+from forkline.importers.model.import_description import ATTEMPT_KEY_PREFIX
 from forkline.importers.model.import_options import ImportOptions, format_names, format_options
+from forkline.importers.model.imported_log import ImportedLog
 from forkline.records.record_layout import DEFAULT_METRIC
 
 # Shards of one task may differ in the settings that choose their samples, and in their host.
@@ -177,12 +179,43 @@ def _check_test_identities(parts: Sequence[DefinedScores], options: ImportOption
                 )
         for key, digest in part.sample_digests if options.test_id is None else ():
             first, first_digest = first_by_key.setdefault(key, (part, digest))
-            if digest != first_digest:
+            if digest != first_digest and not key.startswith(ATTEMPT_KEY_PREFIX):
                 names = format_names(dict.fromkeys((first.name, part.name)))
                 raise ConflictError(
                     f"a sample has different content in the logs of {names}. Import each log with "
                     "--test-id name if it is one test, or with --test-id content if they are two"
                 )
+
+
+def _check_regrades(parts: Sequence[DefinedScores], is_pooled: bool) -> None:
+    """Raise `ConflictError` if two results grade one attempt of an agent."""
+    first_by_key: dict[str, tuple[DefinedScores, str]] = {}
+    for part in parts:
+        for key, digest in part.sample_digests:
+            if not key.startswith(ATTEMPT_KEY_PREFIX):
+                continue
+            first, first_digest = first_by_key.setdefault(key, (part, digest))
+            if digest != first_digest:
+                names = format_names(dict.fromkeys((first.name, part.name)))
+                remedy = (
+                    "use only one" if is_pooled else "to compare them, pass --allow-mixed-scoring"
+                )
+                raise ConflictError(
+                    f"{names}: the same attempts are graded twice, as by a job and its regrade; "
+                    + remedy
+                )
+
+
+def _check_models_known(first: DefinedScores, second: DefinedScores) -> None:
+    """Raise `ConflictError` if two jobs that share tests may be of different models."""
+    a, b = first.definition, second.definition
+    for part in (first, second) if a.job_hash and b.job_hash and a.job_hash != b.job_hash else ():
+        if part.definition.is_model_required:
+            raise ConflictError(
+                f"{first.name} and {second.name} have the same tests, and {part.name} names no "
+                "model. For two models, use `forkline compare`. For one, name each SWE-bench "
+                "report MODEL.RUN_ID.json, or pass --allow-mixed-models"
+            )
 
 
 def _check_pairs(parts: Sequence[DefinedScores], options: ImportOptions, is_pooled: bool) -> None:
@@ -197,12 +230,36 @@ def _check_pairs(parts: Sequence[DefinedScores], options: ImportOptions, is_pool
             _check_scoring(first, second, options)
         if is_pooled and not options.allow_mixed_models:
             _check_settings(first, second, has_shared_tests)
+            if has_shared_tests and not options.has_planned_repeats:
+                _check_models_known(first, second)
     _check_test_identities(parts, options)
+    if is_pooled or not options.allow_mixed_scoring:
+        _check_regrades(parts, is_pooled)
 
 
 def check_compared_scores(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
     """Raise `ConflictError` unless the `parts` of two sides define tests and scores alike."""
     _check_pairs(parts, options, is_pooled=False)
+
+
+def check_worker_jobs(stored: ImportSummary, logs: Sequence[ImportedLog]) -> None:
+    """Refuse a job without a start time that shares only some tests with its worker's stored job.
+
+    One of the two may be a rerun of failures, which the method would average with the other.
+    """
+    job_hashes = {log.job_hash for log in logs}
+    for definition, worker_id, test_ids, _ in stored.groups:
+        if definition.job_hash is None or definition.job_hash in job_hashes:
+            continue
+        for log in logs:
+            scores = log.selected_scores
+            is_same_worker = log.job_hash and log.worker_id == worker_id
+            if is_same_worker and scores.keys() != test_ids and not test_ids.isdisjoint(scores):
+                raise ConflictError(
+                    f"{log.file_name} repeats some tests of another job of worker {worker_id!r}, "
+                    "and neither has a start time, so one may be a rerun of failures. Leave the "
+                    "rerun out, or pass --repeats planned if no score chose these tests"
+                )
 
 
 def check_one_model(sources_by_model: Mapping[str | None, str], options: ImportOptions) -> None:

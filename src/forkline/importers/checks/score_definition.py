@@ -15,6 +15,7 @@ import msgspec
 from forkline.errors import InvalidRecordError
 from forkline.importers.checks.submitted_workers import SubmittedWorkers
 from forkline.importers.model.import_description import (
+    ATTEMPT_KEY_PREFIX,
     SETTINGS_VERSION,
     AbsentLog,
     ImportDescription,
@@ -77,10 +78,19 @@ def _hash_replicates(log: ImportedLog) -> list[str]:
     return heapq.nsmallest(_MAX_NAME_COUNT, hashes)
 
 
+def _hash_results(log: ImportedLog) -> list[tuple[str, str]]:
+    return [
+        (ATTEMPT_KEY_PREFIX + hash_content(attempt_id)[:16], hash_content(result_id)[:8])
+        for attempt_id, result_id in log.result_ids.items()
+    ]
+
+
 def _remove_waived_fields(definition: ScoreDefinition, options: ImportOptions) -> ScoreDefinition:
     """Clear the fields that `options` declare not to matter, so that later gates skip them too."""
     if options.allow_mixed_models:
         definition = msgspec.structs.replace(definition, model=None, settings={})
+    if options.allow_mixed_models or options.has_planned_repeats:
+        definition = msgspec.structs.replace(definition, is_model_required=False)
     if options.allow_mixed_scoring:
         definition = msgspec.structs.replace(definition, scoring={}, scorer_options={})
     return definition
@@ -111,6 +121,8 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         task=log.task,
         is_task_certain=log.is_task_certain,
         model=log.model and log.model[:1024],
+        job_hash=log.job_hash,
+        is_model_required=bool(log.job_hash and not log.model),
         settings=_hash_values(log.settings),
         settings_version=SETTINGS_VERSION if log.settings else 1,
         scoring=_hash_values(log.scoring),
@@ -134,7 +146,9 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
     return ImportDescription(
         version=1,
         definition=_remove_waived_fields(definition, options),
-        sample_digests=dict(heapq.nsmallest(_MAX_SAMPLE_DIGEST_COUNT, digests)),
+        sample_digests=dict(
+            heapq.nsmallest(_MAX_SAMPLE_DIGEST_COUNT, [*digests, *_hash_results(log)])
+        ),
         shard_hash=None if log.is_worker_named else hash_content(shard)[:16],
         trial_hashes=trial_hashes,
         has_planned_repeats=options.has_planned_repeats or log.has_planned_repeats,
@@ -145,7 +159,8 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
 def define_log_scores(log: ImportedLog, options: ImportOptions) -> DefinedScores:
     """Return the selected metric of `log`, as its records would define it."""
     description = describe_import(log, options)
-    test_ids, digests = log.selected_scores, description.sample_digests.items()
+    test_ids = log.selected_scores
+    digests = [*description.sample_digests.items(), *_hash_results(log)]
     return DefinedScores(log.file_name, description.definition, test_ids, digests, log.metric)
 
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from forkline.importers.checks.trial_counts import TrialCounter
+from forkline.importers.checks.trial_counts import TrialCounter, qualify_trial
 from forkline.importers.model.import_description import ImportDescription
 from forkline.importers.model.import_options import InputKind
 
@@ -60,7 +60,7 @@ class SubmittedWorkers:
         if trial is not None and not description.has_planned_repeats:
             task = definition.kind, definition.task
             counter = self._trial_counters.setdefault(task, TrialCounter())
-            counter.add_trial(worker_id, trial, retry, scores)
+            counter.add_trial(worker_id, qualify_trial(trial, definition.job_hash), retry, scores)
         if not description.shard_hash:
             return
         worker = self._derived_workers.setdefault(worker_id, _DerivedWorker(worker_id))

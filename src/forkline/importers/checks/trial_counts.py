@@ -159,6 +159,15 @@ def build_rerun_error(subject: str, count_range: tuple[int, int]) -> ConflictErr
     )
 
 
+def qualify_trial(trial: str, job_hash: str | None) -> str:
+    """Return the name of a trial for `TrialCounter`.
+
+    Jobs of one worker share their trials. Without start times the method averages them, so a rerun
+    of failures adds to the estimate as a further trial does.
+    """
+    return f"{trial}/{job_hash}" if job_hash else trial
+
+
 def _count_trials_by_task(logs: Sequence[ImportedLog]) -> dict[str | None, TrialCounter]:
     counters: dict[str | None, TrialCounter] = defaultdict(TrialCounter)
     for log in logs:
@@ -166,7 +175,9 @@ def _count_trials_by_task(logs: Sequence[ImportedLog]) -> dict[str | None, Trial
         for test_id, executions in log.executions.items():
             scores = {test_id: log.selected_scores.get(test_id)}
             for trial, retry in executions:
-                counter.add_trial(log.file_name, str(trial), retry, scores)
+                counter.add_trial(
+                    log.file_name, qualify_trial(str(trial), log.job_hash), retry, scores
+                )
                 scores = {test_id: None}  # The first execution has added all repeats.
     return counters
 

@@ -14,6 +14,9 @@ SETTINGS_VERSION = 2
 PROVISIONAL_RETRY = MAX_RETRY // 2
 # "percentages": mostly cells such as 48%, none above 100%. "points": plain numbers such as 52.
 ScoreScale: TypeAlias = Literal["percentages", "points"]
+# A key of `sample_digests` with this prefix is the hash of an attempt's ID, and its digest is that
+# of the result which grades the attempt.
+ATTEMPT_KEY_PREFIX = "attempt/"
 _MAX_TASK_NAME_LENGTH = 64
 
 
@@ -36,6 +39,9 @@ class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     task: str | None = None
     is_task_certain: bool = True
     model: str | None = None
+    # Of an agent job without a start time. Under one worker ID, such jobs tie in trial and retry.
+    job_hash: str | None = None
+    is_model_required: bool = False  # that job names no model, and no option waives the check
     settings: dict[str, str] = {}  # hashes, because a model's arguments may hold a secret
     settings_version: int = 1
     scoring: dict[str, str] = {}  # hashes of the task's settings that turn a response into a score

@@ -76,6 +76,9 @@ class ImportedLog:
     lineage: Sequence[str] = ()
     metadata: dict[str, object] = field(default_factory=dict)
     model: str | None = None
+    job_hash: str | None = None  # as in `ScoreDefinition`
+    # By the harness's ID of an attempt: that of the result which grades it in this file.
+    result_ids: dict[str, str] = field(default_factory=dict)
     # What else defines the system under test. Pooled logs of one task must agree on it.
     settings: dict[str, object] = field(default_factory=dict)
     # What turns a response into a score. The two sides of a comparison must agree on it too.
