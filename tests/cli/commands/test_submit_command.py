@@ -8,7 +8,8 @@ from inspect_ai import Epochs
 from inspect_ai.log import write_eval_log
 from inspect_ai.scorer import includes, match, mean, scorer
 
-from forkline import Record, read_records
+from forkline import Client, Record, read_records
+from forkline.cli.commands import submit_command
 from tests.cli.sources.test_score_definitions import scripted_object, submit_unchecked, write_table
 from tests.importers.harness_files import write_harness_output
 from tests.importers.inspect_logs import (
@@ -19,6 +20,7 @@ from tests.importers.inspect_logs import (
     write_eval_set,
     write_log,
 )
+from tests.importers.test_agent_harnesses import write_swe_bench_report
 
 __all__ = ["submit_unchecked", "write_log"]
 
@@ -270,3 +272,59 @@ def test_submission_selects_a_model_of_a_table_but_no_slice(run_on_cluster, run_
     submit = "runs", "submit", run_id, "a.csv", "--create", "--seal", "--where=model=a"
     assert "repo=x selects no" in run_on_cluster(*submit, "--where=repo=x", exit_code=2).stderr
     assert run_on_cluster(*submit, "--json").parse_json()["estimate"] == 0.25
+
+
+def build_large_input(last_record):
+    """Return records that fill several batches, and then `last_record`."""
+    scores = ({f"{worker}-{index}": 1 for index in range(200)} for worker in range(1200))
+    records = [{"worker_id": f"w{index}", "scores": item} for index, item in enumerate(scores)]
+    return [*records, {"worker_id": "last", **last_record}]
+
+
+@pytest.mark.parametrize(
+    ("option", "last_record", "is_created"),
+    [
+        ("--score-range=0,1", {"scores": {"a": 5}}, True),
+        ("--score-range=0,1", {"scores": {"a": 5}}, False),
+        (
+            "--require-scores",
+            {"estimate": 1, "precision": 1, "sample_count": 1, "evidence": ["a"]},
+            True,
+        ),
+    ],
+)
+def test_record_that_the_run_refuses_stops_the_submission_before_any_is_sent(
+    run_on_cluster, cluster, run_id, write_records, option, last_record, is_created
+):
+    submit = ["runs", "submit", run_id, write_records(build_large_input(last_record))]
+    if is_created:
+        run_on_cluster("runs", "create", run_id, option)
+    else:
+        submit += ["--create", option]
+    assert "(worker_id 'last')" in run_on_cluster(*submit, exit_code=2).stderr
+    run_on_cluster("runs", "create", run_id, option)
+    with Client(cluster.urls) as client:
+        assert not list(client.export_records(run_id))
+
+
+def test_refusal_by_an_unreadable_run_says_that_records_may_be_stored(
+    run_on_cluster, run_id, write_records, monkeypatch
+):
+    monkeypatch.setattr(submit_command, "_find_target_run", lambda *_: None)
+    run_on_cluster("runs", "create", run_id, "--score-range=0,1")
+    path = write_records([{"worker_id": "w", "scores": {"a": 5}}])
+    assert "may have stored" in run_on_cluster("runs", "submit", run_id, path, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("is_rerun_first", [False, True])
+def test_rerun_without_a_start_time_is_refused_by_its_worker(
+    run_on_cluster, run_id, tmp_path, is_rerun_first
+):
+    paths = [tmp_path / "m.first.json", tmp_path / "m.rerun.json"]
+    write_swe_bench_report(paths[0], range(20), lambda index: index < 8)
+    write_swe_bench_report(paths[1], range(8, 20), lambda index: True)
+    submit = "runs", "submit", run_id, "--create", "--worker-id=job"
+    for _ in range(2):
+        run_on_cluster(*submit, paths[is_rerun_first])
+    refusal = run_on_cluster(*submit, paths[not is_rerun_first], exit_code=4)
+    assert "rerun of failures" in refusal.stderr

@@ -23,6 +23,7 @@ from forkline.cli.views.text import format_count, print_diagnostic
 from forkline.errors import (
     ConflictError,
     ForbiddenError,
+    InvalidRecordError,
     InvalidRequestError,
     RunExistsError,
     RunNotFoundError,
@@ -66,7 +67,7 @@ def submit_files(
     """Submit record files, eval logs or score tables. Repeating the same command is harmless."""
     from forkline.cli.sources.file_source import FileSource
     from forkline.cli.sources.source_options import resolve_arguments
-    from forkline.cli.sources.spool import spool_records
+    from forkline.cli.sources.spool import check_run_constraints, spool_records
     from forkline.cli.views.progress_bar import show_progress
     from forkline.gates.exports import get_run_arguments
     from forkline.importers.model.run_labels import apply_run_labels
@@ -112,6 +113,13 @@ def submit_files(
             # Only whole exports pass the check below. A run keeps one copy of each record, so the
             # IDs of overlapping exports would make it seem to hold a part of one.
             records = map(remove_export_ids, records)
+        declared = arguments if run is None and create else run_arguments
+        records = check_run_constraints(
+            records,
+            declared.get("score_range"),
+            run is not None and run.require_scores,
+            declared.get("metric"),
+        )
         record_count, batches = stack.enter_context(spool_records(records))
         source.files.allows_late_gaps = True  # The stored records keep that mark.
         source.files.allows_absent_logs = not seal
@@ -128,7 +136,11 @@ def submit_files(
             _check_against_records(client, run, source, options)
         _label_run(client, run_id, source, run)
         with show_progress("Submitting", record_count) as set_progress:
-            record_ids = client.submit_batches(run_id, batches, on_progress=set_progress)
+            try:
+                record_ids = client.submit_batches(run_id, batches, on_progress=set_progress)
+            except InvalidRecordError as error:  # A submit token cannot read the run's constraints.
+                message = f"{error}; run {run_id!r} may have stored other records of these files"
+                raise type(error)(message, **error.details) from None
         record_ids = sorted(set(record_ids))
         message = f"Submitted {format_count(len(record_ids), 'distinct record')} to {run_id}."
         if seal:
@@ -165,11 +177,14 @@ def _check_against_records(
 ) -> None:
     """Refuse logs that contradict the run's first records. A gate checks all of its records."""
     from forkline.cli.sources.run_imports import probe_run_imports
-    from forkline.importers.checks.definition_checks import check_pooled_scores
+    from forkline.importers.checks.definition_checks import check_pooled_scores, check_worker_jobs
 
     parts = source.files.list_defined_scores()
     imports = probe_run_imports(client, run)
-    check_pooled_scores([*imports.list_scores(parts[0].metric), *parts], options)
+    summary = imports.build_summary()
+    check_pooled_scores([*summary.list_scores(imports.name, parts[0].metric), *parts], options)
+    if not options.has_planned_repeats:
+        check_worker_jobs(summary, source.files.logs)
 
 
 def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInfo | None") -> None:
