@@ -148,6 +148,7 @@ async def read_group_names(cluster):
         ("0.3.0-stopped", []),
         ("0.3.0-six-nodes", ["--allow-unclean-upgrade"]),
         ("0.4.0-six-nodes", []),
+        ("0.5.0-six-nodes", []),
     ],
 )
 def test_runs_of_six_nodes_move_to_their_home_groups(
@@ -180,8 +181,9 @@ def test_runs_of_six_nodes_move_to_their_home_groups(
             (tmp_path / name / "witness.sqlite3").unlink()
 
 
-def test_scored_runs_of_0_4_0_keep_their_rosters_and_continue(start_cluster, tmp_path):
-    extract_cluster("release-0.4.0-six-nodes", tmp_path)
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_scored_runs_keep_their_rosters_and_continue(start_cluster, tmp_path, release):
+    extract_cluster(f"release-{release}-six-nodes", tmp_path)
     runs = json.loads((tmp_path / "runs.json").read_text())
     records = [*runs["open-scores"]["records"].values()]
     new_records = [records[i] | {"worker_id": f"worker-{12 + i}"} for i in range(4)]
