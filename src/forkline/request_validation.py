@@ -125,6 +125,8 @@ def validate_names(document: DocumentT) -> DocumentT:
         return document
     names = [name for name in _NAMING_FIELDS if getattr(document, name, None)]
     values = {name: _normalize_value(name, getattr(document, name)) for name in names}
+    if isinstance(document, PoolingOptions):
+        values["sides"] = tuple(map(validate_names, document.sides))
     return msgspec.structs.replace(document, **values)
 
 

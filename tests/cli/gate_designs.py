@@ -1,7 +1,7 @@
 """Seeded random inputs of a gate: one run or two, with their options, rosters and late records."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 STRATA = "<=100", "long, slow"  # with the separators of the flags
@@ -41,25 +41,35 @@ class RunDesign:
 @dataclass(frozen=True)
 class GateDesign:
     runs: list[RunDesign]
-    gate: dict[str, Any]
+    gate: dict[str, Any]  # also overrides of the method's options
 
 
 def generate_design(seed: int) -> GateDesign:
     rng = random.Random(seed)
-    shared_count, private_count = rng.choice([(0, 12), (30, 0), (40, 4)])
+    shared_count, private_count = rng.choice([(0, 12), (0, 12), (0, 1), (30, 0), (40, 4), (40, 4)])
     plan = {
         f"w{worker}": [f"s{n}" for n in range(shared_count)]
         + [f"p{worker}-{n}" for n in range(private_count)]
-        for worker in range(rng.randint(6, 10))
+        for worker in range(rng.randint(6, 10) * (3 if private_count == 1 else 1))
     }
     are_scored = [rng.random() < 0.75 for _ in range(rng.choice([1, 2, 2]))]
     options = dict(rng.choice(SHARED_OPTIONS))
     if all(are_scored) and rng.random() < 0.5:
         options |= rng.choice(TAG_OPTIONS)
     runs = [_generate_run(rng, plan, is_scored, options) for is_scored in are_scored]
+    if runs[1:] and rng.random() < 0.2:  # An option of the estimand then applies to both runs.
+        kept = {k: v for k, v in runs[1].options.items() if k not in ("score_range", "weight_by")}
+        runs = rng.sample([runs[0], replace(runs[1], options=kept)], 2)
     gate = {name: True for name in WAIVERS if rng.random() < 0.2}
     if runs[1:] and rng.random() < 0.2:
         gate["allow_different_tests"] = True
+    test_count = len({test for tests in plan.values() for test in tests})
+    extras = [{}] * 4 + [{"confidence": 0.8}, {"branch_depth": 0}, {"missing_score": "unknown"}]
+    extras += [{"expected_worker_tests": shared_count + private_count}]
+    if all(are_scored):
+        extras += [{"expected_tests": test_count + 1}, {"where": {"repo": "r1"}}, {"pass_at_k": 1}]
+        extras += [{"distribution_free": True}, {"cluster_by": "none"}]
+    gate |= rng.choice(extras)
     return GateDesign(runs, gate | {"at_least": 0.0 if runs[1:] else 0.5})
 
 
@@ -99,7 +109,7 @@ def _generate_run(
             {"roster": [_build_entry(*item) for item in plan.items()]},
         ]
     )
-    absence = rng.choice([None, None, None, "worker", "tests"])
+    absence = rng.choice([None, None, None, "worker", "tests" if plan["w0"][2:] else None])
     if absence == "worker":
         del reported["w1"]
     elif absence == "tests":

@@ -24,6 +24,11 @@ class Refusal(str):
     """The message of a gate that has not decided."""
 
 
+def needs_flag(outcome):
+    """Two runs that score their nulls differently need a flag, which their exports demand."""
+    return "choose a value for missing_score" in outcome
+
+
 def call_gate(evaluate, *inputs, **arguments):
     try:
         report = evaluate(*inputs, **arguments)
@@ -39,6 +44,7 @@ def run_gate(run_on_cluster, capsys):
     def run(sources, gate, *flags):
         arguments = ["compare" if sources[1:] else "check", *sources, "--json", *flags]
         for name, value in gate.items():
+            value = "=".join(*value.items()) if name == "where" else value
             arguments += ["--" + name.replace("_", "-"), *([] if value is True else [str(value)])]
         capsys.readouterr()
         with pytest.raises(SystemExit) as raised:
@@ -111,22 +117,19 @@ def test_every_route_gives_the_gate_of_the_runs(seed, client, run_id, run_on_clu
     if rosters[0] == rosters[-1]:  # The library takes one roster.
         arguments = gate | {"roster": rosters[0]}
         others["library"] = call_gate(forkline.evaluate_gate, *exports, **arguments)
-        shared = {k: v for k, v in options[0].items() if options[-1].get(k) == v}
-        exported["library with options"] = call_gate(
-            forkline.evaluate_gate, *exports, **arguments, **shared
-        )
-        own_names = {name for item in options for name in item.keys() - shared}
-        assert own_names <= {*SIDE_OPTION_NAMES}
+        # The library takes each option once, for both sides.
+        own_names = {x for x in SIDE_OPTION_NAMES if options[0].get(x) != options[-1].get(x)}
+        shared = {k: v for item in options for k, v in item.items() if k not in own_names}
+        arguments = shared | arguments
+        exported["library with options"] = call_gate(forkline.evaluate_gate, *exports, **arguments)
         # Only a run or an export says which metric means are of.
         if is_whole and not own_names and (has_tables or "metric" not in shared):
             records = [run.records for run in runs]
-            informed["records"] = call_gate(forkline.evaluate_gate, *records, **arguments, **shared)
+            informed["records"] = call_gate(forkline.evaluate_gate, *records, **arguments)
 
     if isinstance(expected, Refusal):
-        # Two runs that score their nulls differently need a flag, which an export demands.
-        needs_flag = "choose a value for missing_score" in expected
         decided = {k: v for k, v in (informed | others).items() if not isinstance(v, Refusal)}
-        assert needs_flag or decided == {}, expected
+        assert needs_flag(expected) or decided == {}, expected
     else:
         decided = {k: v for k, v in others.items() if not isinstance(v, Refusal)}
         assert {k: v for k, v in (informed | decided).items() if v != expected} == {}, expected
@@ -135,17 +138,26 @@ def test_every_route_gives_the_gate_of_the_runs(seed, client, run_id, run_on_clu
 @pytest.mark.parametrize(
     "seed", [x for x in SEEDS if any(run.late_records for run in generate_design(x).runs)]
 )
-def test_gate_covers_that_of_the_runs_with_their_late_records(seed, client, run_id):
+def test_gate_covers_that_of_the_runs_with_their_late_records(
+    seed, client, run_id, run_on_cluster, run_gate
+):
     design, names, amended_names = generate_design(seed), [], []
-    gate = design.gate | {"allow_incomplete": False}
+    gate = {name: value for name, value in design.gate.items() if name != "allow_incomplete"}
     for side, run in enumerate(design.runs):
         config, records = run.options | run.size, run.records + run.late_records
-        names += [create_run(client, f"{run_id}-{side}", run.records, run.late_records, **config)]
-        amended_names += [create_run(client, f"{run_id}-{side}-amended", records, **config)]
+        names += [
+            name := create_run(client, f"{run_id}-{side}", run.records, run.late_records, **config)
+        ]
+        amended_names += [create_run(client, f"{name}-amended", records, **config)]
+        run_on_cluster("runs", "export", name, "-o", f"{name}.jsonl")
+        with open(f"{name}.jsonl", "ab") as file:
+            file.writelines(client.export_ndjson(name, late=True))
 
     outcome = call_gate(client.evaluate_gate, *names, **gate)
     amended = call_gate(client.evaluate_gate, *amended_names, **gate)
+    exported = run_gate([f"{name}.jsonl" for name in names], gate)
 
+    assert exported == amended or isinstance(exported, Refusal) or needs_flag(amended)
     if not isinstance(outcome, Refusal):
         assert not isinstance(amended, Refusal), amended
         assert outcome[1]["lower"] <= amended[1]["lower"]

@@ -127,6 +127,11 @@ def test_declaration_of_one_run_does_not_apply_to_the_other():
     assert [(side.missing_score, side.repeats) for side in sides] == expected
 
 
+def test_metric_in_an_override_is_normalized_for_each_side():
+    options = resolve_pooling_options([RunConfig()] * 2, {"missing_score": {"e\u0301": 0}})
+    assert [options.select_side(side).get_missing_score("\xe9") for side in (0, 1)] == [0, 0]
+
+
 def test_runs_that_score_errors_differently_need_an_override():
     runs = [RunConfig(missing_score="random"), RunConfig(missing_score=0)]
     with pytest.raises(InvalidRequestError, match="missing_score='random' and 0"):
