@@ -4,7 +4,8 @@ Scores are Gaussian with the variance 1 and the true value 0, or else pass above
 """
 
 import itertools
-from dataclasses import dataclass
+import random
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -159,3 +160,48 @@ class Layout:
         scores = rng.normal(size=self.incidence.shape[1])[self.incidence.indices]
         scores += np.repeat(effects, np.diff(self.incidence.indptr))
         return (scores > 0).astype(np.float64) if design.is_pass_fail else scores
+
+
+def draw_design(seed: int) -> SharedTests:
+    """Return a design in which 70% to 95% of a worker's tests are shared."""
+    choose = (generator := random.Random(seed)).choice
+    test_count, shared_fraction = choose([40, 100, 200]), choose([0.7, 0.9, 0.9, 0.95])
+    shared_count = round(test_count * shared_fraction)
+    private_count, sign = test_count - shared_count, choose([-1, 1])
+    fork_count, has_scores = choose([0, 8, 12, 32]), generator.random() < 0.3
+    design = SharedTests(
+        worker_count=choose([48, 100, 250]),
+        fork_count=fork_count,
+        shared_count=shared_count,
+        private_count=private_count,
+        pool_size=round(shared_count * choose([0, 0, 1.1, 3, 12])),
+        worker_stddev=choose([0.05, 0.15, 0.5]),
+        fork_stddev=choose([0, 0, 0.2]) * bool(fork_count),
+        private_slope=sign * private_count * choose([0, 0.1, 0.3]),
+        correlation=choose([1, 1, 0.5, 0.2]),
+        reexecuted_share=sign * choose([0, 0.05, 0.3]),
+        execution_count=choose([2, 2, 4]),
+        execution_stddev=choose([0.005, 0.05]),
+        omitted_count=choose([0, 0, private_count // 2]),
+        keeps_worker_id=generator.random() < 0.2,
+        is_pass_fail=generator.random() < 0.25,
+        has_scores=has_scores,
+    )
+    if has_scores:
+        return design
+    prompt_count, main_share = choose([0, 0, 3, 7, 20]), choose([0, 0, 0.9])
+    shares = np.full(prompt_count, (1 - main_share) / max(1, prompt_count))
+    shares[:1] += main_share
+    return replace(
+        design,
+        prompt_shares=tuple(shares.tolist()),
+        prompt_stddev=choose([0.1, 0.4]),
+        example_counts=choose([(0, 0), (0, 0), (0, 0), (20, 30)]),
+        has_test_prompts=generator.random() < 0.3,
+        setup_count=choose([0, 0, 60]),
+        sibling_observation_count=choose([0, 0, 150]),
+        observation_count=choose([0, test_count, 400]),
+        observation_slope=choose([0, sign * 10]),
+        repeat_count=1 if design.is_pass_fail else choose([1, 1, 4]),
+        is_flat=generator.random() < 0.7,
+    )

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 import forkline
-from calibration.shared_test_designs import Layout, SharedTests
+from calibration.shared_test_designs import Layout, SharedTests, draw_design
 from forkline.pooling.means.fit import fit_records
 from forkline.pooling.means.interval import compute_margins
 from forkline.pooling.numerics.arrays import Floats
@@ -19,7 +19,7 @@ from forkline.schema import PoolingOptions
 
 MAX_MISS_RATE = 0.035
 # Means of a larger run are indexed once for this many trials.
-_MAX_SMALL_WORKER_COUNT, _TRIALS_PER_LARGE_LAYOUT = 1000, 50
+_MAX_SMALL_WORKER_COUNT, _TRIALS_PER_LARGE_LAYOUT = 1000, 100
 
 _SIZE_DESIGNS: dict[str, dict[str, Any]] = {
     "private_3": {"private_slope": 3},
@@ -74,6 +74,45 @@ _FLAT_DESIGNS: dict[str, dict[str, Any]] = {
         "has_test_prompts": True,
     },
 }
+_DILUTED: dict[str, Any] = {"shared_count": 45, "private_count": 5, "worker_stddev": 0.15}
+_SAMPLED: dict[str, Any] = {"shared_count": 100, "private_count": 0, "worker_stddev": 0.05}
+_PROMPTS: dict[str, Any] = {"prompt_shares": (1 / 12,) * 12, "prompt_stddev": 0.3}
+# Each of these is measured by kind and as flat lists.
+_KIND_DESIGNS: dict[str, dict[str, Any]] = {
+    "setup": _DILUTED | {"has_test_prompts": True, "setup_count": 30, "observation_count": 500},
+    "sibling_observations": _DILUTED | {"sibling_observation_count": 300},
+    "repeats": _DILUTED | {"repeat_count": 5, "observation_count": 250},
+    "repeats_few_observations": _DILUTED | {"repeat_count": 8, "observation_count": 130},
+    "prompts_beside_core": _PROMPTS | {"pool_size": 200, "worker_stddev": 0.1},
+    "prompts_in_pool": _SAMPLED | _PROMPTS | {"pool_size": 600},
+    "prompts_in_large_pool": _SAMPLED | _PROMPTS | {"pool_size": 5000},
+    "many_prompts": _SAMPLED
+    | _PROMPTS
+    | {"pool_size": 4000, "prompt_shares": (1 / 40,) * 40, "worker_count": 400},
+    "two_prompts": _SAMPLED | _PROMPTS | {"pool_size": 600, "prompt_shares": (0.5, 0.5)},
+    "main_prompt": _SAMPLED
+    | _PROMPTS
+    | {"pool_size": 600, "prompt_shares": (0.92, *[0.02] * 4), "worker_count": 256},
+    "optional_prompt": _SAMPLED | _PROMPTS | {"pool_size": 600, "prompt_shares": (0.4,)},
+    "examples": _PROMPTS | {"prompt_shares": (1 / 3,) * 3, "example_counts": (16, 24)},
+    "sound_pool": _SAMPLED | {"pool_size": 600, "worker_stddev": 0.3},
+    "sound_large_pool": _SAMPLED | {"pool_size": 5000, "worker_stddev": 0.3},
+    "sound_prompts": _SAMPLED | _PROMPTS | {"pool_size": 600, "prompt_stddev": 0},
+    "sound_observations": {"observation_count": 200, "worker_stddev": 0.1},
+    "sound_half_shared": {
+        "shared_count": 100,
+        "private_count": 100,
+        "observation_count": 200,
+        "worker_stddev": 0.1,
+    },
+    "sound_setup": {
+        "shared_count": 0,
+        "private_count": 200,
+        "setup_count": 20,
+        "observation_count": 200,
+        "worker_stddev": 0.1,
+    },
+}
 DESIGNS = {name: SharedTests(**fields) for name, fields in _SIZE_DESIGNS.items()}
 DESIGNS |= {
     f"scores_{name}": SharedTests(**fields, has_scores=True)
@@ -82,6 +121,15 @@ DESIGNS |= {
 DESIGNS |= {
     f"flat_{name}": SharedTests(**fields, is_flat=True) for name, fields in _FLAT_DESIGNS.items()
 }
+DESIGNS |= {
+    f"{prefix}_{name}": SharedTests(**fields, is_flat=prefix == "list")
+    for name, fields in _KIND_DESIGNS.items()
+    for prefix in ("kind", "list")
+}
+# Scores of the full size take seconds to generate, so this design has fewer tests for large runs.
+DESIGNS["scores_few_tests"] = SharedTests(
+    shared_count=27, private_count=3, private_slope=0.3, reexecuted_share=0.05, has_scores=True
+)
 
 
 def _pool_scores(layout: Layout) -> tuple[float, float, float]:
@@ -121,7 +169,8 @@ def _pool_means(layout: Layout, trial_count: int) -> list[tuple[float, float, fl
 def measure_design(design: SharedTests, trial_count: int, seed: int) -> Floats:
     """Return the lower bound, the estimate and the upper bound of each trial, less the truth."""
     rng, rows = np.random.default_rng(seed), list[tuple[float, float, float]]()
-    batch_size = 1 if design.worker_count <= _MAX_SMALL_WORKER_COUNT else _TRIALS_PER_LARGE_LAYOUT
+    is_large = design.worker_count > _MAX_SMALL_WORKER_COUNT and not design.has_scores
+    batch_size = _TRIALS_PER_LARGE_LAYOUT if is_large else 1
     while len(rows) < trial_count:
         layout, count = Layout(design, rng), min(batch_size, trial_count - len(rows))
         if design.has_scores:
@@ -138,10 +187,14 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--workers", type=int, help="replaces each design's worker count")
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--random", type=int, help="use this many random designs, from --seed on")
     args = parser.parse_args()
+    named = DESIGNS
+    if args.random:
+        named = {str(seed): draw_design(seed) for seed in range(args.seed, args.seed + args.random)}
     designs = {
         name: dataclasses.replace(design, worker_count=args.workers or design.worker_count)
-        for name, design in DESIGNS.items()
+        for name, design in named.items()
         if re.search(args.pattern, name)
     }
     print("| Design | Lower too high | Upper too low | Bias | Width |\n|---|--:|--:|--:|--:|")

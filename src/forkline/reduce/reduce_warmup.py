@@ -32,6 +32,11 @@ def load_kernels() -> None:
     LocalReduction(stored_records).snapshots[0].answer_query(query)
     # Only IDs that some of the workers share form factors.
     explain(record | {"worker_id": str(i), "evidence": [str(i), "ab"[i % 2]]} for i in range(4))
+    # Sets that overlap irregularly form no factor, so a sample of them is searched.
+    explain(
+        record | {"worker_id": str(i), "evidence": [str(i * n % 11) for n in range(1, 8)]}
+        for i in range(1, 11)
+    )
     holder_lists.load_kernels()
     read_ranges([])
     # Workers that share a trial, with metadata that gates read.

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "4a40a03ef52c75e0f14aaa882ed45f4267ef8672ebb25ecc77a7e4b58e21c089"
+    "forkline/6": "998f0b60eae271ecb9dd91fe2a23c1c85446e89d5d6a98928da5f4c1ad22993c"
 }
 
 

@@ -10,7 +10,7 @@ from scipy import stats
 import forkline
 from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import DEFAULT_OPTIONS, LocalReduction, encode_records
-from tests.pooling.means.builders import RecordDict, build_record, get_half_width, list_ids
+from tests.pooling.means.builders import Z_95, RecordDict, build_record, get_half_width, list_ids
 
 PROMPT_EFFECTS = [-0.4, -0.2, 0.0, 0.1, 0.5]
 PROMPT_MARGIN = stats.t.ppf(0.975, 4) * stats.sem(PROMPT_EFFECTS)
@@ -115,9 +115,16 @@ def test_private_ids_of_a_flat_list_do_not_dilute_its_shared_tests() -> None:
         r | {"evidence": r["evidence"] + list_ids(f"log{i}", 500)} for i, r in enumerate(records)
     ]
 
+    by_kind = [
+        r | {"evidence": {"test_case": r["evidence"][:100], "observation": r["evidence"][100:]}}
+        for r in diluted
+    ]
+
     expected = get_half_width(forkline.pool(records))
 
-    assert get_half_width(forkline.pool(diluted)) == pytest.approx(expected, rel=0.01)
+    assert get_half_width(forkline.pool(by_kind)) == pytest.approx(expected, rel=0.01)
+    # The flat lists are also those of the 50 shared tests alone, with two repeats each.
+    assert get_half_width(forkline.pool(diluted)) == pytest.approx(Z_95 / 10, rel=0.01)
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)

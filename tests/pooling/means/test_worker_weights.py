@@ -118,3 +118,14 @@ def test_each_bound_holds(name: str) -> None:
 
     max_miss_count = stats.binom.ppf(0.999, 60, MAX_MISS_RATE)
     assert max(np.count_nonzero(lower > 0), np.count_nonzero(upper < 0)) <= max_miss_count
+
+
+def test_reexecutions_are_no_informative_branch_sizes() -> None:
+    """The better a fork is, the more often each of its shards runs. A gate refuses the warning."""
+    records = [
+        build_shard(shard, execution=execution) | {"lineage": ["root", f"fork-{rank // 20}"]}
+        for rank, shard in enumerate(np.argsort(EFFECTS).tolist())
+        for execution in range(1 + rank // 40)
+    ]
+
+    assert "informative_branch_size" not in forkline.pool(records).warnings

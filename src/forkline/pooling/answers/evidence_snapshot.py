@@ -84,17 +84,17 @@ class EvidenceSnapshot:
 
     def list_largest_sets(self, query: LargestSetsQuery) -> KeyedSums:
         """Return this partition's part of the answer to `query`. Thread-safe."""
-        _, keys = self._compute_set_keys(query)
-        classes = np.flatnonzero(keys >> SET_HASH_BITS >= query.min_holder_count)
+        _, keys, counts = self._compute_set_keys(query)
+        classes = np.flatnonzero(counts >= query.min_holder_count)
         id_counts = self._replay.class_sizes[classes, None].astype(np.int64)
         return query.merge_answers([KeyedSums.from_rows(keys[classes], id_counts)])
 
     def list_set_members(self, query: SetMembersQuery) -> Integers:
         """Return this partition's part of the answer to `query`. Thread-safe."""
-        positions, keys = self._compute_set_keys(query.sets)
+        positions, keys, counts = self._compute_set_keys(query.sets)
         is_selected = np.isin(keys, query.keys)
         offsets = np.where(is_selected, np.searchsorted(query.keys, keys) * self._record_count, -1)
-        pair_count = int((keys[is_selected] >> SET_HASH_BITS).sum())
+        pair_count = int(counts[is_selected].sum())
         return query.merge_answers([self._replay.list_holders(positions, offsets, pair_count)])
 
     def sum_holder_range(self, query: HolderRangeQuery) -> Integers:
@@ -123,13 +123,17 @@ class EvidenceSnapshot:
         classes = np.flatnonzero((loads > 0) & (sizes > 0))
         return KeyedSums.from_rows(loads[classes], sizes[classes, None].astype(np.int64))
 
-    def _compute_set_keys(self, query: LargestSetsQuery) -> tuple[Array, Integers]:
-        """Return the positions of the segments that `query` covers, and the key of each class."""
+    def _compute_set_keys(self, query: LargestSetsQuery) -> tuple[Array, Integers, Integers]:
+        """Return the positions of sampled segments, and each class's key and holders there."""
         hashes, positions = self._check_column(query.hashes), self._get_view_positions(query.view)
         positions = np.where(hashes[positions] != 0, positions, -1)
         sums = self._replay.scatter_weights(positions, hashes % 2**SET_HASH_BITS)
         sizes = self._replay.scatter_weights(positions, np.ones_like(hashes))
-        return positions, sizes << SET_HASH_BITS | sums % 2**SET_HASH_BITS
+        keys = sizes << SET_HASH_BITS | sums % 2**SET_HASH_BITS
+        if query.sample is not None:
+            positions = np.where(self._check_column(query.sample)[positions] != 0, positions, -1)
+            sizes = self._replay.scatter_weights(positions, np.ones_like(hashes))
+        return positions, keys, sizes
 
     def count_holders(self) -> Array:
         """Return the number of records that hold each class."""

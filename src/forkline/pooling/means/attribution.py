@@ -26,11 +26,12 @@ def compute_variance_shares(fit: Fit, confidence: float) -> tuple[VarianceShares
     total, terms = compute_effect_terms(fit, confidence)
     kind_shares = {kind: (1 - evidence_share) * x / total for kind, x in terms.items() if x}
     kind_share = sum(kind_shares.values())
-    declared_share = evidence_share * fit.moments.variance / fit.agreement.total_variance
+    declared_variance = max(fit.moments.variance, fit.flat_variance)
+    declared_share = evidence_share * declared_variance / fit.agreement.total_variance
     worker_counts = fit.units.worker_counts
     weights = normalize_weights(fit.moments.weights / fit.design.discounts * worker_counts)
     independent_variance = sum_ordered(np.square(weights) * fit.design.variances / worker_counts)
-    sampling_share = declared_share * min(1.0, independent_variance / fit.moments.variance)
+    sampling_share = declared_share * min(1.0, independent_variance / declared_variance)
     shares = VarianceShares(
         sampling=sampling_share,
         shared_evidence=declared_share - sampling_share + kind_share,

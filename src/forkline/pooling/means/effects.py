@@ -11,6 +11,13 @@ import numpy as np
 
 from forkline.pooling.means.covariance import View, build_view
 from forkline.pooling.means.moments import Design, Moments, compute_moments
+from forkline.pooling.means.sampled_sets import (
+    SampledSets,
+    find_outlying_sets,
+    find_partitions,
+    list_clusters,
+)
+from forkline.pooling.means.set_effects import measure_set_effects
 from forkline.pooling.means.setting_factors import find_setting_factors
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
@@ -23,6 +30,7 @@ from forkline.pooling.numerics.arithmetic import (
 )
 from forkline.pooling.numerics.arrays import Floats, Integers
 from forkline.pooling.numerics.cluster_design import DOMINANT_WEIGHT, compute_cluster_design
+from forkline.pooling.numerics.key_groups import find_first_rows
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.pooling.structure.branches import is_stray_count
 from forkline.records.record_layout import UNSPECIFIED_KIND_MASK
@@ -124,6 +132,7 @@ class KindEffects:
 
     overlap: Effect | None  # units are together as far as their IDs overlap
     factors: list[Effect]  # units are together if they hold one setting
+    other_sets: Effect | None  # of the holders of the IDs that no factor has
     is_sample_kind: bool  # the effect of the samples counts these IDs too
 
     def compute_term(self, values: tuple[float, float, float], sample_term: float) -> float:
@@ -134,6 +143,7 @@ class KindEffects:
         # Many factors without effects must not add up their noise.
         term = terms.pop()[0] if terms else 0.0
         term += math.fsum(other for other, is_evident in terms if is_evident)
+        term += self.other_sets.compute_term(*values) if self.other_sets else 0.0
         overlap_term = self.overlap.compute_term(*values) if self.overlap else 0.0
         return max(0.0, overlap_term, term - sample_term * self.is_sample_kind)
 
@@ -143,16 +153,51 @@ def measure_kind_effects(
 ) -> Rounds[KindEffects]:
     """Return how far units deviate together where they share an ID of the kind `mask`."""
     residuals = design.estimates - moments.mean
-    factors = yield from find_setting_factors(
+    factors, sampled = yield from find_setting_factors(
         columns, moments.view.rows, mask, sample_mask, residuals
     )
+    other_sets = None
+    if sampled:
+        factors, other_sets = yield from _search_sample(columns, sampled, factors, design, moments)
     overlap, *effects = yield from gather_rounds(
         [
             _measure_overlap_effect(columns, mask, design, moments),
             *(_measure_factor_effect(clusters, design, moments) for clusters in factors),
         ]
     )
-    return KindEffects(overlap, list(filter(None, effects)), bool(mask & moments.view.mask))
+    is_sample_kind = bool(mask & moments.view.mask)
+    return KindEffects(overlap, list(filter(None, effects)), other_sets, is_sample_kind)
+
+
+def _search_sample(
+    columns: RecordColumns,
+    sampled: SampledSets,
+    factors: list[Integers],
+    design: Design,
+    moments: Moments,
+) -> Rounds[tuple[list[Integers], Effect | None]]:
+    """Return `factors` with those that `sampled` adds, and the effect of the remaining sets."""
+    rows, branches = moments.view.rows, design.branches
+    is_remaining = ~sampled.find_nested_sets(branches) | (not branches.any())
+    partitions, is_incomplete = find_partitions(sampled, is_remaining)
+    factors = factors + (yield from list_clusters(sampled, rows, partitions))
+    factors = [*{find_first_rows(clusters).tobytes(): clusters for clusters in factors}.values()]
+    for clusters in factors:
+        is_remaining &= ~sampled.find_nested_sets(clusters)
+    # A list whose other IDs are exactly its samples has no ID to spare for a setting.
+    other_counts = columns.view_sizes[sampled.query.view][rows] - sampled.common_count
+    has_spare_id = other_counts != columns.sample_counts[rows]
+    outliers = np.flatnonzero(find_outlying_sets(sampled, has_spare_id) & is_remaining)
+    factors += yield from list_clusters(sampled, rows, list(outliers[:, None]))
+    is_remaining[outliers] = False
+    if not is_remaining.any():
+        return factors, None
+    is_incomplete &= bool(has_spare_id.any())
+    test_counts = np.minimum(moments.view.sizes, columns.sample_counts[rows])
+    measured = measure_set_effects(
+        sampled, is_remaining, is_incomplete, test_counts, design, moments
+    )
+    return factors, measured and Effect(measured[0], 0.0, measured[1])
 
 
 def _measure_factor_effect(

@@ -20,6 +20,7 @@ from forkline.pooling.means.effects import (
     measure_sample_effect,
 )
 from forkline.pooling.means.execution_shares import compute_set_shares, estimate_overlap_shares
+from forkline.pooling.means.flat_variance import bound_flat_variance, find_diluted_lists
 from forkline.pooling.means.leveling import level_branches
 from forkline.pooling.means.moments import Design, Moments, compute_moments
 from forkline.pooling.means.retries import bound_retries
@@ -74,11 +75,13 @@ class Fit:
     scale: NamedModel
     score_variances: ScoreVariances
     design: Design
+    shard_shares: Floats  # see `compute_set_shares`
     initial_discounts: Floats  # those of `design`, without the line search
     branch_nodes: Integers  # the tree node of each branch
     moments: Moments
     leveled: Moments  # the weights of the three kinds of effects; usually `moments`
-    agreement: Agreement
+    agreement: Agreement  # its `total_variance` is at least `flat_variance`
+    flat_variance: float  # see `bound_flat_variance`
     score_variance: float  # of one score, averaged with the weights
     degrees_of_freedom: float  # of `agreement.total_variance`
     relevance: float  # of the effects; below 1 if one branch has all but a few samples
@@ -132,6 +135,7 @@ class _Setup(NamedTuple):
     design: Design
     relevance: float
     sample_mask: int
+    shard_shares: Floats
     initial_discounts: Floats
     even_discounts: list[Floats]  # see `list_even_discounts`
 
@@ -197,6 +201,8 @@ def _fit_units(
     views, loads = yield from select_views(columns, units, masks)
     shares = yield from compute_set_shares(columns, units)
     discounts, initial_discounts = yield from compute_discounts(views[0], loads, shares)
+    if find_diluted_lists(columns, units.rows).mean() > 0.5:
+        discounts = initial_discounts  # The search would follow IDs that may be no tests.
     even_discounts = []
     if options.branch_depth != 0:
         overlap_shares = yield from estimate_overlap_shares(columns, units, loads)
@@ -222,6 +228,7 @@ def _fit_units(
         design,
         relevance,
         masks[0],
+        shares,
         initial_discounts,
         even_discounts,
     )
@@ -272,6 +279,9 @@ def _fit_weights(
     if has_variance and (not first or first.agreement.total_variance > first.moments.variance):
         score_step = 1.0 if scale.model == "pass_fail" else 0.0
         agreement = yield from measure_agreement(columns, units, design, moments, score_step)
+    flat_view = build_view(columns, sample_mask, units.rows)
+    flat_variance = yield from bound_flat_variance(columns, flat_view, design.variances, weights)
+    agreement = replace(agreement, total_variance=max(agreement.total_variance, flat_variance))
     score_variance = compute_mean(weights, score_variances.used)
     degrees_of_freedom = math.inf
     if not scale.bounds:
@@ -296,11 +306,13 @@ def _fit_weights(
         scale=scale,
         score_variances=score_variances,
         design=design,
+        shard_shares=setup.shard_shares,
         initial_discounts=setup.initial_discounts,
         branch_nodes=np.flatnonzero(np.bincount(unit_nodes)),
         moments=moments,
         leveled=leveled,
         agreement=agreement,
+        flat_variance=flat_variance,
         score_variance=score_variance,
         degrees_of_freedom=degrees_of_freedom,
         relevance=relevance if branch_effect else 1.0,

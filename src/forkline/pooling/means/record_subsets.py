@@ -86,7 +86,9 @@ class RecordSubset:
             case HolderRangeQuery():
                 return structs.replace(query, weights=self._expand_column(query.weights, -1))
             case LargestSetsQuery():
-                return structs.replace(query, hashes=self._expand_column(query.hashes, 0))
+                hashes, sample = self._expand_column(query.hashes, 0), query.sample
+                sample = None if sample is None else self._expand_column(sample, 0)
+                return structs.replace(query, hashes=hashes, sample=sample)
         assert isinstance(query, SetMembersQuery)
         return structs.replace(query, sets=self._expand_query(query.sets))
 

@@ -8,6 +8,7 @@ import math
 
 import numpy as np
 
+from forkline.pooling.means.sampled_sets import MAX_MEMBER_COUNT, SampledSets, sample_sets
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
 from forkline.pooling.numerics.arithmetic import has_ties, hash_keys, round_levels
 from forkline.pooling.numerics.arrays import Floats, Integers
@@ -33,24 +34,27 @@ from forkline.pooling.structure.input_sets import (
 from forkline.pooling.structure.tie_breaks import TieBreaker
 from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
-# These bound the search, for each kind: the factors, and the memberships that it reads in all, or
-# for each unit if that is more.
+# These bound the search, for each kind: the factors, and the memberships that it reads for each
+# unit if they exceed MAX_MEMBER_COUNT.
 _MAX_FACTOR_COUNT = 16
-_MAX_MEMBER_COUNT, _MAX_SETS_PER_UNIT = 2**20, 8
+_MAX_SETS_PER_UNIT = 8
 # Among IDs that may be samples, the sets of a setting cover this fraction, and none does so alone.
 _MIN_DIVIDED_FRACTION = 0.9
 
 
 def find_setting_factors(
     columns: RecordColumns, rows: Integers, kind: int, sample_mask: int, residuals: Floats
-) -> Rounds[list[Integers]]:
-    """Return the cluster of each of `rows` in each factor of `kind`, numbered without gaps."""
+) -> Rounds[tuple[list[Integers], SampledSets | None]]:
+    """Return the cluster of each of `rows` in each factor of `kind`, numbered without gaps.
+
+    If some sets of holders are in no factor, also return a sample of all sets.
+    """
     id_counts, sample_counts = columns.view_sizes[kind][rows], columns.sample_counts[rows]
     holder_count, test_counts = np.count_nonzero(id_counts), columns.view_sizes[TEST_CASE_MASK]
     has_tests = kind != UNSPECIFIED_KIND_MASK and test_counts[rows].any()
     has_samples = bool(kind & sample_mask) and not has_tests
     if holder_count < 2 or (has_samples and (id_counts == sample_counts)[id_counts > 0].all()):
-        return []
+        return [], None
     is_listed_by_test = has_tests and 2 * id_counts.sum() > test_counts[rows].sum()
     hashes = np.zeros(len(columns.estimates), np.int64)
     hashes[rows] = (columns.record_ids[rows].view("<i8")[:, 0] | 1) * (id_counts > 0)
@@ -127,7 +131,14 @@ def find_setting_factors(
         [arrange_sets(keys), *(arrange_sets(ambiguous_keys, each) for each in (True, False))]
     )
     variances = 1 / columns.precisions[rows]
-    return factors + shards + [x for x in others if has_heterogeneous_sets(x, residuals, variances)]
+    sizes, sampled = keys >> SET_HASH_BITS, None
+    used_count = sum(np.count_nonzero(np.bincount(clusters) > 1) for clusters in factors)
+    is_truncated = len(id_sets.keys) == MAX_SET_COUNT
+    if is_truncated or np.count_nonzero((sizes > 1) & (sizes < len(rows))) > used_count:
+        ranks = (yield from ties.rank_records())[rows]
+        sampled = yield from sample_sets(query, rows, ranks, np.setdiff1d(id_sets.keys, keys))
+    others = [x for x in others if has_heterogeneous_sets(x, residuals, variances)]
+    return factors + shards + others, sampled
 
 
 def _has_private_setting(
@@ -161,6 +172,6 @@ def _select_sets(sets: KeyedSums, keys: Integers, unit_count: int) -> tuple[Inte
     sizes = keys >> SET_HASH_BITS
     balances = np.minimum(sizes, unit_count - sizes)
     member_counts = np.cumsum(np.bincount(balances, sizes)[::-1])[::-1][balances]
-    is_affordable = member_counts <= max(_MAX_MEMBER_COUNT, _MAX_SETS_PER_UNIT * unit_count)
+    is_affordable = member_counts <= max(MAX_MEMBER_COUNT, _MAX_SETS_PER_UNIT * unit_count)
     keys = keys[is_affordable & (balances > 0) & (sizes > min_size)]
     return keys, sets.sums[np.searchsorted(sets.keys, keys), 0]

@@ -137,13 +137,18 @@ def _build_width_advice(fit: Fit) -> str | None:
             "The interval allows for workers whose noise depends on their score. If it does not,"
             " declare the option precisions as independent."
         )
+    if fit.moments.variance < (1 - _MAX_UNREPORTED_SHARE) * fit.flat_variance:
+        return (
+            "The interval allows for flat lists whose most shared IDs are their only tests."
+            " If they are not, list the evidence by kind."
+        )
     share = compute_variance_shares(fit, 0.95)[1].get(FLAT_KIND, 0.0)
     return describe_kind_change(FLAT_KIND) if share > _MAX_UNREPORTED_SHARE else None
 
 
 def has_informative_sizes(fit: Fit) -> bool:
     """Return whether the sizes of the branches predict their means, in `fit` or a hypothesis."""
-    sizes = np.bincount(fit.design.branches).astype(np.float64)
+    sizes = sum_by_group(fit.design.branches, fit.shard_shares)
     margin = compute_margins(fit, 0.95).half_width
     is_informative = is_size_informative(sizes, fit.moments.branch_residuals, margin)
     return is_informative or any(map(has_informative_sizes, fit.hypotheses))

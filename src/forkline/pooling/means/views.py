@@ -17,6 +17,9 @@ from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFI
 
 # Fewer IDs in a record, such as a system prompt, are settings of the worker and not its samples.
 MIN_SAMPLE_ID_COUNT = 4
+# Where no kind names the tests, they are at least this fraction of the samples, as if half were
+# shared and each had ten repeats. Without a limit, a few common IDs could stand for all tests.
+MIN_TEST_FRACTION = 1 / 20
 _LOAD_TOLERANCE = 1e-6
 GROUPING_KINDS = ("observation", "prompt", "base_model")
 FLAT_KIND = "flat"  # stands for the IDs of a flat list
@@ -28,13 +31,14 @@ def list_sample_masks(columns: RecordColumns, units: Units) -> list[int]:
     test_case = KIND_MASKS["test_case"]
     kinds = [mask for mask in (test_case, UNSPECIFIED_KIND_MASK) if sizes[mask].any()]
     single_kinds = [test_case] if test_case in kinds else []
+    min_fraction = 1 / 2 if kinds else MIN_TEST_FRACTION
     middle = len(units.rows) // 2  # Sorting is vectorized, and so faster than `np.median`.
     masks = [KIND_MASKS[kind] for kind in GROUPING_KINDS]
     medians = {mask: np.sort(sizes[mask])[middle] for mask in masks if sizes[mask].any()}
     for mask, median in medians.items():
         if mask != KIND_MASKS["base_model"] and median >= MIN_SAMPLE_ID_COUNT:
             kinds.append(mask)
-            if 2 * median >= np.sort(units.sample_counts)[middle]:
+            if median >= min_fraction * np.sort(units.sample_counts)[middle]:
                 single_kinds.append(mask)
     if not kinds:
         # Without test cases, the samples can only be the observations or the prompts.
@@ -52,9 +56,10 @@ def _list_undiluted_views(columns: RecordColumns, view: View) -> Rounds[list[Vie
     if excess_counts.max() < MIN_SAMPLE_ID_COUNT:
         return []
     private_counts, _ = yield from view.count_owned_ids(np.arange(len(view.rows)), True)
-    # A few shared IDs are settings, and far more than the samples are not the samples either.
+    # A few shared IDs are settings. A record of very few samples is an episode over all of its IDs.
     shared_counts = view.sizes - private_counts
-    is_diluted = (shared_counts >= MIN_SAMPLE_ID_COUNT) & (shared_counts <= 2 * sample_counts)
+    is_diluted = (sample_counts >= MIN_SAMPLE_ID_COUNT) | (shared_counts <= 2 * sample_counts)
+    is_diluted &= shared_counts >= MIN_SAMPLE_ID_COUNT
     omitted = np.clip(excess_counts, 0, private_counts) * is_diluted
     return [view.omit_private_ids(omitted)] if omitted.any() else []
 

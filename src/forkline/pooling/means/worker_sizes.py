@@ -45,52 +45,74 @@ def fit_equal_workers(
 
     `workers` has the worker of each unit, and `all_discounts` are from `list_even_discounts`.
     """
-    candidates = [design.discounts]
+    all_ratios = [np.ones(len(workers))]
     for discounts in all_discounts:
-        if all(_are_unequal(discounts / other) for other in candidates):
-            candidates.append(discounts)
-    tasks = (_fit_discounts(workers, units, design, moments, each) for each in candidates)
-    return list(filter(None, (yield from gather_rounds(tasks))))
+        if all(_are_unequal(design.discounts / discounts / other) for other in all_ratios):
+            all_ratios.append(design.discounts / discounts)
+    sizes, tasks = sum_by_group(workers, units.sample_counts)[workers], []
+    has_unequal_sizes = _are_unequal(sizes)
+    residuals = units.estimates - moments.mean
+    for ratios in all_ratios[1:]:
+        tasks.append(_fit_even_discounts(workers, design, moments, ratios, covers_effects=True))
+        if has_unequal_sizes:
+            tasks.append(_fit_even_discounts(workers, design, moments, ratios * sizes))
+    fits = list(filter(None, (yield from gather_rounds(tasks))))
+    if has_unequal_sizes:
+        equal_weights = normalize_weights(moments.weights / sizes)
+        fit, is_significant = _measure_shift(workers, residuals, moments.weights, equal_weights)
+        if is_significant or _has_weak_trend(workers, units.sample_counts, residuals):
+            fits.append(fit)
+    return fits
 
 
 def _are_unequal(values: Floats) -> bool:
     return bool(np.ptp(values) > _ROUNDING_ERROR * values.max())
 
 
-def _fit_discounts(
-    workers: Integers, units: Units, design: Design, moments: Moments, even_discounts: Floats
-) -> Rounds[EqualWorkers | None]:
-    weights, ratios = moments.weights, design.discounts / even_discounts
-    sizes = sum_by_group(workers, units.sample_counts)[workers] * ratios
-    if not _are_unequal(sizes):
-        return None
-    equal_weights = normalize_weights(weights / sizes)
-    residuals = units.estimates - moments.mean
+def _measure_shift(
+    workers: Integers, residuals: Floats, weights: Floats, equal_weights: Floats
+) -> tuple[EqualWorkers, bool]:
+    """Return the mean with `equal_weights`, and whether it differs for independent `workers`."""
     # A dominant worker sets the mean, so only its distance from the others shows its variance.
     other_weights = np.maximum(1e-9, 1 - sum_by_group(workers, weights)[workers])
     error, equal_error, shift_error = (
         math.sqrt(sum_ordered(np.square(sum_by_group(workers, each * residuals))))
         for each in (weights, equal_weights, (equal_weights - weights) / other_weights)
     )
-    shift, added_variance = sum_ordered(equal_weights * residuals), 0.0
-    value = compute_critical_value(_CONFIDENCE)
-    is_covered = abs(shift) > value * shift_error
-    if even_discounts is design.discounts:
-        is_covered = is_covered or _has_weak_trend(workers, units.sample_counts, residuals)
-    else:
-        # The residuals do not show the noise of the tests that workers share.
-        covariances = yield from moments.view.multiply_covariances(design.variances, equal_weights)
-        variance = sum_ordered(equal_weights * covariances)
-        added_variance = variance - moments.variance
-        noise = sum_ordered((equal_weights - weights) * (covariances - moments.covariances))
-        is_covered &= shift * shift > value * value * noise
-        # If effects dominate the noise, a bias that the test misses can exceed the standard error.
-        spread = compute_mean(equal_weights, np.square(residuals - shift))
-        is_covered |= spread > 2 * (compute_mean(equal_weights, design.variances) - variance)
-    if not is_covered:
+    shift = sum_ordered(equal_weights * residuals)
+    fit = EqualWorkers(shift, max(0.0, equal_error * equal_error - error * error))
+    return fit, abs(shift) > compute_critical_value(_CONFIDENCE) * shift_error
+
+
+def _fit_even_discounts(
+    workers: Integers,
+    design: Design,
+    moments: Moments,
+    divisors: Floats,
+    covers_effects: bool = False,
+) -> Rounds[EqualWorkers | None]:
+    """Return the mean whose weights are divided by `divisors`, if it differs significantly.
+
+    If effects dominate the noise, a bias that the test misses can exceed the standard error. With
+    `covers_effects`, the mean then needs no significance.
+    """
+    weights, residuals = (
+        normalize_weights(moments.weights / divisors),
+        design.estimates - moments.mean,
+    )
+    fit, is_covered = _measure_shift(workers, residuals, moments.weights, weights)
+    if not (is_covered or covers_effects):
         return None
-    added_variance = max(0.0, added_variance, equal_error * equal_error - error * error)
-    return EqualWorkers(shift, added_variance)
+    # The residuals do not show the noise of the tests that workers share.
+    covariances = yield from moments.view.multiply_covariances(design.variances, weights)
+    variance, value = sum_ordered(weights * covariances), compute_critical_value(_CONFIDENCE)
+    noise = sum_ordered((weights - moments.weights) * (covariances - moments.covariances))
+    is_covered &= fit.shift * fit.shift > value * value * noise
+    spread = compute_mean(weights, np.square(residuals - fit.shift))
+    has_effects = spread > 2 * (compute_mean(weights, design.variances) - variance)
+    if not (is_covered or (covers_effects and has_effects)):
+        return None
+    return EqualWorkers(fit.shift, max(fit.added_variance, variance - moments.variance))
 
 
 def _has_weak_trend(workers: Integers, sample_counts: Floats, residuals: Floats) -> bool:

@@ -17,14 +17,21 @@ ID_SHARE_SCALE = 2**32
 
 
 class LargestSetsQuery(MergedQuery, frozen=True):
-    """The number of IDs of each of the MAX_SET_COUNT largest holder sets, by key."""
+    """The number of IDs of each of the MAX_SET_COUNT largest holder sets, by key.
+
+    With `sample`, it has all sets with `min_holder_count` holders in the sample, however many.
+    Their keys remain those of the whole sets, and `SetMembersQuery` lists only sampled members.
+    """
 
     view: int
     hashes: Integers  # (record_count,); a record with 0 is left out
     min_holder_count: int
+    sample: Integers | None = None  # (record_count,); 1 for a sampled record, and otherwise 0
 
     def merge_answers(self, answers: Sequence[KeyedSums]) -> KeyedSums:
         merged = KeyedSums.merge(answers)
+        if self.sample is not None:
+            return merged
         return KeyedSums(merged.keys[-MAX_SET_COUNT:], merged.sums[-MAX_SET_COUNT:])
 
 
