@@ -1,6 +1,7 @@
 """Entry points of the reducer and archiver processes. Each runs until it is cancelled."""
 
 import asyncio
+import functools
 import mmap
 import socket
 import sys
@@ -12,7 +13,7 @@ from forkline.pooling.index.kernel_threads import KERNEL_THREADS, MAX_EXTRA_THRE
 from forkline.pooling.numerics.arrays import MAPPING_POOL
 from forkline.reduce import reducer_messages
 from forkline.reduce.archive_builder import ArchiveBuilder
-from forkline.reduce.coordinator.progress_counter import ProgressCounter
+from forkline.reduce.coordinator.progress_counter import ProgressCounter, count_trials
 from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.coordinator.root import Root
 from forkline.reduce.coordinator.run_rosters import RunRosters
@@ -81,7 +82,12 @@ async def run_reducer(
     )
     root = Root(reader, stored_ids, cache, queues, reductions, rosters, summaries)
     progress = ProgressCounter(
-        reader, cache, queues, settings.max_open_runs, rosters.count_cells, root.count_retry_workers
+        reader,
+        cache,
+        queues,
+        settings.max_open_runs,
+        rosters.count_cells,
+        functools.partial(count_trials, reductions),
     )
 
     async def set_open_streams(request: reducer_messages.SetOpenStreams) -> None:

@@ -105,9 +105,12 @@ class Progress(msgspec.Struct, frozen=True):
     worker_count: int
     missing_worker_count: int | None = None  # None if no roster was consulted
     missing_cell_count: int | None = None  # None unless that roster lists tests
+    is_missing_count_unknown: bool = False  # some of the workers may only repeat a trial
 
     def count_missing_workers(self, config: RunConfig) -> int | None:
-        """Return how many of `config.expected_workers` have no record, if it is set."""
+        """Return how many of `config.expected_workers` have no record, if that is known."""
+        if self.is_missing_count_unknown:
+            return None
         if self.missing_worker_count is not None or config.expected_workers is None:
             return self.missing_worker_count
         return max(0, config.expected_workers - self.worker_count)

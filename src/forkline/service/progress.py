@@ -118,8 +118,8 @@ def _describe_run(
     sealed = msgspec.json.decode(run.result or b"{}", type=_SealedSummary)
     reported_count = worker_count = progress.worker_count if progress else None
     missing_count = progress.count_missing_workers(run.config) if progress else None
-    if run.config.expected_workers is not None and missing_count is not None:
-        reported_count = run.config.expected_workers - missing_count
+    if (expected_count := run.config.expected_workers) is not None:
+        reported_count = None if missing_count is None else expected_count - missing_count
     has_lost_disks = sealed.lost_disks or (run.result and lost_disks)
     return RunInfo(
         run_id=run.run_id,

@@ -84,6 +84,20 @@ def test_missing_cells_of_any_subset_follow_the_definition(pack):
             assert missing.by_worker_id | missing.by_trial == expected
 
 
+@pytest.mark.parametrize("pack", [pack_raw_batch, pack_coded_batch])
+@pytest.mark.parametrize("score", [1, None, [0.5, None], {"a": 1, "b": [1, 0]}])
+def test_test_that_only_the_evidence_of_a_scored_record_names_stays_missing(pack, score):
+    roster, index = ValidRoster([{"trial": "t0", "tests": TESTS}]), RunIndex(0, 0, 1, True)
+    rows = list(index.add_batches(pack(list(roster.iterate_placeholders()))))
+    for start in range(0, len(TESTS), 3):
+        scores = dict.fromkeys(TESTS[start : start + 3], score)
+        fields = {"worker_id": f"w{start}", "trial": "t0", "evidence": {"test_case": TESTS}}
+        record = Record.from_dict(fields | {"scores": scores})
+        rows.extend(index.add_batches(pack([record.to_stored()])))
+        missing = index.table.find_missing_cells(index.sort_records(rows).rows)
+        assert missing.by_trial.get("t0", 0) == len(TESTS) - start - 3
+
+
 @pytest.mark.parametrize("test_counts", [TEST_COUNTS, [1, 1, 1, 1, 2]])
 def test_tracker_follows_any_sequence_of_subsets_of_a_growing_index(monkeypatch, test_counts):
     monkeypatch.setitem(globals(), "TEST_COUNTS", test_counts)

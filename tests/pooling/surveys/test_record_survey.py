@@ -47,6 +47,55 @@ def test_worker_counts_only_if_it_adds_a_test(executions, retry_worker_count, is
     assert survey_records(records).summary.retry_worker_count == retry_worker_count
 
 
+def count_reported_workers(records, partition_count=1):
+    worker_count = len({record["worker_id"] for record in records})
+    return worker_count - survey_records(records, partition_count).summary.retry_worker_count
+
+
+@pytest.mark.parametrize(
+    ("executions", "reported_count"),
+    [
+        ([("ab", 0), ("cd", 0), ("ef", 0), ("gh", 0)], 4),
+        ([("ab", 0), ("cd", 0), ("ab", 0), ("c", 0)], 2),  # a copy, and an interrupted execution
+        ([("abc", 0), ("def", 0), ("ad", START_TIME)], 2),  # the failures of two shards
+        ([("abcdefgh", 0), ("a", START_TIME), ("b", START_TIME)], 1),
+    ],
+)
+def test_worker_that_lists_the_whole_suite_counts_by_the_tests_that_it_reports(
+    executions, reported_count
+):
+    records = [
+        build_record(f"{trial}{index}", tests, trial=trial, retry=retry)
+        | {"evidence": {"test_case": list("abcdefgh")}}
+        for index, (tests, retry) in enumerate(executions)
+        for trial in "xy"
+    ]
+    assert count_reported_workers(records) == 2 * reported_count
+
+
+def test_numbered_retries_of_failures_do_not_stand_in_for_a_lost_worker():
+    records = [build_record(tests, tests) for tests in ("abc", "def")]
+    records += [build_record(f"retry of {test}", test, retry=1) for test in "abdef"]
+    assert count_reported_workers(records) == 2
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_delayed_execution_of_a_shard_never_lowers_the_count(seed):
+    rng, has_stable_ids = random.Random(seed), seed % 2
+    records = [
+        build_record(
+            f"{trial}{tests}{'' if has_stable_ids else retry}", tests, trial=trial, retry=retry
+        )
+        for trial in "xy"
+        for tests in ("ab", "cde", "fg", "h")
+        for retry in range(3)
+    ]
+    rng.shuffle(records)
+    counts = [count_reported_workers(records[:end], 1 + end % 2) for end in range(1, 25)]
+    assert counts == sorted(counts)
+    assert counts[-1] == 8
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_counts_follow_their_definition_in_any_order_and_partition_count(seed):
     rng = random.Random(seed)

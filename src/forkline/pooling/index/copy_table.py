@@ -1,12 +1,18 @@
 """What gates must know of each stored copy of a record. Copies can differ in their metadata."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 
-from forkline.compiled.intrinsics import compile_kernel, load_uint32, load_word, view_bytes
+from forkline.compiled.intrinsics import (
+    compile_kernel,
+    load_uint16,
+    load_uint32,
+    load_word,
+    view_bytes,
+)
 from forkline.pooling.index.key_table import TextTable, compute_hashes, intern_text
 from forkline.pooling.index.kinds import SHARED_SEED
 from forkline.pooling.index.record_chunk import (
@@ -15,16 +21,22 @@ from forkline.pooling.index.record_chunk import (
     REFERENCES_START,
     SCORES_END,
     SCORES_OFFSET,
+    TRIAL_END,
+    TRIAL_OFFSET,
     RecordChunk,
 )
+from forkline.pooling.index.roster_cells import list_reported_tests
 from forkline.pooling.numerics.arrays import Array, GrowingArray
 from forkline.records import gate_metadata
+from forkline.records.kernels.score_access import read_column
 from forkline.records.record_layout import METADATA_SIZE_OFFSET, SAMPLE_COUNT_OFFSET, TEST_CASE_MASK
 from forkline.records.record_limits import MAX_IDS_PER_RECORD
 
 # Columns of a copy. A record without test cases IS_FLAT, and all of its IDs count as tests.
 # SAMPLE_COUNT is how many tests its mean can cover. NOTE is the index of its note, or -1.
-TEST_COUNT, IS_FLAT, SAMPLE_COUNT, METADATA_SIZE, NOTE = range(5)
+# REPORTED_TESTS is -1, unless the record has a trial, scores, and tests that only its evidence
+# names. It is then the index of a text with the 64-bit hashes of its other tests.
+TEST_COUNT, IS_FLAT, SAMPLE_COUNT, METADATA_SIZE, REPORTED_TESTS, NOTE = range(6)
 # Columns of a note, which a copy has if gates read its metadata. Each is the index of a text: the
 # two of `extract_gate_metadata`, and for an imported record the 64-bit hash of each key, the kind
 # masks and the scores section, raw or coded.
@@ -90,7 +102,19 @@ class CopyTable:
         if _fill_copies(chunk.data, chunk.records, chunk.masks, self._notes.length, copies):
             is_noted = copies[:, NOTE] >= 0
             self._add_notes(chunk, chunk.records[is_noted], copies[is_noted, METADATA_SIZE])
+        if len(rows := np.flatnonzero(copies[:, REPORTED_TESTS] >= 0)):
+            part = replace(chunk, records=chunk.records[rows])
+            copies[rows, REPORTED_TESTS] = self._add_reported_tests(part, copies[rows, TEST_COUNT])
         self._copies.length += count
+
+    def _add_reported_tests(self, chunk: RecordChunk, test_counts: Array) -> Array:
+        """Return the `REPORTED_TESTS` of the records of `chunk`."""
+        entry_hashes = compute_hashes(chunk.entry_keys, SHARED_SEED)
+        hashes, _, lengths, _ = list_reported_tests(chunk, entry_hashes)
+        starts, is_partial = np.cumsum(lengths) - lengths, lengths < test_counts
+        sizes = 8 * lengths * is_partial
+        indexes = _intern_spans(self._texts, hashes.view(np.uint8), 8 * starts, sizes)
+        return np.where(is_partial, indexes, -1)
 
     def _add_notes(self, chunk: RecordChunk, records: Array, metadata_sizes: Array) -> None:
         distinct, starts = TextTable(), records[:, SCORES_END]
@@ -135,7 +159,10 @@ def _replace_starts(table: Any, data: Any, spans: Any) -> None:
 
 @compile_kernel
 def _fill_copies(data: Any, records: Any, all_masks: Any, first_note: int, copies: Any) -> int:
-    """Return the number of notes. A record's metadata follows its scores, raw or coded."""
+    """Return the number of notes. A record's metadata follows its scores, raw or coded.
+
+    REPORTED_TESTS becomes 0 for a record with a trial if none of its columns must have every test.
+    """
     note_count = 0
     for index in range(len(records)):
         record, copy, test_count = records[index], copies[index], np.int32(0)
@@ -146,6 +173,12 @@ def _fill_copies(data: Any, records: Any, all_masks: Any, first_note: int, copie
         sample_count = np.uint64(MAX_IDS_PER_RECORD)
         if record[SCORES_OFFSET] == record[SCORES_END]:
             sample_count = min(sample_count, load_word(data, header + SAMPLE_COUNT_OFFSET))
+        position = record[SCORES_OFFSET]
+        may_be_partial = position < record[SCORES_END] and record[TRIAL_OFFSET] < record[TRIAL_END]
+        while may_be_partial and position < record[SCORES_END]:
+            may_be_partial = load_uint16(data, position + 4) == 0  # its tests' repeats differ
+            position = read_column(data, position, len(masks))[4]
+        copy[REPORTED_TESTS] = 0 if may_be_partial else -1
         size, is_noted = load_uint32(data, header + METADATA_SIZE_OFFSET), False
         for offset in range(record[SCORES_END], record[SCORES_END] + size - 7):
             word = load_word(data, offset)

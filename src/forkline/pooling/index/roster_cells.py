@@ -1,9 +1,10 @@
 """Counts the cells of a roster that no record has reported.
 
 A cell is one repeat of one test by one owner, which is a trial or a worker. A record reports as
-many repeats of a test as its longest list has in any metric, nulls included. A record without
-scores reports every repeat of its tests. Records of one trial report the same cells, so the longest
-list counts. A worker's records of different trials report different cells, so their lists add up.
+many repeats of a test as its longest list has in any metric, nulls included, and so none of a test
+that only its evidence names. A record without scores reports every repeat of its tests. Records of
+one trial report the same cells, so the longest list counts. A worker's records of different trials
+report different cells, so their lists add up.
 
 Tests are compared by a 64-bit hash of their keys. A cell is therefore taken for reported in error
 with a probability of 2^-64 for each test that its owner has reported.
@@ -54,12 +55,7 @@ class RosterCells:
 
     def add_records(self, chunk: RecordChunk, entry_hashes: Array) -> None:
         """Append a row for each record of `chunk`."""
-        hashes = np.empty(len(chunk.references), np.int64)
-        counts = np.zeros(len(chunk.references), np.uint16)
-        lengths = np.empty(len(chunk.records), np.int64)
-        list_keys = np.zeros((len(chunk.records), KEY_WORDS), np.uint64)
-        source = chunk.data, chunk.records, chunk.references, chunk.masks, entry_hashes
-        _list_tests(source, TABLE_SEED, hashes, counts, lengths, list_keys)
+        hashes, counts, lengths, list_keys = list_reported_tests(chunk, entry_hashes)
         known_count, indexes = len(self._lists), self._lists.intern(list_keys)
         # Lists are numbered by first appearance, so a new one raises the running maximum.
         is_new = np.diff(np.maximum.accumulate(np.concatenate([[known_count - 1], indexes]))) > 0
@@ -125,6 +121,19 @@ class RosterCells:
         return missing_counts[::2], missing_counts[1::2], is_unplanned
 
 
+def list_reported_tests(chunk: RecordChunk, entry_hashes: Array) -> tuple[Array, ...]:
+    """Return the hashes and repeat counts of the concatenated test lists of `chunk`'s records, and
+    each list's length and key. The first two arrays can be longer than the lists.
+    """
+    hashes = np.empty(len(chunk.references), np.int64)
+    counts = np.zeros(len(chunk.references), np.uint16)
+    lengths = np.empty(len(chunk.records), np.int64)
+    list_keys = np.zeros((len(chunk.records), KEY_WORDS), np.uint64)
+    source = chunk.data, chunk.records, chunk.references, chunk.masks, entry_hashes
+    _list_tests(source, TABLE_SEED, hashes, counts, lengths, list_keys)
+    return hashes, counts, lengths, list_keys
+
+
 def _is_member(values: Array, members: Array) -> Array:
     """Like `np.isin`, which sorts both arrays together and takes several times as long."""
     if not (len(members) and len(values)):
@@ -146,15 +155,15 @@ def _list_tests(
         key_counts = counts[start : start + key_count]
         position, scores_end = records[row, SCORES_OFFSET], records[row, SCORES_END]
         is_scored = position < scores_end
-        test_mask = TEST_CASE_MASK if is_scored else TEST_CASE_MASK | UNSPECIFIED_KIND_MASK
+        test_mask = 0 if is_scored else TEST_CASE_MASK | UNSPECIFIED_KIND_MASK
         for i in range(key_count):
-            key_counts[i] = (masks[first + i] & test_mask != 0) * (1 if is_scored else MAX_REPEATS)
+            key_counts[i] = (masks[first + i] & test_mask != 0) * MAX_REPEATS
         while position < scores_end:
             name_offset, name_size, _, _, next_position = read_column(data, position, key_count)
             repeat_count = load_uint16(data, position + 4)
-            for i in range(0 if repeat_count == 1 else key_count):
+            for i in range(key_count):
                 count = repeat_count or load_uint16(data, name_offset + name_size + 2 * i)
-                if 0 < key_counts[i] < count:
+                if masks[first + i] & TEST_CASE_MASK and key_counts[i] < count:
                     key_counts[i] = count
             position = next_position
         low = high = np.uint64(0)

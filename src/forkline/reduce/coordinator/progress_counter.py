@@ -3,23 +3,27 @@
 A run list asks for up to 1,000 runs at once, and their indexes may not fit in memory. A run that
 has no index in memory gets a counter. That keeps 16 bytes for each record, and reads only
 the batches that it has not seen. Only the cells of a roster that lists tests, and the trials of a
-run with all of its `expected_workers`, need the index.
+run with `expected_workers`, need the index.
 """
 
 import asyncio
 import functools
-import math
 from collections.abc import Awaitable, Callable
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
+from typing import Generic, TypeVar
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
+from forkline.errors import ForklineError
 from forkline.pooling.index.record_chunk import (
     TRIAL_END,
     TRIAL_OFFSET,
 )
 from forkline.pooling.numerics.arrays import Array
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
+from forkline.pooling.surveys.record_survey import count_retry_workers
+from forkline.reduce.coordinator.reductions import Reductions
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory.index_cache import IndexCache
 from forkline.reduce.partition_placement import (
@@ -38,7 +42,10 @@ from forkline.utils.concurrency import BackgroundTasks, Coalescer, discard_outco
 EXPIRY_SECONDS = 600
 # A counter that is still reading after this long reports no counts, and continues.
 MAX_WAIT_SECONDS = 5
+MAX_TRIALS_WAIT_SECONDS = 3  # After it, only the number of missing workers is unknown.
 MAX_SMALL_BATCH_COUNT = 512  # about a second of a busy run's submissions
+
+T = TypeVar("T")
 
 
 class _Counter:
@@ -69,6 +76,23 @@ class _Counter:
         self.progress = Progress(len(self._records), len(self._workers), missing_count)
 
 
+class _UnionCoalescer(Generic[T]):
+    """Answers all waiting calls on a run by one call of `compute` on the union of their selections.
+
+    The selection that arrives last need not be the newest, because its ingress may have paused.
+    """
+
+    def __init__(self, compute: Callable[[Selection], Awaitable[T]]) -> None:
+        self._selections: dict[str, list[Selection]] = {}  # of the waiting calls
+        self._calls: Coalescer[str, T] = Coalescer(
+            lambda key: compute(_unite_selections(self._selections.pop(key)))
+        )
+
+    async def get(self, selection: Selection) -> T:
+        self._selections.setdefault(key := _compute_key(selection), []).append(selection)
+        return await self._calls.get(key)
+
+
 class ProgressCounter:
     def __init__(
         self,
@@ -77,16 +101,15 @@ class ProgressCounter:
         queues: ReduceQueues,
         max_run_count: int,
         count_cells: Callable[[Selection], Awaitable[Progress]],
-        count_retry_workers: Callable[[Selection], Awaitable[int]],
+        count_trials: Callable[[Selection], Awaitable[Progress]],
     ) -> None:
-        self._count_retry_workers = count_retry_workers
         self._count_cells = count_cells
         self._cache = cache
         self._queues = queues
         self._reader = reader
         self._counters: Memo[_Counter] = Memo(EXPIRY_SECONDS, max_run_count)
-        self._selections: dict[str, list[Selection]] = {}  # of the waiting calls, by counter
-        self._counts = Coalescer(self._count_selections)
+        self._id_counts = _UnionCoalescer(self._count_ids)
+        self._trial_counts = _UnionCoalescer(count_trials)
         # By counter, oldest first: the parts that were counted last, and their count.
         self._last_counts: dict[str, tuple[list[tuple[str, BatchSet]], Progress]] = {}
         self._max_run_count = max_run_count
@@ -119,38 +142,36 @@ class ProgressCounter:
         return progress if parts == _list_parts(selection) else None
 
     async def _count_stream(self, selection: Selection) -> Progress:
-        self._selections.setdefault(key := _compute_key(selection), []).append(selection)
-        progress = await self._counts.get(key)
-        self._last_counts.pop(key, None)
+        progress, has_trials = await self._id_counts.get(selection)
+        if not (has_trials and selection.config.expected_workers and not selection.roster):
+            return self._remember_count(selection, progress)
+        task = self._tasks.start(self._count_trials(selection))
+        task.add_done_callback(discard_outcome)
+        with suppress(ForklineError, TimeoutError):  # such as a lack of space for the index
+            return await asyncio.wait_for(asyncio.shield(task), MAX_TRIALS_WAIT_SECONDS)
+        return replace(progress, is_missing_count_unknown=True)
+
+    async def _count_trials(self, selection: Selection) -> Progress:
+        return self._remember_count(selection, await self._trial_counts.get(selection))
+
+    def _remember_count(self, selection: Selection, progress: Progress) -> Progress:
+        self._last_counts.pop(key := _compute_key(selection), None)
         self._last_counts[key] = _list_parts(selection), progress
         if len(self._last_counts) > self._max_run_count:
             del self._last_counts[next(iter(self._last_counts))]
         return progress
 
-    async def _count_selections(self, key: str) -> Progress:
-        """Answer all waiting calls at once. The last selection probably includes the others."""
-        selections = self._selections.pop(key)[::-1]
-        progress, has_trials = await self._count_ids(key, selections)
-        expected_count = selections[0].config.expected_workers or math.inf
-        # Finding the workers that only repeat others takes a reduce. It is needed once the run
-        # would otherwise appear complete, although a seal is refused.
-        if has_trials and not selections[0].roster and progress.worker_count >= expected_count:
-            reported_count = progress.worker_count - await self._count_retry_workers(selections[0])
-            missing_count = int(max(0, expected_count - reported_count))
-            return msgspec.structs.replace(progress, missing_worker_count=missing_count)
-        return progress
-
-    async def _count_ids(self, key: str, selections: list[Selection]) -> tuple[Progress, bool]:
-        """Also return whether a record declares a trial."""
-        if not selections[0].lost_disks:
-            async with self._queues.admit("progress", "small", selections[0].stream.stream_id):
-                if counts := await self._cache.count_indexed(selections):
+    async def _count_ids(self, selection: Selection) -> tuple[Progress, bool]:
+        """Count at least `selection`. Also return whether a record declares a trial."""
+        if not selection.lost_disks:
+            async with self._queues.admit("progress", "small", selection.stream.stream_id):
+                if counts := await self._cache.count_indexed([selection]):
                     return counts
-        if selections[0].has_placeholders:
-            return await self._count_cells(selections[0]), False
-        create = functools.partial(self._create_counter, selections[0])
-        counter = await self._counters.get(key, create)
-        for part in (part for selection in selections for part in selection.parts):
+        if selection.has_placeholders:
+            return await self._count_cells(selection), False
+        create = functools.partial(self._create_counter, selection)
+        counter = await self._counters.get(_compute_key(selection), create)
+        for part in selection.parts:
             await self._count_part(counter, part)
         return counter.progress, counter.has_trials
 
@@ -174,6 +195,34 @@ class ProgressCounter:
         is_small |= 0 < (selection.config.expected_workers or 0) < SMALL_RECORD_COUNT
         cost_class: CostClass = "small" if is_small else "indexed"
         return self._queues.admit("progress", cost_class, selection.stream.stream_id)
+
+
+async def count_trials(reductions: Reductions, selection: Selection) -> Progress:
+    """Return the progress of a run without a roster, by the count of workers that its seal uses."""
+
+    def count_workers(run_columns: list[RecordColumns]) -> Rounds[Progress]:
+        [columns] = run_columns
+        worker_count = int(columns.worker_indexes.max(initial=-1)) + 1
+        reported_count = worker_count - (yield from count_retry_workers(columns))
+        missing_count = max(0, (selection.config.expected_workers or 0) - reported_count)
+        return Progress(len(columns.record_ids), worker_count, missing_count)
+
+    count = functools.partial(reductions.run_method, method=count_workers)
+    return await reductions.run_reduction("progress", selection.config, [selection], count)
+
+
+def _unite_selections(selections: list[Selection]) -> Selection:
+    """Return a selection with the records of all `selections`, which have one `_compute_key`."""
+    parts: dict[str, Selection] = {}
+    for part in (part for selection in selections for part in selection.parts):
+        other = parts.setdefault(part.stream.stream_id, part)
+        if part.stream.state == "archived" or (part.stream.is_final and not other.stream.is_final):
+            parts[part.stream.stream_id] = part
+        elif not other.stream.is_final and subtract_batches(part.batches, other.batches):
+            batches = unite_batches([other.batches, part.batches])
+            parts[part.stream.stream_id] = replace(part, batches=batches)
+    primary, *others = parts.values()
+    return replace(primary, others=tuple(others))
 
 
 def _compute_key(selection: Selection) -> str:

@@ -1,0 +1,15 @@
+# A seal without `allow_incomplete` sealed an incomplete run
+
+**Found by** an independent tester (a model).
+
+**How it showed.** All 20 workers of a trial had reported their retry 1. One delayed first execution arrived between the seal's check and its fence. The run was sealed with 19 of 20 workers missing.
+
+**Cause.** The seal checks once, and assumes that a further record cannot lower the count. But only the lowest numbered retry of a whole trial counted.
+
+**Fix.** Each trial takes the larger of two counts: that of its lowest retry, and that of the later number with the most workers. In the second, larger first executions add their tests first, so that retries of failures still stand in for no lost worker. The numbers do not add up, because a retry may resume another worker.
+
+**What is left.** A larger worker that arrives in that window can still lower the count, and the sealed result then says `is_incomplete`. No count of the records alone can prevent that safely. Workers with the tests {a} and {b} complete a run that expects two. With {a, b, c} added, a monotone count must stay 2, but those are also the records of one worker, two retries of its failures, and a lost worker. Two counts were rejected on paper for that reason: the maximum over subsets, and a matching of workers to tests. A seal that reopens the run after its fence would be safe, but the witnesses and the recovery rely on a fence being final. A roster's count is monotone.
+
+**Cost.** One more query if a trial has several numbered retries. If a worker's unreported tests are resumed under one number by more workers than the first executions had, those count in their place.
+
+**Test.** `test_delayed_execution_of_a_shard_never_lowers_the_count` in `tests/pooling/surveys/test_record_survey.py`. `tests/known_issues/test_worker_counts.py` shows what is left.

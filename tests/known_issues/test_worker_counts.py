@@ -1,0 +1,13 @@
+"""Without a roster, a further record can lower the number of workers that have reported."""
+
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.pooling.surveys.test_record_survey import build_record, count_reported_workers
+
+
+@xfail_with_trigger("the smaller workers look like retries of the larger one's failures")
+def test_larger_worker_does_not_lower_the_count_that_a_seal_has_checked(has_trigger):
+    records = [build_record(tests, tests) for tests in ("ab", "cd", "ef")]
+    checked_count = count_reported_workers(records)
+    records.append(build_record("delayed", "abcd" if has_trigger else "ab"))
+    sealed_count = count_reported_workers(records)
+    assert_correct(sealed_count >= checked_count, (checked_count, sealed_count))
