@@ -290,3 +290,16 @@ def test_attempt_numbers_order_attempts_without_a_time():
     rows = [(test_id, retry, times[retry], score) for test_id, retry, score in RETRIED_ROWS]
     write_table("a.csv", "test_id attempt at score", rows)
     assert pool_files("a.csv", repeat_columns=["at"]).estimate == 0.5
+
+
+def test_speculative_copy_keeps_the_trials_and_their_weights():
+    rng = random.Random(0)
+    rows = [
+        (f"t{test}", trial, f"w{rng.randrange(3)}", 0, rng.randrange(2))
+        for test in range(30)
+        for trial in range(3)
+    ]
+    header, copy = "test_id trial worker retry score", (*rows[0][:2], "spare", *rows[0][3:])
+    expected = pool_files(write_table("a.csv", header, rows)).estimate
+    assert pool_files(write_table("a.csv", header, [*rows, copy])).estimate == expected
+    assert {record.trial for record in list_records("a.csv")} == {"trial=0", "trial=1", "trial=2"}

@@ -119,15 +119,24 @@ class TableAttempts:
         return np.bincount(self.tests)[1:]
 
 
+def _compute_tied_share(attempts: TableAttempts) -> float:
+    """Return the share of the tests and repeats of which several workers have the same retry."""
+    groups, firsts = group_rows(attempts.tests, attempts.repeats, attempts.retries)
+    if not len(tied := firsts[np.bincount(groups) > 1]):
+        return 0
+    tied_count = count_keys(attempts.tests[tied], attempts.repeats[tied])
+    return tied_count / count_keys(attempts.tests, attempts.repeats)
+
+
 class _Trials:
     """The trial of each attempt, over all workers."""
 
     def __init__(self, attempts: TableAttempts) -> None:
         self._attempts, tests, repeats = attempts, attempts.tests, attempts.repeats
-        # A retry often runs on another worker, and must keep its trial. But if two workers have
-        # one test, repeat and retry, each numbers its own trials.
-        has_own_trials = not attempts.has_retries or (
-            count_keys(tests, repeats, attempts.retries) < len(tests)
+        # A retry or a speculative copy often runs on another worker, and must keep its trial. But
+        # if many tests have one repeat and retry on two workers, each numbers its own trials.
+        has_own_trials = (
+            not attempts.has_retries or _compute_tied_share(attempts) > _MAX_SPECULATIVE_SHARE
         )
         self._scopes = Column.from_keys(
             "/".join(filter(None, (*key.lineage, key.worker_id))) if has_own_trials else ""
