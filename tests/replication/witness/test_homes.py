@@ -26,6 +26,7 @@ from tests.simulator.home_steps import (
 )
 from tests.simulator.missing_nodes import force_recovery
 from tests.simulator.script import Script, check_race, run_script
+from tests.simulator.steps import call_ingress
 from tests.simulator.store_faults import EMPTY_IMAGE, bring_online, list_holders, recover_store
 
 
@@ -260,6 +261,28 @@ def test_no_request_fails_during_a_slow_handoff():
         await progress.finish_run(cluster, client)
 
     run_script(steps)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_handoff_does_not_begin_while_its_target_has_no_quorum(is_wiped):
+    async def steps(script: Script) -> None:
+        cluster = script.cluster
+        assert await script.client.delete_run(cluster.machines[0]) == "ok"
+        [(first, machine, last)] = list_groups(cluster)
+        spare = next(m for m in cluster.machines if m not in (first, machine, last))
+        lost_machines = [first, spare]  # with `machine`, they are the target
+        for lost_machine in lost_machines:
+            lost_machine.lose_power()
+        await call_ingress(machine, lambda item: item.cluster.set_draining(last.node_name, True))
+        await asyncio.sleep(10)
+        client = RunClient(cluster, "new", RunConfig())
+        assert await client.get_run(machine) == "run_not_found"
+        for lost_machine in lost_machines:
+            await script.restart(lost_machine, wipe=is_wiped)
+        await progress.wait_for_status(cluster)
+        assert last not in list_groups(cluster)[0]
+
+    run_script(steps, node_count=5)
 
 
 @pytest.mark.parametrize("removed_count", [2, 3])

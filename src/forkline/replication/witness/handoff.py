@@ -1,6 +1,7 @@
 """Moving slots to the groups that the membership calls for, and admitting a new disk to its group.
 
-1. Store a layout with the source and the target groups. Requests now need a quorum of both.
+1. Once a quorum of each target can vote, store a layout with the source and the target groups.
+   Requests now need a quorum of both.
 2. A quorum of each source stores that layout, so nothing more is confirmed without the target.
    The runs of a source get `missing_witnesses` if a quorum of it is removed.
 3. A quorum of each target copies its slots from the store.
@@ -204,6 +205,11 @@ class Handoffs:
             elif layout.version and (group_names := self._plan_change(layout)):
                 member_count = sum(node.membership == "member" for node in nodes)
                 successor = layout.begin_handoff(group_names, member_count, context.rng)
+                # A handoff cannot be abandoned, and a target without a quorum would stop its slots.
+                targets = dict.fromkeys(target for _, target in successor.list_moves())
+                await self._homes.gather_members(
+                    layout, targets, AuditHome, HomeReply, STEP_TIMEOUT_SECONDS
+                )
             else:
                 return
             if await context.registry.commit_layout(successor, revision):

@@ -1,0 +1,15 @@
+# A drain with two of five nodes down stopped the cluster
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With a and b down, `cluster drain e` exited with 0. Sealed results and creations then got 503, and `undrain` changed nothing. When a and b started on empty disks, the cluster asked for `accept-loss --all`.
+
+**Cause.** The replication factor fell to 3, and the new home group was a, b and c. Its handoff began without asking those nodes. During a handoff a request needs a quorum of both groups, and a handoff cannot be abandoned.
+
+**Fix.** A handoff begins only after a quorum of each target has voted under the current layout. That excludes nodes that are down, and empty disks that are not admitted yet. The old group serves until then, and an undrain cancels the plan. The plan still ignores the nodes' health, so that all nodes compute the same one.
+
+**What failed.** The first test pinned a run, and failed whenever that run's own replicas were the two stopped nodes.
+
+**Cost.** One more round of requests for each handoff. Such a drain waits until one of the two nodes returns or is removed, and the status names the handoff. A target that loses its quorum after that vote still stops its slots.
+
+**Test.** `test_handoff_does_not_begin_while_its_target_has_no_quorum` in `tests/replication/witness/test_homes.py`.
