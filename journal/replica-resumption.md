@@ -25,7 +25,7 @@ A replica makes two promises in memory only, and a start reads both from etcd ag
 The copy is erased in the same step that changes a fence or an epoch, and written again within 0.5 s. The successor needs that copy, the log up to the last position in shared memory,
 and the exact write count of the node's metadata. It then has everything that the old process had promised, so its peers see a pause, which the protocol already tolerates.
 That also covers an automatic removal or a second process for the name meanwhile: a paused process can miss those too. The successor's metadata store fails every call, so
-no checkpoint or cursor has two writers in one epoch. It exits for an ordinary start once etcd answers.
+no checkpoint or cursor has two writers in one epoch. It exits for an ordinary start once etcd answers, and leaves the copy, so that the next process resumes if etcd has failed again.
 
 A restart of the whole node is different. After a clean stop, the checkpoint is final, and later starts trust a copy of that directory. If the epoch went on, such a copy would lack
 acknowledged records and nothing would show it: only a new epoch in etcd marks it as old. After a kill, etcd's checkpoint names the memory of the old supervisor, which would lack the new positions.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from forkline.replication.replica_messages import ListBatches, Listing, ListStreams
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.rpc.transport import Endpoint
+from forkline.service.background import replica_node
 from tests.service.background.test_node_replacer import (
     REPLACEMENT_SECONDS,
     assert_full_membership,
@@ -71,6 +72,33 @@ def test_runs_are_served_after_every_replica_has_restarted_twice(is_power_lost):
         await progress.wait_for_status(cluster)
         await seal_run(first)
         assert (await count_records(first), get_stored_run(cluster).lost_disks) == (7, [])
+
+    simulate(steps)
+
+
+def test_replicas_resume_again_if_the_store_answers_only_until_they_exit(monkeypatch):
+    async def steps(cluster):
+        *resumed_machines, third = cluster.machines
+        await begin_outage(cluster)
+        for machine in resumed_machines:
+            await restart_replica(machine)
+        load_storage, started_names = replica_node.load_storage, []
+
+        async def load_without_store(context, log):
+            started_names.append(name := context.settings.name)
+            disconnect_store(cluster, [cluster.nodes[name]])
+            return await load_storage(context, log)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(replica_node, "load_storage", load_without_store)
+            heal_network(cluster)
+            await asyncio.sleep(2 * SAVE_SECONDS)
+        assert sorted(started_names) == [machine.node_name for machine in resumed_machines]
+        await submit_records(third, [1])
+        heal_network(cluster)
+        await progress.wait_for_status(cluster)
+        await seal_run(third)
+        assert (await count_records(third), get_stored_run(cluster).lost_disks) == (2, [])
 
     simulate(steps)
 

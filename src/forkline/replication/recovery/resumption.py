@@ -5,19 +5,23 @@ peers' epochs that it has heard of. An ordinary start reads those from the store
 outage, the replica keeps a copy of that state in its supervisor's memory, and erases the copy
 before it changes the state. A successor that has the copy and every write of the disk is
 indistinguishable from the old process after a pause. It sends the store nothing, and exits for an
-ordinary start once the store answers. journal/replica-resumption.md has the argument.
+ordinary start once the store answers. It leaves the copy, from which the next process resumes if
+the store has failed again. journal/replica-resumption.md has the argument.
 """
 
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NoReturn
 
 import msgspec
 from msgspec.structs import replace
 
-from forkline.errors import CorruptDataError
+from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Node, Run, decode_value, encode_value
+from forkline.metadata.registry import CLUSTER_ID_KEY
+from forkline.metadata.store import KeyValueStore
 from forkline.replication.checkpoints import Checkpointer
 from forkline.replication.disks.hosts import Host
 from forkline.replication.disks.local_checkpoint import LocalCheckpoint
@@ -50,6 +54,7 @@ class ReplicaImage(msgspec.Struct, frozen=True, kw_only=True):
     batch_store_version: int
     nodes: list[Node]
     active_runs: list[Run]
+    has_store_answered: bool = False  # its process has ended for that reason
 
 
 class ImageSaver:
@@ -111,6 +116,26 @@ def read_image(host: Host) -> ReplicaImage | None:
         return decode_value(host.image_memory.read_value(), ReplicaImage)
     except CorruptDataError:  # the memory is empty, or its writer was killed
         return None
+
+
+def note_store_answer(host: Host) -> None:
+    """Keep the image of a process that has stopped serving, for a start that finds no store."""
+    if image := read_image(host):
+        host.image_memory.write_value(encode_value(replace(image, has_store_answered=True)))
+
+
+async def has_outage_ended(context: NodeContext, image: ReplicaImage) -> bool:
+    """Whether the store has answered the image's process, and answers this one too."""
+    if image.has_store_answered:
+        with suppress(UnavailableError):
+            await probe_store(context.registry.store)
+            return True
+    return False
+
+
+async def probe_store(store: KeyValueStore) -> None:
+    """Raise `UnavailableError` unless `store` answers."""
+    await store.get(CLUSTER_ID_KEY)
 
 
 async def resume_epoch(

@@ -13,7 +13,6 @@ from forkline.archives.tier.location_check import CheckLocation, check_location_
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
-from forkline.metadata.registry import CLUSTER_ID_KEY
 from forkline.metadata.unavailable_store import UnavailableStore
 from forkline.reconciliation.reconciler import Reconciler
 from forkline.replication.change_feed import ChangeFeed
@@ -24,6 +23,9 @@ from forkline.replication.recovery.cluster_restore import detect_cluster_restore
 from forkline.replication.recovery.resumption import (
     ImageSaver,
     ReplicaImage,
+    has_outage_ended,
+    note_store_answer,
+    probe_store,
     read_image,
     resume_epoch,
 )
@@ -91,9 +93,11 @@ async def run_replica_node(
     local_checkpoint = LocalCheckpoint(log.disk)
     await local_checkpoint.load(host)
     if image:
-        resumed = await resume_epoch(
-            context, host, image, store, archives, witness_table, local_checkpoint
-        )
+        resumed = None
+        if not await has_outage_ended(context, image):
+            resumed = await resume_epoch(
+                context, host, image, store, archives, witness_table, local_checkpoint
+            )
         host.image_memory.write_value(b"")
         if resumed:
             await _run_epoch(*resumed, host, reducers, object_store, serve, stop, image)
@@ -151,7 +155,7 @@ async def _run_epoch(
                 ),
             ]
             if image:
-                probes = retry_until_available(lambda: metadata_store.get(CLUSTER_ID_KEY))
+                probes = retry_until_available(lambda: probe_store(metadata_store))
                 await wait_unless_stopped(probes, stop)
                 logger.info("the resumed epoch ends; the next process begins a new one")
             else:
@@ -159,9 +163,11 @@ async def _run_epoch(
             for worker in workers:
                 worker.cancel()
             await asyncio.wait(workers)
-            host.image_memory.write_value(b"")
             if stop.is_set():
+                host.image_memory.write_value(b"")
                 await _end_epoch(log, checkpointer)
+            else:
+                note_store_answer(host)
             writer.cancel()
     except ExceptionGroup as errors:
         if errors.subgroup(NodeRestartError):
