@@ -23,7 +23,7 @@ The right slice first in 80%. All hold; [the manual](../docs/analysis.md#measure
 | Tukey's range | 5.3% | 5.5% | 66.6% | 52.3% |
 
 Disjoint intervals need no comparison, and lose a third of the decisions. Holm gains about one point, and repeats the undecided comparisons at each step. Tukey gains as little, and leaves
-no slack for a bound that misses more than nominally. A pair that two others imply is not compared, except under `allow_different_tests`, where verdicts need not be transitive.
+no slack for a bound that misses more than nominally. Until 0.5.0, a pair that two others implied was not compared. That skipped its refusals: see [the bug](bugs/ranking-mixes-options.md).
 
 The weak spot is few groups. Student's t at the corrected level is large, so eight forks decide 38% of the pairs and 25 clusters 39%. A t test that ignores them decides 79% and 65%, and is wrong.
 

@@ -42,3 +42,16 @@ def test_null_in_place_of_metrics_is_an_error_in_each():
         summarize_scores(runs, metric="grade")
     with pytest.raises(forkline.InvalidRequestError, match="one of cost, grade in 1"):
         summarize_scores(runs)
+
+
+def test_nulls_of_a_metric_named_score_are_no_errors_of_another():
+    scores = [{"resolved": 1, "score": [None, None]}, {"resolved": 1, "score": [0.5, 0.7]}]
+    assert summarize_scores([scores], metric="resolved").tests == []
+
+
+def test_graded_score_needs_a_pass_score_only_within_the_slice():
+    assert get_problems(summarize_scores([[0, 0.5]], where={"language": "go"})) == {
+        "t0": ["never_passes"]
+    }
+    with pytest.raises(forkline.InvalidRequestError, match="pass_score"):
+        summarize_scores([[0, 0.5]], where={"language": "python"})

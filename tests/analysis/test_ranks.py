@@ -2,10 +2,12 @@
 
 import itertools
 
+import pyarrow as pa
 import pytest
 
 import forkline
 from tests.analysis.score_series import build_record, build_runs, draw_scores
+from tests.cli.gate_inputs import convert_to_mean
 
 
 def get_ranks(ranking):
@@ -108,3 +110,23 @@ def test_means_are_ranked():
 def test_errors_name_their_cause(other, options, message):
     with pytest.raises(forkline.ForklineError, match=message):
         forkline.rank_runs(build_runs([0.5]) | {"b": other}, **options)
+
+
+def test_means_that_lack_the_same_tests_are_not_ordered_by_the_rest():
+    def build_means(rate, test_count):
+        scores = draw_scores(rate, 1, test_count)
+        return [convert_to_mean(build_record(scores))]
+
+    runs = {"a": build_means(0.9, 500), "b": build_means(0.5, 500), "c": build_means(0.3, 1000)}
+    assert "b" in forkline.rank_runs(runs, score_range=(0, 1)).tied_for_best
+    ranking = forkline.rank_runs(runs, score_range=(0, 1), allow_different_tests=True)
+    assert ranking.tied_for_best == ["a"]
+
+
+def test_data_frames_are_read_with_the_metric():
+    ids = [f"t{index}" for index in range(200)]
+    runs = {
+        name: pa.table({"id": ids, "score": [1] * 200, "solved": draw_scores(rate, 0, 200)})
+        for name, rate in {"a": 0.2, "b": 0.8}.items()
+    }
+    assert forkline.rank_runs(runs, metric="solved").tied_for_best == ["b"]

@@ -1,13 +1,16 @@
 """Trends of records in memory."""
 
 import itertools
+import math
 
+import numpy as np
 import pytest
 
 import forkline
 from forkline.analysis.block_differences import combine_differences, list_block_pairs
 from forkline.results import Interval, ScoreDifference
 from tests.analysis.score_series import build_record, build_runs, draw_scores
+from tests.pooling.means.builders import build_record as build_mean
 
 
 def list_events(regressions):
@@ -97,9 +100,15 @@ def test_fall_that_missing_scores_could_explain_is_only_possible():
     assert (list_events(declared.regressions), declared.is_conclusive) == ([("3", None)], True)
 
 
-def test_one_checkpoint_with_further_tests_leaves_a_fall_among_the_others_certain():
-    runs = {"larger": [build_record(draw_scores(0.5, 9, 800))]} | build_runs([0.8, 0.8, 0.4, 0.4])
-    assert list_events(forkline.find_regressions(runs).regressions) == [("2", None)]
+def test_fall_is_certain_only_if_the_tests_that_both_checkpoints_lack_cannot_explain_it():
+    def find_events(suite_size, **options):
+        larger = {"larger": [build_record(draw_scores(0.5, 9, suite_size))]}
+        trend = forkline.find_regressions(larger | build_runs([0.8, 0.8, 0.4, 0.4]), **options)
+        return list_events(trend.regressions), list_events(trend.possible_regressions)
+
+    fall = [("2", None)]
+    assert find_events(420) == find_events(800, allow_different_tests=True) == (fall, [])
+    assert find_events(800) == find_events(800, expected_tests=800) == ([], fall)
 
 
 def test_a_few_tests_that_change_for_good_raise_no_alarm_however_often_they_are_seen():
@@ -132,3 +141,23 @@ def test_checkpoint_with_equally_many_other_tests_is_not_conclusive():
     runs = build_runs([0.7] * 3) | {"3": [build_record(draw_scores(0.7, 3), first_index=80)]}
     assert not forkline.find_regressions(runs).is_conclusive
     assert forkline.find_regressions(runs, allow_different_tests=True).is_conclusive
+
+
+@pytest.mark.parametrize(("fall", "expected"), [(0.2, []), (0.9, [("48", None)])])
+def test_lasting_change_of_means_on_the_same_tests_keeps_its_margin(fall, expected):
+    """If the effects of the 50 tests change once, the mean falls by 0.2 in 15% of series."""
+    evidence = {"test_case": [f"t{index}" for index in range(50)]}
+    means = np.random.default_rng(0).normal(np.repeat([fall, 0], 48), math.sqrt(0.001))
+    runs = {
+        str(step): [build_mean("w", mean, 50, evidence=evidence, sample_count=50)]
+        for step, mean in enumerate(means)
+    }
+    assert list_events(forkline.find_regressions(runs).regressions) == expected
+
+
+@pytest.mark.parametrize("confidence", [1e-17, 1e-320])
+def test_confidence_whose_quantile_rounds_to_0_has_a_report(confidence):
+    runs = build_runs([0.7, 0.4])
+    trend = forkline.find_regressions(runs, confidence=confidence)
+    assert list_events(trend.regressions) == [("1", None)]
+    assert forkline.rank_runs(runs, confidence=confidence).tied_for_best == ["0"]

@@ -1,4 +1,4 @@
-"""Gates and trends that end in an internal error, or whose report lacks a documented field."""
+"""Gates that end in an internal error, or whose report lacks a documented field."""
 
 import contextlib
 
@@ -44,13 +44,6 @@ def test_comparison_of_disjoint_means_with_a_roster_does_not_crash(has_trigger):
         forkline.evaluate_gate(
             *sides, at_least=0, allow_different_tests=True, roster=roster if has_trigger else None
         )
-
-
-@xfail_with_trigger("the noise of neighbours is divided by a quantile of 0")
-def test_trend_with_a_tiny_confidence_does_not_crash(has_trigger):
-    runs = {str(step): build_records(BASELINE) for step in range(3)}
-    with allow_only_documented_errors() if has_trigger else contextlib.nullcontext():
-        forkline.find_regressions(runs, confidence=1e-17 if has_trigger else 0.95)
 
 
 @xfail_with_trigger("a gate on pass@k or pass^k computes no next step")

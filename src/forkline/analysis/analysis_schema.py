@@ -10,6 +10,7 @@ from forkline.request_validation import build_pooling_options, convert_document
 from forkline.results import Interval
 
 MAX_RUN_COUNT = 1000
+RUNS_COLUMN = "forkline_runs"  # of an export of many runs: an export ID that counts them
 TestProblem = Literal["mostly_errors", "never_passes", "flaky"]
 
 

@@ -4,11 +4,14 @@ The squared margin of a pair has two parts. Noise, such as that of sampling and 
 again for each checkpoint, so a mean over w checkpoints has 1/w of it. A lasting change of single
 tests does not average out. Pairs within a block measure the first part, and pairs across the
 blocks both. For w = 1 the result is the interval of the one pair.
+
+Means are not paired by test, so the margin of any pair of them has both parts. Their noise is
+measured by the differences within the blocks.
 """
 
 import math
 from collections.abc import Sequence
-from statistics import fmean
+from statistics import NormalDist, fmean
 from typing import NamedTuple
 
 from forkline.results import Comparison, Interval, ScoreDifference
@@ -59,6 +62,9 @@ def combine_differences(
     noise = 0.0
     if within:
         noise = fmean(x * x * is_noise(item) for item in within for x in get_margins(item))
+    if any(isinstance(item, Comparison) and not item.a.metrics for item in within):
+        z = NormalDist().inv_cdf((1 - confidence) / 2)
+        noise = min(noise, fmean((z * item.difference) ** 2 for item in within))
     below, above = (
         math.sqrt(noise / block_size + max(0.0, fmean(x * x for x in margins) - noise))
         for margins in zip(*map(get_margins, across), strict=True)

@@ -20,16 +20,19 @@ from forkline.analysis.input_groups import read_input_groups
 from forkline.analysis.outcome_counts import OutcomeCounter, render_distinct_records
 from forkline.analysis.ranks import compute_ranking
 from forkline.analysis.regressions import compute_trend
-from forkline.analysis.run_selection import sort_by_step
+from forkline.analysis.step_order import sort_by_step
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.gates.completeness import check_complete
 from forkline.gates.gate_schema import GateReport
 from forkline.importers import FileSet, ImportOptions
+from forkline.importers.checks.consistency import check_consistency
+from forkline.importers.checks.definition_checks import check_compared_scores
 from forkline.importers.model.imported_log import DiagnosticHandler
 from forkline.pooling.comparison import IndexedRecords, evaluate_gate
 from forkline.pooling.pool import ScoreArguments, encode_records
 from forkline.records.ingest import RecordLike
 from forkline.records.validation import prefix_error
+from forkline.request_validation import build_pooling_options
 
 T = TypeVar("T")
 RecordsByName: TypeAlias = Mapping[str, Iterable[RecordLike]]
@@ -53,7 +56,7 @@ def rank_runs(runs: RecordsByName, **arguments: Unpack[RecordAnalysisArguments])
         ForklineError: As for `evaluate_gate`. The message names the run or the pair.
     """
     options, method = split_analysis_arguments(arguments)
-    stored = _encode_runs(runs)
+    stored = _encode_runs(runs, method)
     return _answer_queries(compute_ranking(list(map(AnalyzedRun, stored)), options), stored, method)
 
 
@@ -64,7 +67,7 @@ def find_regressions(runs: RecordsByName, **arguments: Unpack[RecordAnalysisArgu
     and has a `problem`.
     """
     options, method = split_analysis_arguments(arguments)
-    stored = _encode_runs(runs)
+    stored = _encode_runs(runs, method)
     return _answer_queries(compute_trend(list(map(AnalyzedRun, stored)), options), stored, method)
 
 
@@ -84,7 +87,7 @@ def summarize_tests(
         where: Count only the tests with these tags.
     """
     counter = OutcomeCounter(metric, pass_score, where)
-    for name, stored in _encode_runs(runs).items():
+    for name, stored in _encode_runs(runs, {"metric": metric, "where": where}).items():
         counter.add_run(name, render_distinct_records(stored), None)
     return counter.build_report()
 
@@ -112,27 +115,38 @@ def read_runs(
         replace(options or ImportOptions(), allow_unscored=True),
         on_notice or warnings.warn,
     )
-    groups = {group.name: group for group in read_input_groups([path], by, order_by, options)}
+    groups = {x.name: x for x in read_input_groups([path], by, order_by, options, on_notice)}
+    for group in groups.values():
+        check_complete(
+            [f"{group.name}: {group.gap}"] if group.gap else [], options.allow_incomplete
+        )
     runs, records = [AnalyzedRun(group.name, group.step) for group in groups.values()], {}
-    for name, _, _ in sort_by_step(runs, order_by) if order_by else runs:
+    logs, defined_scores = [], []
+    for name in (run.name for run in (sort_by_step(runs, order_by) if order_by else runs)):
         with FileSet((), options, on_notice, contents=groups[name].contents) as files:
             check_complete(files.gaps, options.allow_incomplete)
             if cluster_by := files.get_pooling_arguments().get("cluster_by"):
                 on_notice(f"{name} declares clusters; pool it with {cluster_by=}")
             for text in sorted(files.run_options):
                 on_notice(f"{name} is the export of a run with options; pool it with {text}")
+            logs += files.logs
+            defined_scores += files.list_defined_scores()
             files.remove_other_metrics()
             records[name] = list(files.iterate_records())
+    # The records do not say all that the files do, such as the questions of numbered tests.
+    check_consistency(logs, options)
+    check_compared_scores(defined_scores, options)
     return records
 
 
-def _encode_runs(runs: RecordsByName) -> dict[str, list[bytes]]:
+def _encode_runs(runs: RecordsByName, method: Mapping[str, Any]) -> dict[str, list[bytes]]:
     if not isinstance(runs, Mapping):
         raise InvalidRequestError(f"runs must map names to records, got a {type(runs).__name__}")
     stored: dict[str, list[bytes]] = {}
+    options = build_pooling_options(**method)  # They choose the columns of a data frame.
     for name, records in runs.items():
         try:
-            stored[str(name)] = IndexedRecords(encode_records(records), is_compared=True)
+            stored[str(name)] = IndexedRecords(encode_records(records, options), is_compared=True)
         except InvalidRecordError as error:
             raise prefix_error(error, f"run {name!r}") from None
     return stored

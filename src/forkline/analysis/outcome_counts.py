@@ -75,6 +75,8 @@ class OutcomeCounter:
         self._metric, self._pass_score, self._where = metric, pass_score, dict(where or {})
         self._outcomes: dict[str, _Outcomes] = defaultdict(_Outcomes)
         self._matching_ids = set[str]()  # A crashed attempt may lack the tags of its test.
+        # A score other than 0 and 1, with its run. Only a later run may show that its test matches.
+        self._graded_scores: dict[str, tuple[str, float]] = {}
         self._names: list[str] = []
         self._notes: list[str] = []
 
@@ -86,7 +88,11 @@ class OutcomeCounter:
         for record in _omit_replaced_scores(map(decode_scored_fields, lines)):
             gaps.update(filter(None, [record.metadata.get(INCOMPLETE_EXPORT_FIELD)]))
             for test_id, metric, scores in iterate_repeats(record) if record.scores else ():
-                is_bare_null = metric == DEFAULT_METRIC and scores.count(None) == len(scores)
+                # An export writes a null beside objects of metrics as {"score": null}.
+                value = record.scores.get(test_id)
+                has_other_metrics = isinstance(value, dict) and len(value) > 1
+                is_null = metric == DEFAULT_METRIC and scores.count(None) == len(scores)
+                is_bare_null = is_null and not has_other_metrics
                 tests = by_metric[_ANY_METRIC if is_bare_null else metric]
                 if is_bare_null or self._metric in (None, metric):
                     tests[test_id] += scores
@@ -114,22 +120,29 @@ class OutcomeCounter:
     def _add_scores(self, name: str, test_id: str, scores: list[float | None]) -> None:
         present = [score for score in scores if score is not None]
         if self._pass_score is None and (others := set(present) - {0, 1}):
-            raise InvalidRequestError(
-                f"test {test_id!r} of {name} has the score {min(others)!r}, so pass_score "
-                "(--pass-score) must give the lowest score that passes",
-                field="pass_score",
-            )
+            self._graded_scores.setdefault(test_id, (name, min(others)))
         pass_score = 1 if self._pass_score is None else self._pass_score
         pass_count = sum(score >= pass_score for score in present)
         counts = pass_count, len(present) - pass_count, len(scores) - len(present)
         self._outcomes[test_id].add_run(*counts)
 
     def build_report(self) -> TestReport:
-        """Return the tests that have a problem. Raises `InvalidRequestError` without any test."""
+        """Return the tests that have a problem.
+
+        Raises:
+            InvalidRequestError: No test matches, or a score of one needs `pass_score`.
+        """
         test_ids = self._matching_ids & self._outcomes.keys() if self._where else self._outcomes
         if not test_ids:
             condition = f" that match where={self._where}" if self._where else ""
             raise InvalidRequestError(f"{format_names(self._names)}: no per-test scores{condition}")
+        for test_id, (name, score) in self._graded_scores.items():
+            if test_id in test_ids:
+                raise InvalidRequestError(
+                    f"test {test_id!r} of {name} has the score {score!r}, so pass_score "
+                    "(--pass-score) must give the lowest score that passes",
+                    field="pass_score",
+                )
         all_problems, rows = get_args(TestProblem), []
         for test_id in test_ids:
             item = self._outcomes[test_id]

@@ -15,15 +15,8 @@ from forkline.analysis.analysis_schema import (
     RankInterval,
     RankReport,
 )
-from forkline.analysis.gate_queries import (
-    MISSING_SCORE_ADVICE,
-    Analysis,
-    AnalyzedRun,
-    add_context,
-    compare_pairs,
-    get_shared_settings,
-    summarize_runs,
-)
+from forkline.analysis.compared_runs import MISSING_SCORE_ADVICE, ComparedRuns, prepare_runs
+from forkline.analysis.gate_queries import Analysis, AnalyzedRun
 from forkline.errors import InvalidRequestError
 from forkline.results import get_verdict
 
@@ -38,14 +31,11 @@ def compute_ranking(
         raise InvalidRequestError(
             f"a ranking takes at most {MAX_RANKED_RUN_COUNT} runs, got {len(runs):,}"
         )
-    pooled = yield from summarize_runs(runs, options)
-    for item in () if is_filtered else pooled:
-        if item.error:
-            raise add_context(item.error, item.summary.name)
-    metric, confidence = get_shared_settings(pooled)
+    compared = yield from prepare_runs(runs, options, allows_refusals=is_filtered)
+    pooled = compared.pooled.values()
     summaries = {item.summary.name: item.summary for item in pooled if item.report}
     names = sorted(summaries, key=lambda x: (-options.sign * (summaries[x].estimate or 0), x))
-    worse_names, blocked_count = yield from _find_worse_runs(names, options, confidence)
+    worse_names, blocked_count = yield from _find_worse_runs(names, compared)
     entries = [
         RankEntry(
             **msgspec.structs.asdict(summaries[name]),
@@ -59,43 +49,37 @@ def compute_ranking(
     ]
     note = f"missing scores leave {blocked_count:,} pairs undecided; {MISSING_SCORE_ADVICE}"
     return RankReport(
-        metric=metric,
-        confidence=confidence,
+        metric=compared.metric,
+        confidence=compared.confidence,
         lower_is_better=options.lower_is_better,
         entries=entries,
         tied_for_best=[entry.name for entry in entries if entry.rank.lower == 1],
         excluded=[item.summary for item in pooled if item.error],
-        notes=[note] if blocked_count else [],
+        notes=[note] * bool(blocked_count) + list(compared.notes),
     )
 
 
 def _find_worse_runs(
-    names: list[str], options: AnalysisOptions, confidence: float
+    names: list[str], compared: ComparedRuns
 ) -> Analysis[tuple[dict[str, set[str]], int]]:
     """Return the runs that are worse than each, and how many pairs missing scores leave undecided.
 
-    `names` are sorted by estimate, and near pairs are compared first. If A is better than B and B
-    than C, then A is better than C without a comparison, unless each pair has tests of its own.
+    Every pair is compared, because a gate may refuse two runs that a third one separates.
     """
-    pair_count = max(1, len(names) * (len(names) - 1) // 2)
-    pair_confidence = 1 - (1 - confidence) / pair_count
+    pair_count, confidence = max(1, len(names) * (len(names) - 1) // 2), compared.confidence
+    pair_confidence = max(confidence, 1 - (1 - confidence) / pair_count)
     worse_names, blocked_count = {name: set[str]() for name in names}, 0
-    for distance in range(1, len(names)):
-        pairs = []
-        for first, second in zip(names, names[distance:], strict=False):
-            is_implied = any(second in worse_names[middle] for middle in worse_names[first])
-            if is_implied and not options.allow_different_tests:
-                worse_names[first].add(second)
-            else:
-                pairs.append((first, second))
-        differences = yield from compare_pairs(
-            pairs, options, confidence=pair_confidence, headline_only=True
+    for distance in range(1, len(names)):  # so that only one batch of reports is in memory
+        pairs = list(zip(names, names[distance:], strict=False))
+        differences = yield from compared.compare_pairs(
+            pairs, confidence=pair_confidence, headline_only=True
         )
         for pair, item in zip(pairs, differences, strict=True):
             if (verdict := get_verdict(item.gate_interval)) == "inconclusive":
                 blocked_count += get_verdict(item.comparison.interval) != verdict
             else:
-                better, worse = pair[:: options.sign * (1 if verdict == "a_higher" else -1)]
+                sign = compared.options.sign * (1 if verdict == "a_higher" else -1)
+                better, worse = pair[::sign]
                 worse_names[better].add(worse)
     return worse_names, blocked_count
 

@@ -8,6 +8,7 @@ adds none. See journal/ranks-and-trends.md.
 """
 
 import math
+import sys
 from collections import defaultdict
 from collections.abc import Sequence
 from itertools import accumulate, combinations
@@ -25,15 +26,14 @@ from forkline.analysis.analysis_schema import (
     TrendRegression,
 )
 from forkline.analysis.block_differences import Pair, combine_differences, list_block_pairs
-from forkline.analysis.gate_queries import (
+from forkline.analysis.compared_runs import (
     MISSING_SCORE_ADVICE,
-    Analysis,
-    AnalyzedRun,
+    ComparedRuns,
     PairDifference,
-    compare_pairs,
-    get_shared_settings,
-    summarize_runs,
+    prepare_runs,
 )
+from forkline.analysis.gate_queries import Analysis, AnalyzedRun
+from forkline.analysis.step_order import parse_step
 from forkline.errors import InvalidRequestError
 from forkline.gates.gate_schema import GateReport
 from forkline.results import Comparison, Interval
@@ -56,16 +56,16 @@ def compute_trend(
     runs: Sequence[AnalyzedRun], options: AnalysisOptions, order_by: str | None = None
 ) -> Analysis[Trend]:
     """Return the trend of `runs`, which are in order. One that a gate refuses has a `problem`."""
-    pooled = yield from summarize_runs(runs, options)
-    metric, confidence = get_shared_settings(pooled)
+    compared = yield from prepare_runs(runs, options, allows_refusals=True)
+    pooled = compared.pooled.values()
     reports = {run: item.report for run, item in zip(runs, pooled, strict=True) if item.report}
     for first, second in zip(reports, list(reports)[1:], strict=False):
-        if first.step is not None and first.step == second.step:
+        if first.step and second.step and parse_step(first.step) == parse_step(second.step):
             raise InvalidRequestError(
                 f"{first.name} and {second.name} both have {order_by}={first.step}; "
                 "select the checkpoints of one model on one benchmark"
             )
-    search = _RegressionSearch(list(reports), list(reports.values()), options, confidence)
+    search = _RegressionSearch(list(reports), list(reports.values()), compared)
     yield from search.measure_neighbours()
     # A fall that is only possible must not split the checkpoints of one that is certain.
     found = yield from search.find_regressions(bounds_missing_scores=True)
@@ -78,8 +78,8 @@ def compute_trend(
     if not found and (unconfirmed_note := search.describe_unconfirmed_fall()):
         notes.append(unconfirmed_note)
     return Trend(
-        metric=metric,
-        confidence=confidence,
+        metric=compared.metric,
+        confidence=compared.confidence,
         lower_is_better=options.lower_is_better,
         order_by=order_by,
         checkpoints=[
@@ -90,7 +90,7 @@ def compute_trend(
         possible_regressions=possible,
         is_conclusive=not (notes or search.lacks_scores)
         and all(x.report and not (x.report.missing and x.report.missing.parts) for x in pooled),
-        notes=notes,
+        notes=[*notes, *compared.notes],
     )
 
 
@@ -108,12 +108,13 @@ def _list_contrasts(count: int, confidence: float) -> list[_Contrast]:
         pairs = list(combinations([range(start, start + size) for start in starts], 2))
         # A gate's error rate on one side is half of 1 - confidence, and no contrast exceeds that.
         level = 1 - (1 - confidence) * min(1, 2 / (len(sizes) * len(pairs)))
-        contrasts += [_Contrast(*pair, level) for pair in pairs]
+        contrasts += [_Contrast(*pair, max(confidence, level)) for pair in pairs]
     return contrasts
 
 
 def _compute_z(confidence: float) -> float:
-    return -NormalDist().inv_cdf((1 - confidence) / 2)
+    """Return a positive quantile, also if 1 - `confidence` rounds to 1."""
+    return max(sys.float_info.epsilon, -NormalDist().inv_cdf((1 - confidence) / 2))
 
 
 class _RegressionSearch:
@@ -125,15 +126,11 @@ class _RegressionSearch:
     """
 
     def __init__(
-        self,
-        runs: list[AnalyzedRun],
-        reports: list[GateReport],
-        options: AnalysisOptions,
-        confidence: float,
+        self, runs: list[AnalyzedRun], reports: list[GateReport], compared: ComparedRuns
     ) -> None:
-        self._runs, self._reports, self._options = runs, reports, options
-        self._confidence = confidence
-        self._contrasts = _list_contrasts(len(runs), confidence)
+        self._runs, self._reports, self._compared = runs, reports, compared
+        self._options, self._confidence = compared.options, compared.confidence
+        self._contrasts = _list_contrasts(len(runs), self._confidence)
         self._differences: dict[tuple[Pair, float], PairDifference] = {}
         self._levels: list[float] = []
         self._variances: list[float] = []  # of the noise of each level
@@ -237,7 +234,7 @@ class _RegressionSearch:
 
     def _query_pairs(self, pairs: list[Pair], **overrides: Any) -> Analysis[list[PairDifference]]:
         names = [(self._runs[later].name, self._runs[earlier].name) for later, earlier in pairs]
-        return compare_pairs(names, self._options, **overrides)
+        return self._compared.compare_pairs(names, **overrides)
 
     def _compare_blocks(self, contrast: _Contrast) -> Analysis[tuple[float, Interval, Interval]]:
         """Return the difference, and its interval without and with the missing scores."""

@@ -1,35 +1,50 @@
-"""Which of the selected runs an analysis takes, and their order."""
+"""Which of the selected runs of a cluster an analysis takes, in the order of their creation."""
 
-import contextlib
-import math
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple, TypeAlias
 
 from forkline.analysis.gate_queries import AnalyzedRun
 from forkline.errors import ConflictError, InvalidRequestError, NotFoundError
-from forkline.schema import RunInfo
+from forkline.gates.exports import get_run_arguments
+from forkline.request_validation import apply_overrides
+from forkline.schema import AMENDED_LABEL, ORIGINAL_LABEL, RUN_ID_PATTERN, RunInfo
 
-_THOUSANDS_SEPARATOR = re.compile(r"(?<=\d)[,_'\s](?=\d{3}(?!\d))")
-# The parts of a version, such as v1.10 or 1.2.3, are separate integers.
-_NUMBER = re.compile(r"((?<![v\d.])\d+\.\d+(?![.\d])|\d+)(?:([kmb])(?![a-z]))?")
-_AMBIGUOUS_DATE = re.compile(r"\d\d?([-/.])\d\d?\1\d{4}(?!\d)|\d\d?/\d\d?/\d\d(?!\d)")
-# Beside a value such as 900, the point of 1.000 may separate thousands.
-_AMBIGUOUS_POINT = re.compile(r"(?<![\d.])[1-9]\d{0,2}\.\d{3}(?!\d)")
-_DECIMAL = re.compile(r"(?<![v\d.])\d+\.(\d+)(?![.\d])")
-_MULTIPLIERS = {"": 1, "k": 10**3, "m": 10**6, "b": 10**9}
+KnownRuns: TypeAlias = Mapping[str, RunInfo | None]  # by ID; None if the run has never existed
 
 
-def select_runs(runs: Sequence[RunInfo], order_by: str | None = None) -> list[AnalyzedRun]:
-    """Return `runs` with their label `order_by` as the step. An unsealed run has an error."""
-    return [
-        AnalyzedRun(
-            run.run_id,
-            run.labels.get(order_by) if order_by else None,
-            None if run.state == "sealed" else ConflictError(f"run {run.run_id!r} is {run.state}"),
-        )
-        for run in runs
-    ]
+class SelectedRun(NamedTuple):
+    """A run that an analysis takes."""
+
+    info: RunInfo
+    replaced_ids: tuple[str, ...] = ()  # the matching runs that this amendment replaces
+    unknown_original_id: str | None = None  # set if the creation time of its original is unknown
+
+    def build_analyzed_run(
+        self, given: Mapping[str, Any], order_by: str | None = None, is_ordered: bool = False
+    ) -> AnalyzedRun:
+        """Return the run with its label `order_by` as the step. An unsealed run has an error.
+
+        `given` has the caller's options of the method. `is_ordered` says that the order matters.
+        """
+        run, error = self.info, None
+        if run.state != "sealed":
+            error = ConflictError(f"run {run.run_id!r} is {run.state}")
+        elif self.unknown_original_id and is_ordered and not order_by:
+            error = ConflictError(
+                f"run {run.run_id!r} amends the unknown run {self.unknown_original_id!r}, so it "
+                "has no position; pass --order-by"
+            )
+        step = run.labels.get(order_by) if order_by else None
+        declared = omit_given_options(get_run_arguments(run), given)
+        return AnalyzedRun(run.run_id, step, error, declared, self.replaced_ids)
+
+
+def omit_given_options(declared: Mapping[str, Any], given: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the `declared` options of the method that the `given` ones leave in effect."""
+    given = {name: value for name, value in given.items() if value is not None}
+    return {name: x for name, x in apply_overrides(declared, given).items() if name not in given}
 
 
 def check_selection(run_ids: Sequence[str], is_filtered: bool) -> None:
@@ -51,56 +66,46 @@ def check_matches(runs: Sequence[RunInfo], labels: Mapping[str, str], prefix: st
         raise NotFoundError(f"no run matches {' and '.join(conditions) or 'the filter'}")
 
 
-def remove_amended_runs(runs: Sequence[RunInfo]) -> list[RunInfo]:
-    """Return `runs` by creation time. A sealed amendment takes the position of its original."""
-    latest: dict[str, RunInfo] = {}  # by the ID of the original
-    original_ids: dict[str | None, str] = {}
-    for run in sorted(runs, key=lambda item: (item.created_at, item.run_id)):
-        source_id = run.labels.get("amended_from") if run.state == "sealed" else None
-        original_ids[run.run_id] = original_ids.get(source_id, run.run_id)
-        latest[original_ids[run.run_id]] = run
-    return list(latest.values())
+def list_unread_ancestors(known_runs: KnownRuns) -> list[str]:
+    """Return the run IDs that amendments among `known_runs` name, and that it does not have."""
+    named_ids = {x for run in known_runs.values() if run for x in _list_named_ancestors(run)}
+    return sorted(x for x in named_ids - known_runs.keys() if re.fullmatch(RUN_ID_PATTERN, x))
 
 
-def _parse_step(text: str) -> tuple[str, list[float]]:
-    """Return `text` without its numbers, and the numbers."""
-    text = _THOUSANDS_SEPARATOR.sub("", text.strip().casefold())
-    with contextlib.suppress(ValueError):
-        if math.isfinite(number := float(text)):
-            return "#", [number]
-    numbers = [float(digits) * _MULTIPLIERS[unit] for digits, unit in _NUMBER.findall(text)]
-    return _NUMBER.sub("#", text), numbers
+def _list_named_ancestors(run: RunInfo) -> list[str]:
+    """Return the source of a sealed amendment, and then the first original if that is another."""
+    if run.state != "sealed" or not run.labels.get(AMENDED_LABEL):
+        return []
+    return list(filter(None, map(run.labels.get, (AMENDED_LABEL, ORIGINAL_LABEL))))
 
 
-def sort_by_step(runs: Sequence[AnalyzedRun], order_by: str) -> list[AnalyzedRun]:
-    """Return `runs` in the numeric order of their steps. Those without one follow, with an error.
+def _trace_amendments(run_id: str, known_runs: KnownRuns) -> list[str]:
+    """Return `run_id` and its ancestors, with the first original last."""
+    chain = [run_id]
+    while (run := known_runs.get(chain[-1])) and (named_ids := _list_named_ancestors(run)):
+        source = known_runs.get(named_ids[0])
+        # The deletion of a run removes its labels.
+        parent_id = named_ids[0] if source and source.state != "deleted" else named_ids[-1]
+        if parent_id in chain:  # Edited labels can form a cycle.
+            return [run_id]
+        chain.append(parent_id)
+    return chain
 
-    Raises:
-        InvalidRequestError: No run has a step, or two steps differ in more than their numbers.
+
+def remove_amended_runs(runs: Sequence[RunInfo], known_runs: KnownRuns) -> list[SelectedRun]:
+    """Return `runs` by creation time. The last sealed amendment takes its original's position.
+
+    `known_runs` has `runs` and their ancestors. Without its original, an amendment does not move.
     """
-    keys = {run.step: _parse_step(run.step) for run in runs if run.step is not None}
-    if runs and not keys:
-        raise InvalidRequestError(f"--order-by {order_by!r} is a label of none of the runs")
-    examples = list({pattern: step for step, (pattern, _) in keys.items()}.values())
-    ambiguous = [step for step in keys if _AMBIGUOUS_DATE.match(step)]
-    if any(
-        "." not in step and max(numbers, default=0) >= 10 for step, (_, numbers) in keys.items()
-    ):
-        ambiguous += filter(_AMBIGUOUS_POINT.search, keys)
-    # 1.10 is a version after 1.9, or a decimal before it. A decimal seldom ends in 0.
-    versions = {step: _parse_step(step.replace(".", ":"))[1] for step in keys}
-    if sorted(keys, key=versions.__getitem__) != sorted(keys, key=keys.__getitem__):
-        fractions = ((step, text) for step in keys for text in _DECIMAL.findall(step.casefold()))
-        ambiguous += [step for step, text in fractions if text[0] != "0" == text[-1]]
-    if len(examples) > 1 or ambiguous:
-        raise InvalidRequestError(
-            f"the values of {order_by!r} have no certain order, got "
-            f"{' and '.join(map(repr, ambiguous[:1] or examples[:2]))}; --order-by needs values "
-            "that differ only in their numbers, such as 900, step-1000, v1.10 or 2027-01-31"
+    chains = {run.run_id: _trace_amendments(run.run_id, known_runs) for run in runs}
+    amended_ids = {run_id for chain in chains.values() for run_id in chain[1:]}
+    versions_by_original = defaultdict[str, list[RunInfo]](list)
+    for run in sorted(runs, key=lambda x: (x.run_id not in amended_ids, x.created_at, x.run_id)):
+        versions_by_original[chains[run.run_id][-1]].append(run)
+    selected = {}
+    for original_id, (*replaced, latest) in versions_by_original.items():
+        original = known_runs.get(original_id)
+        selected[(original or latest).created_at, original_id] = SelectedRun(
+            latest, tuple(run.run_id for run in replaced), None if original else original_id
         )
-    ordered = sorted((x for x in runs if x.step is not None), key=lambda x: keys[x.step or ""])
-    return ordered + [
-        run._replace(error=ConflictError(f"run {run.name!r} has no label {order_by!r}"))
-        for run in runs
-        if run.step is None
-    ]
+    return [selected[key] for key in sorted(selected)]

@@ -12,6 +12,7 @@ from typing import IO, Any, BinaryIO, TypeAlias
 
 import msgspec
 
+from forkline.analysis.analysis_schema import RUNS_COLUMN
 from forkline.analysis.score_rows import ScoredFields, decode_scored_fields, list_row_columns
 from forkline.analysis.table_files import RowBlock, ScoreTable, write_table
 from forkline.errors import ConflictError, InvalidRequestError
@@ -244,12 +245,17 @@ def join_run_tables(
     for column in labels:
         # DuckDB and the importer ignore the case of a column's name.
         used_names = {*map(normalize_column_name, [*header, *names, *last_names]), "trial", "retry"}
+        used_names.add(RUNS_COLUMN)
         while normalize_column_name(column) in used_names:
             column = f"label_{column}"
         header.append(column)
+    # The importer ignores the columns before `worker_id` when it reads one run.
+    header.append(RUNS_COLUMN)
+    run_ids = sorted({run.run_id for run, _ in exports})
+    runs_id = format_export_id(len(run_ids), hashlib.sha256(repr(run_ids).encode()).hexdigest())
 
     def iterate_blocks(run: RunInfo, table: ScoreTable) -> Iterator[RowBlock]:
-        start = run.run_id, *map(run.labels.get, labels)
+        start = run.run_id, *map(run.labels.get, labels), runs_id
         indexes = (table.header.index(name) if name in table.header else -1 for name in names)
         select_cells = itemgetter(*indexes)
         return (RowBlock(count, start + select_cells((*x, None))) for count, x in table.blocks)

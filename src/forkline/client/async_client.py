@@ -572,7 +572,9 @@ class AsyncClient:
 
         counter = OutcomeCounter(metric, pass_score, where)
         runs = await self.find_runs(run_ids, **filters)
-        for run in runs if run_ids else remove_amended_runs(runs):
+        if not run_ids:
+            runs = [item.info for item in remove_amended_runs(runs, {x.run_id: x for x in runs})]
+        for run in runs:
             async with self._spool_exports([run]) as spool:
                 [(_, read_lines)] = spool.exports
                 await asyncio.to_thread(counter.add_run, run.run_id, read_lines(), run.metric)

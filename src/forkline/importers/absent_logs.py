@@ -5,6 +5,7 @@ A harness that dies leaves the logs of its finished tasks, which are often the e
 
 import os
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 from forkline.importers.directories import list_siblings, list_sidecar_files
@@ -80,19 +81,35 @@ def _find_absent_entries(
     }
 
 
+def _split_by_kind(all_logs: Sequence[ImportedLog]) -> Iterator[list[ImportedLog]]:
+    """Yield the logs of each kind that has manifests."""
+    kinds: tuple[InputKind, ...] = "Inspect AI log", "harness samples file"
+    for kind in kinds:
+        if logs := [log for log in all_logs if log.kind == kind and log.manifest_keys]:
+            yield logs
+
+
+def list_absent_models(
+    arguments: Sequence[str | Path], all_logs: Sequence[ImportedLog], options: ImportOptions
+) -> list[str]:
+    """Return the models that the manifests list, and that have none of `all_logs`."""
+    options, models = replace(options, allow_mixed_models=True), set[str]()
+    for logs in _split_by_kind(all_logs):
+        for entries in _find_absent_entries(arguments, logs, options).values():
+            models.update(entry.model for entry in entries if entry.model)
+    return sorted(models - {log.model for log in all_logs})
+
+
 def add_absent_logs(
     arguments: Sequence[str | Path], all_logs: Sequence[ImportedLog], options: ImportOptions
 ) -> None:
     """Record in `all_logs` what the manifests beside or below `arguments` list, and they lack."""
-    kinds: tuple[InputKind, ...] = "Inspect AI log", "harness samples file"
-    for kind in kinds:
-        if not (logs := [log for log in all_logs if log.kind == kind and log.manifest_keys]):
-            continue
+    for logs in _split_by_kind(all_logs):
         for path, entries in _find_absent_entries(arguments, logs, options).items():
             names = format_names([entry.task for entry in entries])
             # Every log is marked, because an amendment can exclude any of them.
             for log in logs if entries else ():
-                if kind == "Inspect AI log":  # A later submission can supply the logs.
+                if log.kind == "Inspect AI log":  # A later submission can supply the logs.
                     log.absent_logs += [build_absent_log(x.task, x.keys) for x in entries]
                 else:
                     log.gaps.append(f"the run of {path.name} lacks the files of {names}")

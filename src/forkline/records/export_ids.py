@@ -28,8 +28,8 @@ def join_export_ids(stored_mark: str, export_id: str) -> str:
 class ExportCounter:
     """Counts the distinct records or rows that are present of each export."""
 
-    def __init__(self, unit: str = "records") -> None:
-        self._unit = unit
+    def __init__(self, unit: str = "records", field: str = ID_EXPORT_FIELD) -> None:
+        self._unit, self._field = unit, field
         self._keys: defaultdict[str, set[Hashable]] = defaultdict(set)  # by export ID
         self._counts: Counter[str] = Counter()
 
@@ -53,14 +53,14 @@ class ExportCounter:
         self._keys.pop(export_id, None)
 
     def describe_partial_exports(self) -> list[str]:
-        """Return a sentence, which names `ID_EXPORT_FIELD`, for each export that is not whole."""
+        """Return a sentence, which names the mark's field, for each export that is not whole."""
         sentences = []
         for export_id, keys in sorted(self._keys.items()):
             if not (match := _ID_PATTERN.fullmatch(export_id)):
-                sentences.append(f"{ID_EXPORT_FIELD} is cut or invalid: {export_id[:100]!r}")
+                sentences.append(f"{self._field} is cut or invalid: {export_id[:100]!r}")
             elif (present_count := len(keys) + self._counts[export_id]) < (count := int(match[1])):
                 sentences.append(
                     f"only {present_count:,} of the {count:,} {self._unit} of an export are "
-                    f"present ({ID_EXPORT_FIELD} {export_id})"
+                    f"present ({self._field} {export_id})"
                 )
         return sentences

@@ -2,8 +2,8 @@
 
 from forkline.analysis.ranks import compute_ranking
 from forkline.analysis.regressions import compute_trend
-from forkline.analysis.run_selection import select_runs, sort_by_step
-from forkline.schema import RunInfo
+from forkline.analysis.run_selection import SelectedRun
+from forkline.analysis.step_order import sort_by_step
 from forkline.server.handlers import Backend
 from forkline.server.http.http_context import HttpRequest
 from forkline.server.http.responses import Response, build_json_response
@@ -14,7 +14,9 @@ async def rank_runs(backend: Backend, request: HttpRequest, body: bytes) -> Resp
     """Get a simultaneous rank interval for each run, and the runs that are tied for best."""
     query = request.query
     options, overrides = query.parse_options()
-    runs = select_runs(await _find_permitted_runs(backend, request))
+    runs = [
+        run.build_analyzed_run(overrides) for run in await _find_permitted_runs(backend, request)
+    ]
     analysis = compute_ranking(runs, options, is_filtered=not query.runs)
     report = await answer_analysis(backend.runs, analysis, overrides, request.has_client_left)
     return build_json_response(report)
@@ -23,14 +25,15 @@ async def rank_runs(backend: Backend, request: HttpRequest, body: bytes) -> Resp
 async def find_regressions(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Test each run against the earlier ones, and get the regressions."""
     (options, overrides), order_by = request.query.parse_options(), request.query.order_by
-    runs = select_runs(await _find_permitted_runs(backend, request), order_by)
+    selected = await _find_permitted_runs(backend, request)
+    runs = [run.build_analyzed_run(overrides, order_by, is_ordered=True) for run in selected]
     analysis = compute_trend(sort_by_step(runs, order_by) if order_by else runs, options, order_by)
     report = await answer_analysis(backend.runs, analysis, overrides, request.has_client_left)
     return build_json_response(report)
 
 
-async def _find_permitted_runs(backend: Backend, request: HttpRequest) -> list[RunInfo]:
+async def _find_permitted_runs(backend: Backend, request: HttpRequest) -> list[SelectedRun]:
     query = request.query
     runs = await find_analysis_runs(backend.runs, query.parse_run_ids(), query.parse_filter())
-    backend.access.authorize_request(request.head, "read", [run.run_id for run in runs])
+    backend.access.authorize_request(request.head, "read", [run.info.run_id for run in runs])
     return runs

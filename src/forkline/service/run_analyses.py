@@ -14,8 +14,19 @@ from forkline.analysis.gate_queries import (
     GateQuery,
     advance_analysis,
 )
-from forkline.analysis.run_selection import check_matches, check_selection, remove_amended_runs
-from forkline.errors import InvalidRequestError, RequestDroppedError
+from forkline.analysis.run_selection import (
+    SelectedRun,
+    check_matches,
+    check_selection,
+    list_unread_ancestors,
+    remove_amended_runs,
+)
+from forkline.errors import (
+    InvalidRequestError,
+    RequestDroppedError,
+    RunDeletedError,
+    RunNotFoundError,
+)
 from forkline.gates.gate_schema import GateReport
 from forkline.schema import RunFilter, RunInfo
 from forkline.service.run_service import RunService
@@ -31,16 +42,30 @@ _REPORT_DECODER = msgspec.json.Decoder(GateReport)
 
 async def find_analysis_runs(
     runs: RunService, run_ids: Sequence[str], run_filter: RunFilter
-) -> list[RunInfo]:
+) -> list[SelectedRun]:
     """Return the runs `run_ids`, or without any those of `run_filter` by creation time."""
     check_selection(run_ids, run_filter != RunFilter())
     if run_ids:
-        return [await runs.get_run(run_id) for run_id in run_ids]
+        return [SelectedRun(await runs.get_run(run_id)) for run_id in run_ids]
     page = await runs.list_runs(run_filter, MAX_RUN_COUNT, None)
     if page.next_cursor:
         raise InvalidRequestError(f"over {MAX_RUN_COUNT:,} runs match; narrow the filter")
     check_matches(page.runs, run_filter.labels, run_filter.prefix)
-    return remove_amended_runs(page.runs)
+    known_runs: dict[str, RunInfo | None] = {run.run_id: run for run in page.runs}
+    while ancestor_ids := list_unread_ancestors(known_runs):
+        known_runs |= {run_id: await _find_ancestor(runs, run_id) for run_id in ancestor_ids}
+    return remove_amended_runs(page.runs, known_runs)
+
+
+async def _find_ancestor(runs: RunService, run_id: str) -> RunInfo | None:
+    """Return the run `run_id`, also if it is deleted."""
+    try:
+        return await runs.get_run(run_id)
+    except RunDeletedError:
+        page = await runs.list_runs(RunFilter(state="deleted", prefix=run_id), 1, None)
+        return next((run for run in page.runs if run.run_id == run_id), None)
+    except RunNotFoundError:
+        return None
 
 
 async def answer_analysis(

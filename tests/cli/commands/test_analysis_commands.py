@@ -6,12 +6,17 @@ import json
 
 import duckdb
 import httpx
+import inspect_ai
 import msgspec
 import pyarrow as pa
 import pytest
 
 import forkline
 from tests.analysis.score_series import LANGUAGES, build_record, draw_scores
+from tests.cli.gate_inputs import create_run
+from tests.importers.inspect_logs import fail_on_request, make_sample, scripted, write_log
+
+__all__ = ["write_log"]
 
 RATES_BY_STEP = {"step-1000": 0.4, "step-900": 0.7, "step-80": 0.7, "step-1100": 0.4}
 
@@ -214,3 +219,86 @@ def test_stored_runs_are_ranked_with_a_file(run_on_cluster, write_records, check
     path = write_records([build_record(draw_scores(0.05, 9))])
     ranking = run_on_cluster("rank", *checkpoints, path, "--json").parse_json()
     assert [entry["name"] for entry in ranking["entries"]][len(checkpoints) :] == [str(path)]
+
+
+def test_two_spellings_of_one_step_are_refused(run_command, tmp_path):
+    path = write_table(tmp_path / "all.csv", {"500": 0.8, "1k": 0.5, "1000": 0.8})
+    assert "both have step=" in run_command("trend", path, "--by=step", exit_code=2).stderr
+
+
+def test_ranking_by_model_names_the_tasks_and_models_without_logs(write_log, run_command, tmp_path):
+    tasks = [
+        inspect_ai.Task(
+            [make_sample([1], f"{name} {index}") for index in range(4)],
+            name=name,
+            solver=fail_on_request(),
+            scorer=scripted(),
+        )
+        for name in ("easy", "hard")
+    ]
+    models = [f"mockllm/{name}" for name in "abc"]
+    _, logs = inspect_ai.eval_set(tasks, "logs", model=models, log_realtime=False, display="none")
+    paths = {(log.eval.model[-1], log.eval.task): tmp_path / log.location for log in logs}
+    command = "rank", "logs/", "--by=model", "--json"
+    assert sorted(run_command(*command).parse_json()["tied_for_best"]) == models
+
+    for key in ("b", "hard"), ("c", "easy"), ("c", "hard"):
+        paths[key].unlink()
+    ranking = run_command(*command).parse_json()
+    assert [item["name"] for item in ranking["entries"]] == models[:1]
+    assert [item["name"] for item in ranking["excluded"]] == models[1:]
+    with pytest.raises(forkline.RunIncompleteError):
+        forkline.read_runs("logs", "model")
+    paths["a", "hard"].unlink()
+    assert "hard" in run_command(*command, exit_code=4).stderr
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_trend_of_an_export_that_lacks_a_run_is_inconclusive(
+    run_on_cluster, client, run_id, tmp_path, suffix
+):
+    for step in range(3):
+        create_run(client, f"{run_id}-{step}", [build_record(draw_scores(0.7, 0))])
+    whole, cut = tmp_path / f"all.{suffix}", tmp_path / f"cut.{suffix}"
+    run_on_cluster("runs", "export", "--prefix", run_id, "-o", whole)
+    duckdb.sql(f"COPY (FROM '{whole}' WHERE run_id < '{run_id}-2') TO '{cut}'")
+    run_on_cluster("trend", whole, "--by=run_id", "--check")
+    outcome = run_on_cluster("trend", cut, "--by=run_id", "--check", exit_code=3)
+    assert "only 2 of the 3 runs of an export" in outcome.stderr
+    assert "only 2 of the 3 runs" in run_on_cluster("rank", cut, "--by=run_id").stderr
+    run_on_cluster("trend", cut, "--by=run_id", "--check", "--allow-incomplete")
+    run_on_cluster("check", cut, f"--where=run_id={run_id}-0", "--at-least=0.5")
+
+    client.create_run(f"{run_id}-3")  # has no row
+    run_on_cluster("runs", "export", "--prefix", run_id, "-o", whole)
+    run_on_cluster("trend", whole, "--by=run_id", "--check", exit_code=3)
+
+
+def test_amendment_of_an_unknown_run_has_no_position(client, run_id):
+    for step, labels in enumerate([{}, {"amended_from": "absent"}]):
+        records = [build_record(draw_scores(0.7, 0))]
+        create_run(client, f"{run_id}-{step}", records, labels=labels | {"step": str(step)})
+    assert "has no position" in client.find_regressions(prefix=run_id).checkpoints[1].problem
+    assert client.find_regressions(prefix=run_id, order_by="step").is_conclusive
+    assert len(client.rank_runs(prefix=run_id).entries) == 2
+
+
+@pytest.mark.parametrize(
+    ("first", "last", "message"),
+    [
+        ({"missing_score": 0}, {"missing_score": "random"}, "choose a value for missing_score"),
+        ({"score_range": [0, 1]}, {"score_range": [0, 2]}, "choose a value for score_range"),
+        ({"cluster_by": "repo"}, {}, "since all runs are pooled with the cluster_by"),
+    ],
+)
+def test_options_that_compare_refuses_are_refused_across_a_run_without_any(
+    client, run_id, first, last, message
+):
+    for step, options in enumerate([first, {}, last]):
+        record = build_record(draw_scores(0.9 - 0.4 * step, step))
+        if not step:
+            record["tags"] = {name: {"repo": name[-2:]} for name in record["scores"]}
+        create_run(client, f"{run_id}-{step}", [record], **options)
+    for analyze in client.rank_runs, client.find_regressions:
+        with pytest.raises(forkline.ForklineError, match=message):
+            analyze(prefix=run_id)

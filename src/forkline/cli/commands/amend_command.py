@@ -144,7 +144,7 @@ class Amendment:
 
     def _build_provenance(self) -> dict[str, str]:
         """Return labels that make `create_run` refuse a run from any different amendment."""
-        from forkline.schema import GAP_LABEL
+        from forkline.schema import AMENDED_LABEL, GAP_LABEL, ORIGINAL_LABEL
 
         changes = msgspec.json.encode([bool(self._late_lines), sorted(self._excluded_workers)])
         summary = ["late records added"] if self._late_lines else []
@@ -157,8 +157,10 @@ class Amendment:
         if omits_late_records and not all(map(self._is_excluded, self._download_lines(late=True))):
             gaps.append("copied from a run without its late records")
         gap = {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
-        return gap | {
-            "amended_from": self._source.run_id,
+        original_id = source.labels.get(ORIGINAL_LABEL) or source.labels.get(AMENDED_LABEL)
+        labels = gap | ({ORIGINAL_LABEL: original_id} if original_id else {})
+        return labels | {
+            AMENDED_LABEL: source.run_id,
             "amendment": f"{', '.join(summary)} ({hashlib.sha256(changes).hexdigest()[:12]})",
         }
 

@@ -15,11 +15,13 @@ from forkline.analysis.gate_queries import Analysis, AnalyzedRun, GateQuery, run
 from forkline.analysis.ranks import compute_ranking
 from forkline.analysis.regressions import compute_trend
 from forkline.analysis.run_selection import (
+    SelectedRun,
     check_selection,
+    list_unread_ancestors,
+    omit_given_options,
     remove_amended_runs,
-    select_runs,
-    sort_by_step,
 )
+from forkline.analysis.step_order import sort_by_step
 from forkline.cli.import_selection import ImportSelection
 from forkline.cli.method_selection import MethodSelection
 from forkline.cli.options import ConnectionOptions, parse_assignments
@@ -30,11 +32,25 @@ from forkline.cli.sources.source_gates import gate_sources
 from forkline.cli.sources.source_options import Source, collect_test_names, resolve_arguments
 from forkline.cli.sources.source_reader import FILE_SUFFIXES, is_file_argument, open_sources
 from forkline.cli.views.progress_bar import show_progress
-from forkline.errors import InvalidRequestError
+from forkline.cli.views.text import print_diagnostic
+from forkline.client import Client
+from forkline.errors import ForbiddenError, InvalidRequestError, RunDeletedError, RunNotFoundError
 from forkline.gates.gate_schema import GateReport
 from forkline.request_validation import convert_document
+from forkline.schema import RunInfo
 
 T = TypeVar("T")
+
+
+def _find_ancestor(client: Client, run_id: str) -> RunInfo | None:
+    """Return the run `run_id`, also if it is deleted."""
+    try:
+        return client.get_run(run_id)
+    except RunDeletedError:
+        deleted_runs = client.list_runs("deleted", prefix=run_id)
+        return next((run for run in deleted_runs if run.run_id == run_id), None)
+    except (ForbiddenError, RunNotFoundError):
+        return None
 
 
 @dataclasses.dataclass
@@ -77,10 +93,11 @@ class AnalysisCommand:
         if self._is_in_cluster:
             with self.connection.open_client() as client, show_progress("Ranking", unit=None):
                 return client.rank_runs(self._names, **self._build_client_arguments())
-        with self._open_runs(None) as sources:
-            if len(sources) == 1 and not self._by:
+        with self._open_runs(None) as (runs, sources):
+            is_filtered = bool(self._by or not self._names)
+            if len(runs) == 1 and not is_filtered:
                 raise InvalidRequestError("pass two or more runs, or --by to split a table")
-            analysis = compute_ranking(list(sources), self._options, is_filtered=bool(self._by))
+            analysis = compute_ranking(runs, self._options, is_filtered=is_filtered)
             return self._answer_queries(analysis, sources)
 
     def find_regressions(self) -> Trend:
@@ -89,22 +106,25 @@ class AnalysisCommand:
             arguments = self._build_client_arguments()
             with self.connection.open_client() as client, show_progress("Comparing", unit=None):
                 return client.find_regressions(self._names, order_by=self.order_by, **arguments)
-        with self._open_runs(order_by := self.order_by or self._by) as sources:
-            if len(sources) == 1 and not self._by:
+        order_by = self.order_by or self._by
+        with self._open_runs(order_by, is_ordered=True) as (runs, sources):
+            if len(runs) == 1 and not self._by:
                 raise InvalidRequestError("pass two or more runs, or --by to split a table")
-            analysis = compute_trend(list(sources), self._options, order_by)
+            analysis = compute_trend(runs, self._options, order_by)
             return self._answer_queries(analysis, sources)
 
     def summarize_tests(self, pass_score: float | None) -> TestReport:
         """Return the health of the selected runs' tests. Runs in a cluster are downloaded."""
         from forkline.analysis.outcome_counts import OutcomeCounter, render_distinct_records
 
-        with self._open_runs(self.order_by) as sources:
+        with self._open_runs(self.order_by) as (runs, sources):
             files = [item for item in sources.values() if isinstance(item, FileSource)]
             metric = resolve_arguments({}, files).get("metric") or self._given.get("metric")
             counter = OutcomeCounter(metric, pass_score, self._given.get("where"))
-            for run, source in sources.items():
-                if isinstance(source, RunSource):
+            for run in runs:
+                if (source := sources.get(run.name)) is None:
+                    counter.add_run(run.name, (), None)
+                elif isinstance(source, RunSource):
                     chunks = download_ndjson(source.client, source.run, raw=False)
                     counter.add_run(
                         run.name, itertools.chain.from_iterable(chunks), source.run.metric
@@ -117,20 +137,32 @@ class AnalysisCommand:
     def _build_client_arguments(self) -> dict[str, Any]:
         return {**self._filter, **self._given, **msgspec.to_builtins(self._options)}
 
+    def _find_matching_runs(self) -> dict[str, SelectedRun]:
+        with self.connection.open_client() as client:
+            runs = client.find_runs(**self._filter)
+            known_runs: dict[str, RunInfo | None] = {run.run_id: run for run in runs}
+            while ancestor_ids := list_unread_ancestors(known_runs):
+                known_runs |= {run_id: _find_ancestor(client, run_id) for run_id in ancestor_ids}
+        return {run.info.run_id: run for run in remove_amended_runs(runs, known_runs)}
+
     @contextlib.contextmanager
-    def _open_runs(self, order_by: str | None) -> Iterator[dict[AnalyzedRun, Source]]:
-        """Yield the sources in order."""
+    def _open_runs(
+        self, order_by: str | None, is_ordered: bool = False
+    ) -> Iterator[tuple[list[AnalyzedRun], dict[str, Source]]]:
+        """Yield the runs in order, and the source of each that has any content."""
         from forkline.analysis.input_groups import read_input_groups
 
-        names, groups, allow_incomplete = self._names, [], self.flags.allow_incomplete
+        names, allow_incomplete = self._names, self.flags.allow_incomplete
+        groups, matches = [], {}
         if self._by:
             options = self.selection.build_options(self._given, allow_incomplete)
             options = dataclasses.replace(options, allow_unscored=True)
             with show_progress("Reading", unit=None):
-                names, groups = [], read_input_groups(names, self._by, order_by, options)
+                groups = read_input_groups(names, self._by, order_by, options, print_diagnostic)
+            names = []
         elif not names:
-            with self.connection.open_client() as client:
-                names = [x.run_id for x in remove_amended_runs(client.find_runs(**self._filter))]
+            names = list(matches := self._find_matching_runs())
+        filled_groups = [group for group in groups if group.contents]
         with open_sources(
             [[name] for name in names],
             self.connection,
@@ -138,30 +170,35 @@ class AnalysisCommand:
             self._given,
             allow_incomplete,
             self.roster_path,
-            groups=groups,
-        ) as sources:
-            runs = [AnalyzedRun(group.name, group.step) for group in groups] or [
-                select_runs([item.run], order_by)[0]
-                if isinstance(item, RunSource)
-                else AnalyzedRun(name)
-                for name, item in zip(names, sources, strict=True)
-            ]
-            by_name = {run.name: source for run, source in zip(runs, sources, strict=True)}
-            self.test_names = collect_test_names(sources)
-            yield {x: by_name[x.name] for x in (sort_by_step(runs, order_by) if order_by else runs)}
+            groups=filled_groups,
+        ) as opened:
+            sources = dict(zip(names or [x.name for x in filled_groups], opened, strict=True))
 
-    def _answer_queries(self, analysis: Analysis[T], sources: dict[AnalyzedRun, Source]) -> T:
+            def describe_run(run: AnalyzedRun) -> AnalyzedRun:
+                if isinstance(source := sources.get(run.name), RunSource):
+                    selected = matches.get(run.name) or SelectedRun(source.run)
+                    return selected.build_analyzed_run(self._given, order_by, is_ordered)
+                declared = resolve_arguments(self._given, [source]) if source else {}
+                declared = omit_given_options(declared, self._given)
+                return dataclasses.replace(run, declared_options=declared)
+
+            runs = [AnalyzedRun(group.name, group.step, group.error) for group in groups]
+            runs = list(map(describe_run, runs or map(AnalyzedRun, names)))
+            self.test_names = collect_test_names(opened)
+            yield sort_by_step(runs, order_by) if order_by else runs, sources
+
+    def _answer_queries(self, analysis: Analysis[T], sources: dict[str, Source]) -> T:
         from forkline.pooling.comparison import IndexedRecords
 
         read_records = functools.cache(
             lambda source: IndexedRecords(source.iterate_records(), is_compared=True)
         )
-        by_name, counter = {run.name: item for run, item in sources.items()}, itertools.count(1)
+        counter = itertools.count(1)
         with show_progress("Comparing", unit="gates") as set_progress:
 
             def evaluate_query(query: GateQuery) -> GateReport:
                 set_progress(next(counter))
-                pair = [by_name[name] for name in query.names]
+                pair = [sources[name] for name in query.names]
                 return gate_sources(
                     pair, {**self._given, **query.overrides}, query.gate, read_records
                 )

@@ -15,7 +15,7 @@ _PARTITION_DIRECTORY = re.compile(r"([^=]+)=(.*)")
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
-def _list_path_cells(options: ImportOptions, file_label: str) -> dict[str, str | None]:
+def list_path_cells(options: ImportOptions, file_label: str) -> dict[str, str | None]:
     """Return `FILE_COLUMN` if it is used, and the column of each directory named NAME=VALUE."""
     cells = {
         unquote(match[1]): None if match[2] in ("", _NULL_PARTITION) else unquote(match[2])
@@ -32,7 +32,7 @@ def add_path_columns(table: Table, options: ImportOptions, file_label: str) -> T
     names, columns, is_empty = list(table.header), list(table.columns), np.ones(len(table), bool)
     for column in columns:
         is_empty &= column.codes == 0
-    for name, cell in _list_path_cells(options, file_label).items():
+    for name, cell in list_path_cells(options, file_label).items():
         if TableHeader(names).find_column(name) is None:
             names.append(name)
             columns.append(Column.from_constant(cell, len(table)))

@@ -1,0 +1,112 @@
+"""The order of checkpoints, from the numbers in their steps."""
+
+import contextlib
+import re
+from collections.abc import Sequence
+from dataclasses import replace
+from datetime import datetime
+from decimal import Decimal
+from itertools import pairwise
+from typing import NamedTuple
+
+from forkline.analysis.gate_queries import AnalyzedRun
+from forkline.errors import ConflictError, InvalidRequestError
+
+_THOUSANDS_SEPARATOR = re.compile(r"(?<=\d)[,_'\s](?=\d{3}(?!\d))")
+_EXPONENT = r"e[-+]?\d{1,3}(?!\d)"
+_PLAIN_NUMBER = re.compile(rf"[-+]?(\d+\.?\d*|\.\d+)({_EXPONENT})?")
+# The parts of a version, such as v1.10 or 1.2.3, are separate integers.
+_DECIMAL = r"(?<![v\d.])\d+\.\d+(?![.\d])"
+_NUMBER = re.compile(rf"((?:{_DECIMAL}|\d+)(?:{_EXPONENT})?)(?:([kmb])(?![a-z]))?")
+_TIMESTAMP = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:")
+_AMBIGUOUS_DATE = re.compile(r"\d\d?([-/.])\d\d?\1\d{4}(?!\d)|\d\d?/\d\d?/\d\d(?!\d)")
+# Beside a value such as 900, the point of 1.000 may separate thousands.
+_AMBIGUOUS_POINT = re.compile(r"(?<![\d.])[1-9]\d{0,2}\.\d{3}(?!\d)")
+_MULTIPLIERS = {"": 1, "k": 10**3, "m": 10**6, "b": 10**9}
+
+
+class ParsedStep(NamedTuple):
+    """A step. Two spellings of one step, such as 1k and 1000, are equal."""
+
+    pattern: str  # the text, with # in place of each number
+    numbers: tuple[Decimal, ...]
+
+
+def _normalize_step(text: str) -> str:
+    return _THOUSANDS_SEPARATOR.sub("", text.strip().casefold())
+
+
+def parse_step(text: str) -> ParsedStep:
+    """Return the pattern and the numbers of `text`. A time with a UTC offset is one number."""
+    with contextlib.suppress(ValueError):
+        if _TIMESTAMP.match(text) and (time := datetime.fromisoformat(text)).tzinfo:
+            return ParsedStep("timestamp", (Decimal(time.timestamp()),))
+    if _PLAIN_NUMBER.fullmatch(text := _normalize_step(text)):
+        return ParsedStep("#", (Decimal(text),))
+    numbers = (Decimal(digits) * _MULTIPLIERS[unit] for digits, unit in _NUMBER.findall(text))
+    return ParsedStep(_NUMBER.sub("#", text), tuple(numbers))
+
+
+def _parse_version(text: str) -> list[tuple[Decimal, Decimal]] | None:
+    """Return each number of `text` as a major and a minor version, or None if it is no version.
+
+    A version has no sign, and its fraction no leading zero, exponent or unit.
+    """
+    text, parts = _normalize_step(text), []
+    if _TIMESTAMP.match(text.upper()) or text.startswith(("-", "+", ".")):
+        return None
+    for digits, unit in _NUMBER.findall(text):
+        major, point, minor = digits.partition(".")
+        if point and (unit or not re.fullmatch(r"0|[1-9]\d*", minor)):
+            return None
+        parts.append((Decimal(major) * _MULTIPLIERS[unit], Decimal(minor or 0)))
+    return parts
+
+
+def _check_version_order(keys: dict[str, ParsedStep], order_by: str) -> None:
+    """Refuse steps that may be decimals or versions, if the two orders differ."""
+    versions = {step: version for step in keys if (version := _parse_version(step)) is not None}
+    if len(versions) < len(keys):
+        return
+    for first, second in pairwise(sorted(keys, key=keys.__getitem__)):
+        is_equal = keys[first] == keys[second]
+        if versions[first] > versions[second] or is_equal != (versions[first] == versions[second]):
+            raise InvalidRequestError(
+                f"the values of {order_by!r} have no certain order, got {first!r} and {second!r}, "
+                "which may be decimals or versions; give --order-by versions with a v (v1.9, "
+                "v1.11), decimals with equally many digits (1.11, 1.90) or integers, or omit it "
+                "and pass the runs in order"
+            )
+
+
+def sort_by_step(runs: Sequence[AnalyzedRun], order_by: str) -> list[AnalyzedRun]:
+    """Return `runs` in the numeric order of their steps. Those without one follow, with an error.
+
+    Raises:
+        InvalidRequestError: No run has a step, or the steps have no certain order.
+    """
+    keys = {run.step: parse_step(run.step) for run in runs if run.step is not None}
+    if runs and not keys:
+        raise InvalidRequestError(f"--order-by {order_by!r} is a label of none of the runs")
+    examples = list({pattern: step for step, (pattern, _) in keys.items()}.values())
+    ambiguous = [step for step in keys if _AMBIGUOUS_DATE.match(step)]
+    if any(
+        "." not in step and pattern != "timestamp" and max(numbers, default=0) >= 10
+        for step, (pattern, numbers) in keys.items()
+    ):
+        ambiguous += filter(_AMBIGUOUS_POINT.search, keys)
+    if len(examples) > 1 or ambiguous:
+        raise InvalidRequestError(
+            f"the values of {order_by!r} have no certain order, got "
+            f"{' and '.join(map(repr, ambiguous[:1] or examples[:2]))}; --order-by needs values "
+            "that differ only in their numbers, such as 900, step-1000, v1.10 or 2027-01-31"
+        )
+    _check_version_order(keys, order_by)
+    ordered = sorted((x for x in runs if x.step is not None), key=lambda x: keys[x.step or ""])
+    return ordered + [
+        replace(
+            run, error=run.error or ConflictError(f"run {run.name!r} has no label {order_by!r}")
+        )
+        for run in runs
+        if run.step is None
+    ]
