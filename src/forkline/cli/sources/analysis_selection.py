@@ -52,14 +52,15 @@ class RunSelection:
         from forkline.cli.views.markdown import print_report
         from forkline.cli.views.terminal import print_sections
 
+        warnings = [*view.warnings, *(() if self.as_json else view.notes)]
         if self.as_markdown:
-            print_report(f"Forkline: {view.title}", [*view.sentences, *view.warnings], view.tables)
+            print_report(f"Forkline: {view.title}", [*view.sentences, *warnings], view.tables)
             return
         if self.as_json:
             print_json(report)
         else:
             print_sections(*view.tables, *view.sentences)
-        for warning in view.warnings:
+        for warning in warnings:
             print_diagnostic(warning, "warning")
 
 

@@ -26,6 +26,7 @@ class AnalysisView(NamedTuple):
     tables: list[Table]
     sentences: list[str]
     warnings: list[str]
+    notes: Sequence[str] = ()  # the report's own, which its JSON has verbatim
 
 
 def _format_scores(runs: Sequence[RunScore]) -> list[list[str]]:
@@ -82,8 +83,8 @@ def render_ranking(ranking: RankReport) -> AnalysisView:
         f"{heading}: {', '.join(ranking.tied_for_best) or 'none; the verdicts form a cycle'}",
         f"All ranks hold together with {100 * ranking.confidence:.10g}% confidence.",
     ]
-    warnings = _list_warnings([*ranking.excluded, *ranking.entries]) + ranking.notes
-    return AnalysisView("ranking", [table], sentences, warnings)
+    warnings = _list_warnings([*ranking.excluded, *ranking.entries])
+    return AnalysisView("ranking", [table], sentences, warnings, ranking.notes)
 
 
 def _format_block(names: Sequence[str]) -> str:
@@ -144,7 +145,7 @@ def render_trend(trend: Trend, test_names: Mapping[str, str]) -> AnalysisView:
         sentences = [f"No regression found in {format_count(count, 'checkpoint')}."]
     if not trend.is_conclusive:
         sentences.append("Some checkpoints lack data, which may hide a regression.")
-    return AnalysisView("trend", tables, sentences, _list_warnings(trend.checkpoints) + trend.notes)
+    return AnalysisView("trend", tables, sentences, _list_warnings(trend.checkpoints), trend.notes)
 
 
 def render_tests(report: TestReport, test_names: Mapping[str, str], limit: int) -> AnalysisView:
