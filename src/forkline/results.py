@@ -88,6 +88,7 @@ class MetricSummary(ScoreSummary, frozen=True, kw_only=True):
 
     score_model: ScoreModel
     missing_share: float | None = None  # as `MissingScores.share`; None if no score is missing
+    has_unreported_tests: bool = False  # some trial has reported a test only in other metrics
 
 
 class RepeatedPassRate(msgspec.Struct, frozen=True, kw_only=True):
@@ -373,7 +374,14 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     # sets of IDs. A worker that has only run retries is left out.
     worker_counts_by_size: dict[int, int] = {}
     retry_worker_count: int = 0  # those that are left out
-    order_z_score: float = 0.0  # how well a worker's position in storage predicts its score
+    has_reruns: bool = False  # some `retry` proves that an earlier execution started
+    may_lack_lower_retries: bool = False  # no record has the retry 0, or some have a start time
+    # The rest is only of open runs. In standard errors, how well a worker's time of arrival
+    # predicts its `estimate`, its mean in each metric, and its share of nulls in each metric.
+    order_z_score: float = 0.0
+    order_z_scores: dict[str, float] = {}
+    null_order_z_scores: dict[str, float] = {}
+    has_unknown_order: bool = False  # many records are not stored in their order of arrival
 
 
 class ScoreDifference(msgspec.Struct, frozen=True, kw_only=True):

@@ -238,6 +238,18 @@ def test_repeated_restore_fits_the_limits_of_its_source(open_client, tmp_path):
         target.submit("a-open", record)
 
 
+def test_restored_open_run_has_an_unknown_order_of_arrival(open_client, tmp_path):
+    source, target = open_client(), open_client()
+    source.create_run("a", expected_workers=100)
+    records = [{"worker_id": f"w{n}", "scores": {f"t{n}": n % 2}} for n in range(40)]
+    source.submit_many("a", records)
+    write_backup(source, tmp_path)
+    restore_backup(target, tmp_path)
+    assert source.evaluate_gate("a", at_least=0.5, assume_random_order=True).decision
+    with pytest.raises(ConflictError, match="does not store the order"):
+        target.evaluate_gate("a", at_least=0.5, assume_random_order=True)
+
+
 def test_creation_can_be_repeated_after_a_label_edit_and_a_restore(open_client, tmp_path):
     source, target = open_client(), open_client()
     source.create_run("a", labels={"model": "m", "draft": "yes"})

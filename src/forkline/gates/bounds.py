@@ -222,7 +222,7 @@ def bound_null_shares(imputed: Sequence[FilledEstimate], evidence: GateEvidence)
 
 
 def _find_random_sides(
-    evidence: GateEvidence, missing_shares: Sequence[float], pending_sides: Sequence[int]
+    evidence: GateEvidence, missing_shares: Sequence[float], open_sides: Sequence[int]
 ) -> tuple[set[int | None], list[str]]:
     """Return the sides whose missing scores count as random, and why any other one's do not.
 
@@ -233,7 +233,7 @@ def _find_random_sides(
         options = evidence.options.select_side(side)
         if options.get_missing_score(get_metric(evidence)) != "random":
             continue
-        if side in pending_sides:  # Failures often take longest.
+        if side in open_sides:  # Failures often take longest, and a retry may replace a null.
             notes.append(f"{run.name} is open, so its missing scores do not count as random")
         elif share > options.get_max_missing_share() + 1e-12:
             notes.append(
@@ -264,14 +264,16 @@ def _cover_missing_scores(
         1 - (1 - _bound_null_share(evidence, options, side)) * (1 - share)
         for side, share in enumerate(counted_shares)
     ]
+    open_sides = [n for n in range(len(results)) if evidence.get_completeness(n).is_open]
     # Every worker of an open run may have sent a record, and still owe further ones.
     pending_sides = [
         side
-        for side in range(len(results))
-        if evidence.get_completeness(side).is_open
-        if evidence.is_pending(side) or any(part.side in (side, None) for part in parts)
+        for side in open_sides
+        if evidence.is_pending(side)
+        or evidence.lacks_metric(side)
+        or any(part.side in (side, None) for part in parts)
     ]
-    random_sides, notes = _find_random_sides(evidence, missing_shares, pending_sides)
+    random_sides, notes = _find_random_sides(evidence, missing_shares, open_sides)
     parts = [part for part in parts if part.side not in random_sides]
     missing_test_count = _count_missing_tests(evidence, all_parts, parts)
     parts = merge_common_tests(parts)
@@ -279,8 +281,7 @@ def _cover_missing_scores(
         _describe_null_scores(evidence, side)
         for side, result in enumerate(results)
         if result.missing_scores and side not in random_sides
-        # The nulls of an open run include the pending cells of its roster, which nothing waives.
-        if not options.allow_incomplete or (evidence.is_pending(side) and result.missing_cell_count)
+        if not options.allow_incomplete or evidence.may_replace_nulls(side)
     ]
     is_sequential = options.assume_random_order and any(map(evidence.is_pending, pending_sides))
     if pending_sides and not (

@@ -7,11 +7,11 @@ from forkline.gates.bounds import compute_gate_interval, get_metric
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import Decision, GateOptions, GateReport, MissingSummary
 from forkline.gates.next_step import find_next_step
+from forkline.gates.open_runs import check_pending_records
 from forkline.gates.refusals import (
     check_bounds,
     check_evidence,
     check_export_options,
-    check_pending_records,
 )
 from forkline.gates.repeated_attempts import compute_pass_rate
 from forkline.gates.verdicts import decide_verdicts

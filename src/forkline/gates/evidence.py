@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 
 from forkline.errors import ConflictError, InvalidRequestError
 from forkline.gates.completeness import Completeness
-from forkline.results import Comparison, Result, SurveySummary
+from forkline.results import AttemptCounts, Comparison, Result, SurveySummary
 from forkline.schema import PoolingOptions
 
 ValueRange = tuple[float, float]
@@ -77,6 +77,30 @@ class GateEvidence:
             return replace(self, amended=amended)
         conflict = "late records cannot be pooled with their run; --allow-incomplete ignores them"
         return replace(self, conflict=self.conflict or conflict)
+
+    def get_attempts(self, side: int) -> AttemptCounts:
+        """Return the attempts of one input that has an estimate."""
+        design = self.results[side].design
+        assert design
+        assert design.attempts
+        return design.attempts
+
+    def lacks_metric(self, side: int) -> bool:
+        """Return whether one input is an open run that has some tests only in other metrics."""
+        result = self.results[side]
+        summary = result.metrics.get(result.metric or "")
+        return (
+            bool(summary and summary.has_unreported_tests) and self.get_completeness(side).is_open
+        )
+
+    def may_replace_nulls(self, side: int) -> bool:
+        """Return whether some `missing_scores` of one input may still arrive.
+
+        Those are the cells of its roster, another record's metric, and the first executions of
+        its retries.
+        """
+        is_awaited = self.results[side].missing_cell_count or self.inputs[side].survey.has_reruns
+        return (bool(is_awaited) and self.get_completeness(side).is_open) or self.lacks_metric(side)
 
     def is_pending(self, side: int) -> bool:
         """Return whether one input is an open run that still expects records."""

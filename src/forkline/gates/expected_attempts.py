@@ -12,7 +12,7 @@ from typing import NamedTuple
 from forkline.gates.completeness import count_missing_workers
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
-from forkline.results import AttemptCounts, Comparison
+from forkline.results import Comparison
 
 # From so many workers on the average test, workers replicate tests and are not overlapping shards.
 _MIN_REPLICATED_OVERLAP = 1.5
@@ -67,7 +67,7 @@ class _RunAttempts:
         self._options, self._survey = options, evidence.inputs[side].survey
         self._result = result = evidence.results[side]
         assert result.design
-        self._design, self.counts = result.design, _get_counts(evidence, side)
+        self._design, self.counts = result.design, evidence.get_attempts(side)
         self.is_open = evidence.get_completeness(side).is_open
         self.has_planned_repeats = evidence.options.select_side(side).repeats == "planned"
         self._has_any_order = self.is_open and not options.assume_random_order
@@ -83,7 +83,7 @@ class _RunAttempts:
         self._has_suite = sum(x.test_count for x in own) <= (options.expected_tests or 0)
         document, common = evidence.document, []
         if isinstance(document, Comparison):
-            limit = _get_counts(evidence, 1 - side).declared_trial_count or math.inf
+            limit = evidence.get_attempts(1 - side).declared_trial_count or math.inf
             common = [
                 _Tests(self._limit_trials(row[side]), int(min(limit, row[1 - side])), row[2])
                 for row in document.trial_counts
@@ -316,13 +316,6 @@ class _RunAttempts:
         # The mean of the attempts that the method has imputed is unknown.
         is_uniform = not (self._result.metrics and counts.has_uneven_repeats)
         return AbsentAttempts(count, count / expected_count, is_uniform)
-
-
-def _get_counts(evidence: GateEvidence, side: int) -> AttemptCounts:
-    design = evidence.results[side].design
-    assert design
-    assert design.attempts
-    return design.attempts
 
 
 def _find_median(counts_by_value: list[tuple[int, int]]) -> int:

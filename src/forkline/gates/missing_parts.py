@@ -37,6 +37,7 @@ class MissingPart:
     is_spread_evenly: bool = False  # they take the same share of every reported test
     unit_weight: float = 0.0  # of the scores that are missing together, relative as `added_weight`
     may_add_tests: bool = True  # False for further attempts at reported tests
+    may_arrive: bool = True  # if the run is open
 
     @property
     def share(self) -> float:
@@ -53,7 +54,7 @@ def list_missing_parts(evidence: GateEvidence, options: GateOptions) -> list[Mis
             run.bound_attempts(),
             *run.bound_declared_attempts(),
             run.bound_workers(other),
-            run.bound_one_sided_tests(),
+            *run.bound_one_sided_tests(),
             run.bound_untagged_tests(),
         ]
     expected_count, named_count = options.expected_tests or 0, runs[0].named_test_count
@@ -61,7 +62,16 @@ def list_missing_parts(evidence: GateEvidence, options: GateOptions) -> list[Mis
         description = f"no record names {count:,} of the {expected_count:,} expected tests"
         part = runs[0].build_test_part(description, "--allow-incomplete", count)
         parts.append(replace(part, side=None))
-    return [part for part in parts if part]
+    return [_mark_pending(part, evidence, options) for part in parts if part]
+
+
+def _mark_pending(part: MissingPart, evidence: GateEvidence, options: GateOptions) -> MissingPart:
+    """The scores that an open run lacks may still arrive, so only a random order waives them."""
+    sides = range(len(evidence.inputs)) if part.side is None else [part.side]
+    is_open = any(evidence.get_completeness(side).is_open for side in sides)
+    if not is_open or options.assume_random_order or not part.may_arrive:
+        return part
+    return replace(part, option="--assume-random-order")
 
 
 def merge_common_tests(parts: list[MissingPart]) -> list[MissingPart]:
@@ -205,10 +215,23 @@ class _RunCounts:
     def _is_closed(self) -> bool:
         return self._input.completeness.run_id is None or self._result.state == "sealed"
 
-    def bound_one_sided_tests(self) -> MissingPart | None:
+    def bound_one_sided_tests(self) -> list[MissingPart]:
         """Count the tests that only the other side names, beyond those of missing workers."""
-        if not (count := self._omitted_count - self._count_tests_of_missing_workers()):
-            return None
+        count = pending_count = self._omitted_count - self._count_tests_of_missing_workers()
+        options = self._options
+        if self._is_closed or not options.allow_different_tests:
+            return [self._build_one_sided_part(count)] if count else []
+        # Some of these tests are absent by design, and the others are still to come.
+        if self._result.has_planned_tests or options.expected_worker_tests:
+            pending_count = 0  # The roster or another part counts them.
+        elif options.expected_tests:
+            pending_count = min(count, max(0, options.expected_tests - self._test_count))
+        counts = {True: pending_count, False: count - pending_count}
+        return [
+            replace(self._build_one_sided_part(n), may_arrive=x) for x, n in counts.items() if n
+        ]
+
+    def _build_one_sided_part(self, count: int) -> MissingPart:
         description = f"{self._input.name} lacks {count:,} of the {self.named_test_count:,} tests"
         part = self.build_test_part(description, "--allow-different-tests", count)
         if self._is_scored:

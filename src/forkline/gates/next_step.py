@@ -7,15 +7,17 @@ import math
 
 import msgspec
 
-from forkline.errors import RunIncompleteError
+from forkline.errors import ConflictError
 from forkline.gates.bounds import GateInterval, compute_gate_interval
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions, NextStep
+from forkline.gates.open_runs import check_pending_records
+from forkline.gates.refusals import check_evidence
 
 # A field of `GateOptions`, its value, and the condition under which the caller may set that.
 _DECLARATIONS = (
     ("assume_same_overlap", True, "the missing workers share tests as the others do"),
-    ("allow_different_tests", True, "the sides differ in their tests or attempts by design"),
+    ("allow_different_tests", True, "the sides differ in their tests by design"),
     ("distribution_free", False, "no fork or shared ID can fail whole"),
 )
 _MAX_REPORTED_FACTOR = 100.0
@@ -26,11 +28,12 @@ _SIZE_HEADROOM_FACTOR = 1.1
 def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInterval) -> NextStep:
     """Return the next step of a gate that is inconclusive on `gated`."""
     for name, value, condition in _DECLARATIONS:
+        changed = msgspec.structs.replace(options, **{name: value})
         try:
-            declared = compute_gate_interval(
-                evidence, msgspec.structs.replace(options, **{name: value})
-            )
-        except RunIncompleteError:
+            check_evidence(evidence, changed)
+            check_pending_records(evidence, changed)
+            declared = compute_gate_interval(evidence, changed)
+        except ConflictError:
             continue
         if (decision := options.decide_interval(declared.interval)) != "inconclusive":
             option = "--" + name.replace("_", "-")
@@ -39,10 +42,13 @@ def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInte
             return NextStep(
                 action="declare", message=message, expected_decision=decision, option=option
             )
-    is_pending = any(map(evidence.is_pending, range(len(evidence.inputs))))
+    is_pending = any(
+        evidence.is_pending(side) or (gated.parts and evidence.get_completeness(side).is_open)
+        for side in range(len(evidence.inputs))
+    )
     decision = options.decide_interval(gated.present_interval)
     if is_pending:
-        message = "Wait for the remaining workers."
+        message = "Wait for the remaining workers, or for the seal."
         return NextStep(action="wait", message=message, expected_decision=decision)
     if decision == "inconclusive":
         return _plan_larger_run(evidence, options, gated)

@@ -2,7 +2,6 @@
 
 import math
 import unicodedata
-from statistics import NormalDist
 from typing import get_args
 
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
@@ -16,11 +15,9 @@ from forkline.gates.export_options import (
     parse_option_marks,
 )
 from forkline.gates.gate_schema import GateOptions
+from forkline.gates.open_runs import check_open_run, check_reported_tests
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import NO_CLUSTERS, Comparison, Interval, Result, ResultWarning
-
-# A difference of so many standard errors contradicts --assume-random-order. A gate looks often.
-_MAX_ORDER_Z_SCORE = 4.0
 
 
 def check_evidence(evidence: GateEvidence, options: GateOptions) -> None:
@@ -62,8 +59,8 @@ def _check_records(evidence: GateEvidence, options: GateOptions) -> None:
     for side in range(len(evidence.inputs)):
         evidence.get_completeness(side).check_bounded(options.allow_incomplete)
         _check_result(evidence, options, side)
-        if evidence.is_pending(side):
-            _check_pending_run(evidence, options, side)
+        if evidence.get_completeness(side).is_open:
+            check_open_run(evidence, options, side)
     if evidence.conflict:
         raise ConflictError(evidence.conflict)
     metric = evidence.options.metric
@@ -163,45 +160,6 @@ def _check_result(evidence: GateEvidence, options: GateOptions, side: int) -> No
         raise InvalidRequestError(f"--expected-tests needs scores in every record of {name}")
 
 
-def _check_pending_run(evidence: GateEvidence, options: GateOptions, side: int) -> None:
-    run, result = evidence.inputs[side], evidence.results[side]
-    # An open run stores the records of each ingress in their order of arrival.
-    if options.assume_random_order and run.survey.order_z_score > _MAX_ORDER_Z_SCORE:
-        raise ConflictError(
-            f"in run {result.run_id!r}, a worker's time of arrival predicts its score, so their "
-            "order is not random; omit --assume-random-order"
-        )
-    score = evidence.options.select_side(side).get_missing_score(get_metric(evidence))
-    has_placeholders = result.has_planned_tests or result.planned_missing_worker_count
-    if has_placeholders and not isinstance(score, str):
-        raise RunIncompleteError(
-            f"{run.name} is open, and missing_score={score:g} also applies to the planned scores "
-            "that may still arrive; seal it, or pass --missing-score unknown"
-        )
-
-
-def check_pending_records(evidence: GateEvidence, options: GateOptions) -> None:
-    """Refuse a decision on an open run unless the tests that may still arrive are counted.
-
-    A worker counts as reported from its first record on, and its failures may be in a later one.
-    """
-    sides = range(len(evidence.inputs))
-    open_sides = [side for side in sides if evidence.get_completeness(side).is_open]
-    has_sealed_suite = len(open_sides) < len(sides) and not options.allow_different_tests
-    is_declared = options.expected_tests or options.expected_worker_tests
-    if has_sealed_suite or is_declared:
-        return
-    for side in open_sides:
-        # The interval for repeated looks measures progress in workers, so it needs missing ones.
-        is_sequential = options.assume_random_order and evidence.is_pending(side)
-        if not (is_sequential or evidence.results[side].has_planned_tests):
-            raise RunIncompleteError(
-                f"{evidence.inputs[side].name} is open, and a worker that has reported may send "
-                "further records; pass --expected-worker-tests, or give the run a --roster that "
-                "lists tests"
-            )
-
-
 def _check_comparison(comparison: Comparison, evidence: GateEvidence, options: GateOptions) -> None:
     for side in 0, 1:
         run, other = evidence.inputs[side], evidence.inputs[1 - side]
@@ -229,7 +187,7 @@ def _check_comparison(comparison: Comparison, evidence: GateEvidence, options: G
             "difference is not paired; pass --allow-different-tests to decide anyway"
         )
     if options.assume_random_order:
-        _check_reported_tests(comparison, evidence)
+        check_reported_tests(comparison, evidence)
 
 
 def _check_sample_counts(evidence: GateEvidence, side: int) -> None:
@@ -252,37 +210,6 @@ def _check_sample_counts(evidence: GateEvidence, side: int) -> None:
             f"and as many workers of {other.name} have {expected.total_sample_count:,} samples; "
             "pass --expected-worker-tests, or --allow-different-tests if that is by design"
         )
-
-
-def _check_reported_tests(comparison: Comparison, evidence: GateEvidence) -> None:
-    """Refuse an open run whose tests so far are, by the other side's scores, no random sample."""
-    counts = comparison.test_counts
-    assert counts is not None
-    for side, difference, own_count, other_count in (
-        (0, comparison.difference, counts.only_a, counts.only_b),
-        (1, -comparison.difference, counts.only_b, counts.only_a),
-    ):
-        run, other = evidence.inputs[side], evidence.inputs[1 - side]
-        result, whole = evidence.results[side], evidence.results[1 - side]
-        bounds = result.score_range
-        if not (evidence.is_pending(side) and comparison.metrics and counts.common and other_count):
-            continue
-        assert result.estimate is not None
-        assert whole.estimate is not None
-        assert whole.interval
-        z = -NormalDist().inv_cdf((1 - whole.interval.confidence) / 2)
-        margin = max(whole.estimate - whole.interval.lower, whole.interval.upper - whole.estimate)
-        common_mean = result.estimate - difference
-        distance = abs(common_mean - whole.estimate)
-        if own_count:  # These tests are in `result.estimate`, and not in `difference`.
-            width = bounds[1] - bounds[0] if bounds else math.inf
-            distance -= width * own_count / (own_count + counts.common)
-        if distance * z > _MAX_ORDER_Z_SCORE * margin * math.sqrt(other_count / counts.common):
-            raise ConflictError(
-                f"{other.name} scores {common_mean:.3g} on the tests that {run.name} has reported "
-                f"and {whole.estimate:.3g} on all, so their order is not random; omit "
-                "--assume-random-order"
-            )
 
 
 def check_bounds(evidence: GateEvidence, options: GateOptions, interval: Interval) -> None:

@@ -9,6 +9,7 @@ from statistics import NormalDist
 
 import msgspec
 
+from forkline.gates.unseen_clusters import may_become_clusters
 from forkline.results import Interval, Result
 
 # Robbins's boundary is tightest near a quarter of the expected workers with this value.
@@ -27,9 +28,12 @@ def add_sequential_interval(result: Result) -> Result:
     """Return `result`, with `sequential_interval` if it is provisional, incomplete and not tiny."""
     if result.estimate is None or result.interval is None:
         return result
-    interval = compute_sequential_interval(
-        result.estimate, result.interval, result.score_range, [result]
-    )
+    plain, count = result.interval, result.worker_count
+    if result.design and result.new_values_interval:
+        missing_test_count = result.design.test_count * ((result.expected_workers or 0) / count - 1)
+        if may_become_clusters(result.fixed_tag_sizes, missing_test_count, count):
+            plain = result.new_values_interval
+    interval = compute_sequential_interval(result.estimate, plain, result.score_range, [result])
     return msgspec.structs.replace(result, sequential_interval=interval)
 
 

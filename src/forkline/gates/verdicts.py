@@ -15,7 +15,8 @@ from forkline.gates.bounds import (
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
 from forkline.gates.missing_parts import get_design
-from forkline.gates.refusals import check_evidence, check_pending_records
+from forkline.gates.open_runs import check_pending_records
+from forkline.gates.refusals import check_evidence
 from forkline.results import (
     Comparison,
     MissingScores,

@@ -150,6 +150,7 @@ class Appender:
         on_unavailable: Callable[[StreamWriter, list[Submission], UnavailableError], None],
         on_outdated: Callable[[Stream], None] = lambda _: None,
         on_progress: Callable[[Submission], None] = lambda _: None,
+        origin_suffix: bytes = b"",
     ) -> None:
         self._context = context
         self._quorums = quorums
@@ -159,6 +160,7 @@ class Appender:
         self._on_unavailable = on_unavailable  # no majority of the stream has answered
         self._on_outdated = on_outdated  # a replica knows a later placement of the stream's run
         self._on_progress = on_progress  # a part is stored, and the next one follows
+        self._origin_suffix = origin_suffix
         self._loop = asyncio.get_running_loop()
         self._queues: dict[tuple[str, ...], _GroupQueue] = {}
         self._last_pacer = AppendPacer()  # of the last submission
@@ -167,7 +169,8 @@ class Appender:
     def create_writer(self, stream: Stream, quota_bytes: float = math.inf) -> StreamWriter:
         self._quorums.epochs.observe(stream.epochs)
         queue = self._queues.setdefault(stream.replicas, _GroupQueue())
-        return StreamWriter(stream, self._context.rng.randbytes(ORIGIN_SIZE), queue, quota_bytes)
+        origin = self._context.rng.randbytes(ORIGIN_SIZE - len(self._origin_suffix))
+        return StreamWriter(stream, origin + self._origin_suffix, queue, quota_bytes)
 
     def get_send_delay(self, arrival_time: float, size: int) -> float:
         """Return the seconds until `size` bytes that arrived since `arrival_time` would be sent.

@@ -36,6 +36,7 @@ from forkline.replication.quorum_reader import (
 )
 from forkline.service.lifecycle import Lifecycle, require_live, require_restored
 from forkline.service.roster import require_stored_roster
+from forkline.storage.batch_sets import RESTORED_SUFFIX
 from forkline.utils.concurrency import (
     MAX_RETRY_DELAY_SECONDS,
     BackgroundTasks,
@@ -104,6 +105,7 @@ class Submissions:
             on_unavailable=self._handle_unavailable,
             on_outdated=self._refresh_later,
             on_progress=self._renew_deadline,
+            origin_suffix=RESTORED_SUFFIX if is_restore else b"",
         )
         self.send_appends = self._appender.send_now
         self.get_append_delay = self._appender.get_send_delay

@@ -8,6 +8,9 @@ A large submission is a transaction: consecutive batches that count only togethe
 with a prefix and their number, of which the first sequence number is a multiple.
 
 A staged batch holds records that a commit will copy into a transaction. It never counts itself.
+
+The origin of a restore's batches ends with RESTORED_SUFFIX, because their order is not that in
+which the workers reported.
 """
 
 from bisect import bisect_right
@@ -24,6 +27,7 @@ _SHORT_TRANSACTION_PREFIX = _COMMON_PREFIX + b"\x00\x01"  # before a count of on
 _LONG_TRANSACTION_PREFIX = _COMMON_PREFIX + b"\x02"  # before a count of two bytes
 STAGING_PREFIX = _COMMON_PREFIX + b"\x00\x00\x03"
 _COUNT_END = 8
+RESTORED_SUFFIX = b"\x89FLRS\x01"
 
 
 def build_transaction_origin(writer_origin: bytes, batch_count: int) -> bytes:

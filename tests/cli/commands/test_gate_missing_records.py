@@ -1,7 +1,9 @@
 """A gate bounds the workers, tests and attempts that no record names, and pools late records."""
 
 import csv
+import json
 import random
+import urllib.request
 from functools import partial
 
 import pytest
@@ -255,6 +257,25 @@ def test_assumed_random_order_is_checked(client, run_on_cluster, run_id):
             client.submit(run_id + name, item)
         outcome = run_on_cluster("check", run_id + name, *look, exit_code=exit_code)
     assert "order is not random" in outcome.stderr
+
+
+def test_assumed_random_order_is_checked_across_nodes(cluster, client, run_id):
+    rng, count = random.Random(0), 1200
+    client.create_run(run_id, expected_workers=10 * count, branch_depth=0)
+    records = [
+        {"worker_id": f"w{n}", "scores": {f"t{n}": rng.random() < 0.9 - 0.3 * n / count}}
+        for n in range(count)
+    ]
+    for index in range(count // 20):
+        url = cluster.urls[index % len(cluster.urls)]
+        request = urllib.request.Request(
+            f"{url}/v1/runs/{run_id}/records",
+            json.dumps(records[20 * index :][:20]).encode(),
+            {"Content-Type": "application/json"},
+        )
+        urllib.request.urlopen(request).close()
+    with pytest.raises(forkline.ConflictError, match="order is not random"):
+        client.evaluate_gate(run_id, at_least=0.5, assume_random_order=True)
 
 
 def create_run_with_late_records(client, run_id, late_score):

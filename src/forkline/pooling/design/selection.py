@@ -36,6 +36,30 @@ class SelectedRun(Struct, frozen=True):
     has_differing_ties: bool
     repeat_limit: int = MAX_REPEATS  # of the tests that match `where`; `scores` has that of all
 
+    def has_unreported_tests(self) -> bool:
+        """Return whether a record that counts has scores only in other metrics.
+
+        A trial may report its metrics in separate records, so that is no null in an open run.
+        """
+        columns, metric = self.planned_records.columns, self.scores.metric
+        metrics = columns.metrics
+        real_count = metrics.test_counts[~columns.is_placeholder].sum()
+        if metrics.attempted_test_counts.get(metric, 0) >= real_count:
+            return False
+        if (has_score := columns.cache.get("has score")) is None:
+            has_score = np.zeros(len(columns.estimates), np.bool_)
+            for column in metrics.by_name.values():
+                has_score[column.positions] = True
+            columns.cache.put("has score", has_score)
+        if metrics.attempted_test_counts.get(metric, 0) >= metrics.test_counts[has_score].sum():
+            return False
+        if own := metrics.by_name.get(metric):
+            if (own.attempted_test_counts < metrics.test_counts[own.positions]).any():
+                return True
+            has_score = has_score.copy()
+            has_score[own.positions] = False
+        return bool(has_score[self.planned_records.positions].any())
+
 
 def select_records(
     run: RecordSet, metric: str, missing_score: str | float, cache: RoundsCache

@@ -50,17 +50,34 @@ class CopySet:
 
     table: Array
     rows: Array  # in the index, of each copy in `table`
-    list_numbers: Callable[[], Array] | None  # of the selected copies, in order; None for all
+    # Two rows: the numbers of the selected copies and their sources, as for `list_sources`. None
+    # selects all copies, as one source.
+    list_numbers: Callable[[], Array] | None
     row_positions: Array  # of each row in record ID order, or -1
     notes: Array
     text_bytes: Array
     text_bounds: Array
 
     def list_copies(self) -> tuple[Array, Array]:
-        """Return the record position and the columns of each copy, in their order of arrival."""
-        numbers = self.list_numbers() if self.list_numbers else np.arange(len(self.rows))
-        positions = self.row_positions.take(self.rows.take(numbers))
-        return positions[positions >= 0], self.table.take(numbers[positions >= 0], axis=0)
+        """Return the record position and the columns of each copy."""
+        positions, (numbers, _) = self._select_copies()
+        return positions, self.table.take(numbers, axis=0)
+
+    def list_sources(self) -> tuple[Array, Array]:
+        """Return the record position and the source of each copy, by source and then by arrival.
+
+        A source is one ingress process of one stream. It is negative if the order is unknown.
+        """
+        positions, (_, sources) = self._select_copies()
+        return positions, sources
+
+    def _select_copies(self) -> tuple[Array, Array]:
+        if self.list_numbers:
+            copies = self.list_numbers()
+        else:
+            copies = np.array([np.arange(len(self.rows)), np.zeros(len(self.rows), np.int64)])
+        positions = self.row_positions.take(self.rows.take(copies[0]))
+        return positions[positions >= 0], copies[:, positions >= 0]
 
     def get_text(self, index: int) -> bytes:
         """Return a text of a note."""

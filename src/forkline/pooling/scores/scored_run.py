@@ -212,7 +212,12 @@ def _summarize_metric(
         if not (lacks_scores := share > 0) or (yield from find_weight_error(sample)):
             share = None
     fields = msgspec.structs.asdict(fit.build_summary())
-    summary = MetricSummary(**fields, score_model=design.scale.model, missing_share=share)
+    summary = MetricSummary(
+        **fields,
+        score_model=design.scale.model,
+        missing_share=share,
+        has_unreported_tests=design.selected.has_unreported_tests(),
+    )
     ends = (yield from _find_first_repeat_ends(design)) if share else []
     return summary, lacks_scores, [fit] * keeps_fit, ends
 

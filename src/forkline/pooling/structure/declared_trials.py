@@ -22,6 +22,11 @@ def find_reruns(columns: RecordColumns) -> Array:
     return is_rerun & (columns.retries < _MIN_START_TIME)
 
 
+def may_lack_lower_retries(columns: RecordColumns) -> bool:
+    """Return whether `find_reruns` may miss a record whose first execution has not reported."""
+    return bool(columns.retries.min() > 0 or columns.retries.max() >= _MIN_START_TIME)
+
+
 def find_first_executions(columns: RecordColumns, test_counts: Array) -> Rounds[Array]:
     """Return the records that add a test to their trial, and so did not only repeat other work.
 

@@ -1,6 +1,5 @@
 """What a gate must know of a run's records, and no result holds. It comes from their index."""
 
-import math
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Any
@@ -22,7 +21,12 @@ from forkline.pooling.index import copy_table
 from forkline.pooling.index.copy_table import FIELDS, METADATA_SIZE, NOTE, TEST_COUNT, CopySet
 from forkline.pooling.numerics.arrays import Array
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
-from forkline.pooling.structure.declared_trials import find_first_executions
+from forkline.pooling.structure.declared_trials import (
+    find_first_executions,
+    find_reruns,
+    may_lack_lower_retries,
+)
+from forkline.pooling.surveys.arrival_order import add_arrival_order
 from forkline.pooling.surveys.import_survey import summarize_imports
 from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
@@ -57,7 +61,7 @@ def compute_survey(
     is_first = yield from find_first_executions(columns, kept[:, TEST_COUNT])
     summary = _count_tests(columns, kept.T.astype(np.int64), is_first)
     if has_order:
-        summary = msgspec.structs.replace(summary, order_z_score=_score_order(columns, positions))
+        summary = add_arrival_order(summary, columns)
     if copies[:, NOTE].max() < 0:
         return RecordSurvey(summary)
     groups = list(_group_by_marks(columns.copies, np.arange(len(kept)), kept))
@@ -158,26 +162,10 @@ def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> Survey
         has_equal_worker_totals=not np.ptp(totals),
         has_trials=bool(columns.trial_indexes.min() >= 0),
         worker_counts_by_size=dict(size_counts.tolist()),
+        has_reruns=bool(find_reruns(columns).any()),
+        may_lack_lower_retries=may_lack_lower_retries(columns),
         retry_worker_count=_count_other_workers(columns, is_first),
     )
-
-
-def _score_order(columns: RecordColumns, positions: Array) -> float:
-    """Return, in standard errors, how well the arrival of a worker predicts its first score."""
-    arrivals = np.unique(columns.node_indexes[positions], return_index=True)[1]
-    estimates = columns.estimates[positions[np.sort(arrivals)]]
-    if len(estimates) < 3:
-        return 0.0
-    estimates = estimates / (np.abs(estimates).max() or 1)
-    trend = _compute_correlation(np.arange(len(estimates)), estimates)
-    serial = _compute_correlation(estimates[:-1], estimates[1:])
-    return max(abs(trend), serial) * math.sqrt(len(estimates) - 1)
-
-
-def _compute_correlation(first: Array, second: Array) -> float:
-    first, second = first - first.mean(), second - second.mean()
-    norm = math.sqrt(np.square(first).sum() * np.square(second).sum())
-    return float((first * second).sum()) / norm if norm else 0.0
 
 
 def add_import_checks(

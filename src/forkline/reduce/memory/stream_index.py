@@ -46,6 +46,7 @@ from forkline.reduce.streams.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.schema import MAX_PARTITION_COUNT
 from forkline.storage.batch_sets import (
+    RESTORED_SUFFIX,
     BatchSet,
     add_batch,
     iterate_ranges,
@@ -348,7 +349,7 @@ class StreamIndex:
                 copies.final_numbers = numbers  # The log can also hold unacknowledged copies.
         if order is None or len(part_rows) > 1:
             order = self.index.sort_records(np.concatenate(part_rows))
-        order.list_copies = lambda: np.concatenate([sort() for sort in sorters])
+        order.list_copies = lambda: np.hstack([sort(part) for part, sort in enumerate(sorters)])
         return order
 
     def _add_chunk(self, final_copy_count: int, chunk: RecordChunk) -> None:
@@ -450,21 +451,29 @@ class _StreamCopies:
         self.numbers.extend(numbers)
         self.batches = unite_batches([self.batches, batches])
 
-    def select_copies(self, selection: Selection) -> tuple[Array, Callable[[], Array]]:
-        """Return the selected numbers, and a function that sorts them by origin and batch."""
-        if selection.stream.is_final and self.final_numbers is not None:
-            return self.final_numbers, self.final_numbers.view
-        bounds = np.sort(self._number_ranges(selection.batches), axis=None)
-        batch_numbers, origins = self._batch_numbers.values, list(self._origin_indexes)
-        is_selected = np.searchsorted(bounds, batch_numbers, "right") % 2 == 1
-        numbers = np.compress(is_selected, self.numbers.values)
+    def select_copies(self, selection: Selection) -> tuple[Array, Callable[[int], Array]]:
+        """Return the selected numbers, and a function for `CopySet.list_numbers`.
 
-        def sort_numbers() -> Array:
-            indexes, sequence_numbers = np.divmod(batch_numbers[is_selected], 2**_SEQUENCE_BITS)
-            ranks = np.argsort(sorted(range(len(origins)), key=origins.__getitem__))
-            return numbers.take(np.lexsort((sequence_numbers, ranks[indexes])))
+        That function takes the index of this stream in its run.
+        """
+        logged_numbers, batch_numbers = self.numbers.values, self._batch_numbers.values
+        if (numbers := self.final_numbers) is None or not selection.stream.is_final:
+            bounds = np.sort(self._number_ranges(selection.batches), axis=None)
+            is_selected = np.searchsorted(bounds, batch_numbers, "right") % 2 == 1
+            numbers = np.compress(is_selected, logged_numbers)
+        origins = list(self._origin_indexes)
 
-        return numbers, sort_numbers
+        def sort_copies(stream_index: int) -> Array:
+            rows = np.searchsorted(logged_numbers, numbers)
+            if rows.max(initial=0) >= len(logged_numbers):  # An archive does not store origins.
+                return np.array([numbers, np.full(len(numbers), -1)])
+            indexes, sequence_numbers = np.divmod(batch_numbers[rows], 2**_SEQUENCE_BITS)
+            ranks = np.argsort(sorted(range(len(origins)), key=origins.__getitem__))[indexes]
+            is_restored = np.array([x.endswith(RESTORED_SUFFIX) for x in origins])[indexes]
+            sources = np.where(is_restored, -1, ranks + (stream_index << 32))
+            return np.array([numbers, sources])[:, np.lexsort((sequence_numbers, ranks))]
+
+        return numbers, sort_copies
 
     def find_batches(self, selection: Selection, is_queried: Array) -> BatchSet:
         """Return the batches of `selection`, without the indexed ones that have no queried copy."""
