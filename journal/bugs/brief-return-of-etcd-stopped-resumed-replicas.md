@@ -12,4 +12,4 @@
 
 **Cost.** One read for such a start. If etcd hangs, the replica is down until that read times out.
 
-**Test.** `test_replicas_resume_again_if_the_store_answers_only_until_they_exit` in `tests/replication/recovery/test_resumption.py`.
+**Test.** `test_replicas_resume_again_if_the_store_answers_only_until_they_exit` in `tests/replication/recovery/test_resumption.py`. `tests/known_issues/test_interrupted_resumption.py` shows what is left.
