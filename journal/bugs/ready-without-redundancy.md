@@ -36,8 +36,9 @@ Only archives were checked after a removal, and nothing after growth. A failed p
 - On four members, the last holder of an archive became the second endpoint, and an existing test failed. It is now one only if no other member is healthy.
 - After a start one node at a time, no node was an endpoint. The earlier nodes preferred the last, and refused to stand in for it, having just passed without its report.
 - Raising the replication factor from 1 by a rolling restart never ended: the first restarted node had a deficit that only the last could end. Deficits now count once the factors agree.
-- The simulator's check raised three false alarms, which it omits now: the leftover bytes of a record whose loss had been accepted, a stream whose replicas were all removed,
-  and an upload that a restored etcd had forgotten.
+- The simulator's check raised four false alarms, which it omits now: the leftover bytes of a record whose loss had been accepted, a stream whose replicas were all removed,
+  an upload that a restored etcd had forgotten, and a record on a replaced machine that still ran.
+- It also found a real gap: a draining node reported its vote to probes before the status did, while its repair was not yet recorded. Both now use one function.
 - The planted bug `pass_readiness_without_archives` was no longer found, because the probe finds missing archives by itself. It now disables both checks.
 
 **Every signal of health.**
@@ -46,7 +47,7 @@ Only archives were checked after a removal, and nothing after growth. A failed p
 |---|---|
 | `/readyz` | Fixed here |
 | `/healthz`, the chart's liveness and startup probes, Compose's health check | They promise only a live ingress. Unchanged |
-| The chart's readiness probe, disruption budget and Service | They follow `/readyz`. A deficit leaves endpoints. etcd past its quota leaves none, as documented |
+| The chart's readiness probe, disruption budget and Service | They follow `/readyz`. A deficit leaves endpoints. etcd past its quota left none, so the chart now probes with `keep_endpoints=true`, under which half of the members pass in that state and while etcd refuses all nodes |
 | systemd's `READY=1` | It follows `/readyz` of one node, which may be an endpoint. A new disk is not ready while any stream has one copy |
 | `cluster up` and `cluster.json` | They wait for each node's `/readyz`, unless the refusal has `needs_operator`. A deficit sets that for a full disk, a lost majority or a blocked run |
 | The Python client's probes | A deficit's refusal has `is_catching_up`, so the client keeps using the node |
@@ -61,6 +62,7 @@ unready beside two failed replicas of one of its open runs. A cluster whose repl
 Each replica keeps the streams of its last 4,096 changed runs in memory. The peer protocol has three more requests.
 
 **Limits.** A probe reads no archive, so damage stays unknown until a read or a scrub. A peer that has been down since a node's start is presumed to have its data.
+If every replica restarts during one outage of etcd, all nodes are unready, and the Service has no endpoint until etcd returns.
 The guarantee is about one instant: a node that passed over 10 s ago must be probed again.
 
 **Tests.** `tests/reconciliation/test_deficits.py` scripts each state. `tests/simulator/readiness_checks.py` compares every passing probe with the disks and the store.

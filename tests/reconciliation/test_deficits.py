@@ -11,6 +11,7 @@ from unittest import mock
 import pytest
 
 from forkline.reconciliation import recent_changes
+from forkline.reconciliation.reconciler import Reconciler
 from forkline.replication.witness.handoff import Handoffs
 from forkline.schema import RunConfig
 from forkline.service.background.run_mover import RunMover
@@ -137,6 +138,19 @@ def test_stopped_node_that_an_operator_has_drained_counts_as_removed():
         drained.start()
 
     check_readiness_bug(steps, "ignore_deficits", "all members are ready", 4, 3)
+
+
+def test_drained_node_counts_as_removed_while_its_status_shows_no_vote():
+    async def steps(script: Script) -> None:
+        cluster, name = script.cluster, script.list_replicas()[0].node_name
+        with suspend_evacuations(), suspend_handoffs():
+            await progress.run_operation(cluster, ClusterService.set_draining, name, True)
+            with mock.patch.object(
+                Reconciler, "_has_unrecorded_repair", lambda self: self._replica.name == name
+            ):
+                await assert_deficit(cluster, 1)
+
+    run_script(steps, 4, 3)
 
 
 @pytest.mark.parametrize("fault", [Machine.kill_node, Machine.lose_power])

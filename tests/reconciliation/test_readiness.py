@@ -303,3 +303,46 @@ def test_status_names_an_etcd_member_that_does_not_serve():
         assert "etcd member https://etcd-2:2379" in warning
 
     simulate(steps)
+
+
+@pytest.mark.parametrize("fault", ["quota", "refusal"])
+def test_half_of_the_members_stay_endpoints_while_etcd_fails_all(fault):
+    async def probe_nodes(machines, *, keeps_endpoints):
+        def check(ingress):
+            return ingress.cluster.check_ready(keeps_endpoints=keeps_endpoints)
+
+        return [await get_outcome(call_ingress(machine, check)) == "ok" for machine in machines]
+
+    async def steps(cluster):
+        first, *others = machines = cluster.machines
+        await create_run(first)
+        await submit_records(first, [0])
+        with mock.patch.object(SimulatedStore, "get_refusal", return_value=None) as get_refusal:
+            if fault == "quota":
+                cluster.metadata.commit = lambda *_: MetadataQuotaError("database space exceeded")
+            else:
+                get_refusal.return_value = "invalid auth token"
+                disconnect_store(cluster, machines)
+            for number in range(1, 6):
+                await asyncio.sleep(5)
+                await submit_records(first, [number])
+                assert await probe_nodes(machines, keeps_endpoints=False) == [False] * 3
+                assert await probe_nodes(machines, keeps_endpoints=True) == [True, False, False]
+            first.kill_node()
+            assert await probe_nodes(others, keeps_endpoints=True) == [True, False]
+
+    simulate(steps)
+
+
+def test_node_that_etcd_alone_refuses_is_no_endpoint():
+    async def steps(cluster):
+        first = cluster.machines[0]
+
+        def get_refusal(store):
+            return "invalid auth token" if store._loop in first.list_loops() else None
+
+        with mock.patch.object(SimulatedStore, "get_refusal", get_refusal):
+            probe = call_ingress(first, lambda i: i.cluster.check_ready(keeps_endpoints=True))
+            assert await get_outcome(probe) != "ok"
+
+    simulate(steps)

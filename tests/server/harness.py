@@ -150,7 +150,7 @@ class ScriptedServices:
     async def get_status(self):
         return ClusterStatus(nodes=[], replication_factor=3, is_metadata_available=True)
 
-    async def check_ready(self):
+    async def check_ready(self, *, keeps_endpoints=False):
         pass
 
     def __getattr__(self, name):

@@ -32,7 +32,9 @@ class ClusterImage:
         self._cluster = cluster
         self._entries = dict(cluster.metadata.entries)
         self._views = {run_id: checker.known for run_id, checker in cluster.checker.runs.items()}
-        machines = [m for m in cluster.machines if m.replica_loop or m in cluster.nodes.values()]
+        # A replaced machine that still runs is a holder for its peers, but is no node to wipe.
+        self._node_machines = list(cluster.nodes.values())
+        machines = [m for m in cluster.machines if m.replica_loop or m in self._node_machines]
         self._contents = {
             machine: [
                 file.cached
@@ -78,7 +80,7 @@ class ClusterImage:
                 names = frozenset(streams[0].replicas).intersection(*(s.replicas for s in streams))
                 for record in records:
                     holders = [machine for machine in contents if record in contents[machine]]
-                    if len(holders) == 1:
+                    if len(holders) == 1 and holders[0] in self._node_machines:
                         copies.add(SingleCopy(run.run_id, record, holders[0], names))
         return copies
 

@@ -104,10 +104,10 @@ class Reconciler:
         )
         self._redundancy_check = RedundancyCheck(
             replica,
-            witness,
             catch_up,
             self._repairer,
             self._deficits,
+            self._has_metadata_copy,
             self._start_polls,
             lambda: min(poller.polled_at, self._nodes_polled_at),
         )
@@ -286,7 +286,7 @@ class Reconciler:
             or replica.store.has_damaged_segments()
             or bool(self._tier and self._tier.scrubber.is_scrubbing),
             object_store=self._get_object_store_status(),
-            has_metadata_copy=self._witness.has_metadata_copy and not self._has_unrecorded_repair(),
+            has_metadata_copy=self._has_metadata_copy(),
             metadata_error=str(refusal) if refusal else self._witness.other_claim,
             metadata_refusal=replica.context.registry.store.get_refusal(),
         )
@@ -322,6 +322,9 @@ class Reconciler:
 
     def _has_damaged_streams(self) -> bool:
         return any(map(self._replica.streams.is_damaged, self._repairer.list_recovering_streams()))
+
+    def _has_metadata_copy(self) -> bool:
+        return self._witness.has_metadata_copy and not self._has_unrecorded_repair()
 
     def _has_unrecorded_repair(self) -> bool:
         """Whether a recovery of the store would take the repaired log for a damaged one."""

@@ -28,7 +28,6 @@ from forkline.reconciliation.redundancy_messages import (
 from forkline.replication.recovery.repair import Repairer
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import CheckRedundancy
-from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import Endpoint, Handlers, RefusedConnectionError
 from forkline.utils.concurrency import Coalescer
 
@@ -42,6 +41,7 @@ class RedundancyCheck:
     """Concurrent probes share one check that starts after all of them.
 
     Args:
+        has_metadata_copy: Returns that field of `ReplicaStatus`.
         start_poll: Starts the polls of the nodes and the runs, unless they are running.
         get_poll_time: Returns the event loop time as of which both have succeeded.
     """
@@ -49,15 +49,15 @@ class RedundancyCheck:
     def __init__(
         self,
         replica: Replica,
-        witness: Witness,
         catch_up: CatchUp,
         repairer: Repairer,
         deficits: DeficitFinder,
+        has_metadata_copy: Callable[[], bool],
         start_poll: Callable[[], None],
         get_poll_time: Callable[[], float],
     ) -> None:
         self._context = replica.context
-        self._witness = witness
+        self._has_metadata_copy = has_metadata_copy
         self._catch_up = catch_up
         self._repairer = repairer
         self._deficits = deficits
@@ -83,7 +83,7 @@ class RedundancyCheck:
         return RedundancyReport(
             is_caught_up=self._catch_up.is_caught_up,
             is_recovering=bool(self._repairer.list_recovering_streams()),
-            has_metadata_copy=self._witness.has_metadata_copy,
+            has_metadata_copy=self._has_metadata_copy(),
             replication_factor=get_membership(self._context).replication_factor,
             removed_names=self._context.directory.list_removed_names(),
             deficit=self._deficits.find_deficit(),

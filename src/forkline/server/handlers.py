@@ -79,6 +79,10 @@ class MissingWorkersQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
 
 
+class ReadinessQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    keep_endpoints: bool = False
+
+
 class RestoreQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     created_at: UnixTime
 
@@ -405,7 +409,9 @@ async def check_health(backend: Backend, request: HttpRequest, body: bytes) -> R
 
 async def check_readiness(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Succeed if the node is caught up, so that any one other node may be stopped or wiped."""
-    await backend.cluster.check_ready()
+    # The query of a public route is not parsed, because probes append parameters of their own.
+    keeps_endpoints = "keep_endpoints=true" in request.head.query.split("&")
+    await backend.cluster.check_ready(keeps_endpoints=keeps_endpoints)
     return _OK
 
 

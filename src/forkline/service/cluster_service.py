@@ -228,15 +228,21 @@ class ClusterService:
             endpoint, GetStatus(), ReplicaStatus, METADATA_TIMEOUT_SECONDS
         )
 
-    async def check_ready(self) -> None:
+    async def check_ready(self, *, keeps_endpoints: bool = False) -> None:
         """Raise `UnavailableError` unless any one other node may be stopped or wiped.
 
         The replica must count toward every quorum, have caught up as
         `forkline.reconciliation.catch_up` defines it, and then find the evidence of
         `forkline.reconciliation.redundancy_check`.
+
+        Args:
+            keeps_endpoints: Let half of the members pass although etcd is past its quota or refuses
+                all nodes. Open runs still accept records, so a load balancer needs some nodes.
         """
         # First, because a replica does not answer while etcd refuses its new epoch.
-        if await self._quota_probe.get_value(QUOTA_WAIT_SECONDS):
+        if await self._quota_probe.get_value(QUOTA_WAIT_SECONDS) and not (
+            keeps_endpoints and await self._is_endpoint(needs_refusals=False)
+        ):
             raise UnavailableError(QUOTA_MESSAGE)
         status = await self.get_local_status()
         if status.metadata_error:
@@ -244,7 +250,9 @@ class ClusterService:
                 f"the metadata store is behind the nodes' disks; {RECOVERY_HINT}"
             )
         # A replica that has resumed without etcd sends no request, but this process does.
-        if status.metadata_refusal or self._context.registry.store.get_refusal():
+        if (status.metadata_refusal or self._context.registry.store.get_refusal()) and not (
+            keeps_endpoints and await self._is_endpoint(needs_refusals=True)
+        ):
             raise UnavailableError(
                 f"{REFUSAL_MESSAGE} this node; see `forkline cluster status`", needs_operator=True
             )
@@ -313,6 +321,16 @@ class ClusterService:
         except MetadataQuotaError:
             return True
         return False
+
+    async def _is_endpoint(self, *, needs_refusals: bool) -> bool:
+        """Whether this node is in the first half, by name, of the members that answer.
+
+        With `needs_refusals`, etcd must refuse all of them: otherwise the others are the endpoints.
+        """
+        statuses = await collect_statuses(self._context)
+        names = get_membership(self._context).list_members(sorted(statuses))
+        is_shared = not needs_refusals or all(statuses[name].metadata_refusal for name in names)
+        return is_shared and self._context.settings.name in names[: len(names) // 2]
 
     async def _require_contact(self, _: None) -> None:
         context = self._context

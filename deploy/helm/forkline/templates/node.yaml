@@ -102,7 +102,7 @@ spec:
             failureThreshold: 6
           # One failure suffices: an eviction takes "ready" to mean that another node may stop.
           readinessProbe:
-            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            httpGet: {path: "/readyz?keep_endpoints=true", port: https, scheme: HTTPS}
             initialDelaySeconds: {{ int .Values.dnsCacheSeconds }}
             periodSeconds: 3
             timeoutSeconds: 10
@@ -139,7 +139,7 @@ spec:
     - {name: https, port: 7400}
 ---
 # One address of the ready nodes, for browsers and clients without failover. While the cluster
-# lacks redundancy, about half of the nodes stay ready for this Service.
+# lacks redundancy, or etcd is past its quota or refuses all nodes, about half of them stay ready.
 apiVersion: v1
 kind: Service
 metadata:
