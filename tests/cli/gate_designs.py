@@ -1,6 +1,7 @@
 """Seeded random inputs of a gate: one run or two, with their options, rosters and late records."""
 
 import random
+import zlib
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -131,7 +132,12 @@ def _generate_run(
 
 def _build_tags(test: str, shift: int = 0) -> dict[str, str]:
     number = sum(test.encode()) + shift
-    return {"length": STRATA[number % 2], "weight": str(1 + number % 3), "repo": f"r{number % 7}"}
+    return {
+        "length": STRATA[number % 2],
+        "weight": str(1 + number % 3),
+        "repo": f"r{number % 7}",
+        "topic": f"topic-{zlib.crc32(test.encode()) % 24}",  # about as many as make clusters
+    }
 
 
 def _build_entry(worker: str, tests: list[str]) -> dict[str, Any]:

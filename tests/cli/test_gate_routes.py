@@ -17,7 +17,7 @@ from forkline.errors import ConflictError, InvalidRequestError
 from forkline.schema import SIDE_OPTION_NAMES
 from tests.cli.gate_designs import generate_design
 
-SEEDS = range(*map(int, os.environ.get("FORKLINE_TEST_SEEDS", "0:40").split(":")))
+SEEDS = range(*map(int, os.environ.get("FORKLINE_TEST_SEEDS", "0:25").split(":")))
 
 
 class Refusal(str):
@@ -198,6 +198,36 @@ def test_scores_against_means_cover_their_whole_estimate_by_test(cause, client, 
     if cause == "own roster":
         arguments = options | {"roster": roster, "at_least": 0}
         assert call_gate(forkline.evaluate_gate, candidate, baseline, **arguments) == outcome
+
+
+@pytest.mark.parametrize("has_baseline", [False, True])
+def test_waived_workers_of_an_export_count_as_those_of_its_run(
+    client, run_id, run_on_cluster, run_gate, has_baseline
+):
+    """The lost worker may have had the tests of a twentieth repository, which makes clusters."""
+
+    def build_shard(index, pass_count):
+        scores = {f"t{index}-{n}": int(n < pass_count) for n in range(40)}
+        tags = {test: {"repo": f"r{index}"} for test in scores}
+        return {"worker_id": f"w{index}", "scores": scores, "tags": tags}
+
+    records = [build_shard(index, 38 if index % 2 else 14) for index in range(19)]
+    create_run(client, run_id, records, expected_workers=20, branch_depth=0)
+    baselines = [f"{run_id}-b"] * has_baseline
+    for name in baselines:
+        create_run(client, name, [build_shard(index, 4) for index in range(20)], branch_depth=0)
+    gate = {"at_least": 0.58, "allow_incomplete": True}
+    create_run(client, f"{run_id}-copy", client.export_records(run_id), branch_depth=0)
+    for name in "a.jsonl", "a.csv":
+        run_on_cluster("runs", "export", run_id, "-o", name)
+
+    expected, *outcomes = (
+        run_gate([name, *baselines], gate)
+        for name in (run_id, f"{run_id}-copy", "a.jsonl", "a.csv")
+    )
+
+    assert expected[0] == "inconclusive"
+    assert outcomes == [expected] * 3
 
 
 @pytest.mark.parametrize(

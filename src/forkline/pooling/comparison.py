@@ -202,12 +202,12 @@ def collect_local_evidence(
             itself, as it can with the names of their files. That excludes the late records.
     """
     is_run_metric = "metric" not in chosen_names
-    evidence, surveys = _pool_runs(runs, options, chosen_names)
+    evidence, surveys = _pool_runs(runs, options, chosen_names, gate)
     if runs[1:] or runs[0].records.is_compared:
         # A stored run is pooled with the options that it declares, here as in its cluster.
         marks = [() if run.completeness.run_id else run.option_marks for run in evidence.inputs]
         if (marked_options := apply_side_marks(options, marks, chosen_names)) is not options:
-            evidence, surveys = _pool_runs(runs, marked_options, chosen_names)
+            evidence, surveys = _pool_runs(runs, marked_options, chosen_names, gate)
     if has_checked_definitions:
         check_imported_options(evidence, surveys)
     else:
@@ -216,14 +216,17 @@ def collect_local_evidence(
         return evidence
     runs = [replace(x, records=IndexedRecords(chain(x.records, x.late_records))) for x in runs]
     try:
-        amended, surveys = _pool_runs(runs, evidence.options, chosen_names)
+        amended, surveys = _pool_runs(runs, evidence.options, chosen_names, gate)
     except (InvalidRecordError, InvalidRequestError):
         return evidence.add_amended(None)
     return evidence.add_amended(add_import_checks(amended, surveys, gate, is_run_metric))
 
 
 def _pool_runs(
-    runs: Sequence[LocalRun], options: PoolingOptions, chosen_names: Collection[str]
+    runs: Sequence[LocalRun],
+    options: PoolingOptions,
+    chosen_names: Collection[str],
+    gate: GateOptions,
 ) -> tuple[GateEvidence, list[RecordSurvey]]:
     document: Result | Comparison
     if len(runs) == 1:
@@ -245,7 +248,7 @@ def _pool_runs(
         replace(run.description, chosen_names={*run.description.chosen_names, *chosen_names})
         for run in runs
     ]
-    return build_evidence(document, options, inputs, surveys), surveys
+    return build_evidence(document, options, inputs, surveys, gate), surveys
 
 
 def survey_reduction(reduction: LocalReduction) -> RecordSurvey:

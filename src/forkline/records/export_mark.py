@@ -30,6 +30,7 @@ _ROSTER_GAP_PATTERN = re.compile(
     r"run '[^']+' (?:was sealed with ([0-9]+ of [0-9]+) workers)?(?: and )?"
     r"(?:lacks ([0-9]+) scores of its roster)?"
 )
+_WORKER_GAP_PATTERN = re.compile(r"was sealed with ([0-9]{1,18}) of ([0-9]{1,18}) workers")
 
 
 def format_late_gap(run_id: str, late_record_count: int) -> str:
@@ -49,6 +50,12 @@ def parse_roster_gap(gap: str) -> tuple[str, ...] | None:
     """If `gap` says only what a roster shows, return its "N of M" workers and its score count."""
     match = _ROSTER_GAP_PATTERN.fullmatch(gap.rpartition(": ")[2])  # after a table's file name
     return match.groups("") if match else None
+
+
+def find_worker_counts(gaps: Iterable[str]) -> set[tuple[int, int]]:
+    """Return the reported and the expected workers of each run that lacks some in `gaps`."""
+    matches = filter(None, map(_WORKER_GAP_PATTERN.search, gaps))
+    return {(int(match[1]), int(match[2])) for match in matches}
 
 
 def can_cancel_gap(gap: str) -> bool:

@@ -3,9 +3,13 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
+from msgspec import structs
+
 from forkline.gates.evidence import GateEvidence, GateInput
+from forkline.gates.gate_schema import GateOptions
 from forkline.pooling.surveys.record_survey import RecordSurvey
-from forkline.results import Comparison, Result
+from forkline.records.export_mark import find_worker_counts
+from forkline.results import Comparison, Result, SurveySummary
 from forkline.schema import PoolingOptions
 
 
@@ -14,10 +18,37 @@ def build_evidence(
     options: PoolingOptions,
     inputs: Sequence[GateInput],
     surveys: Sequence[RecordSurvey],
+    gate: GateOptions,
 ) -> GateEvidence:
     """Return the evidence in which each of `inputs` has what the survey of its records shows."""
     surveyed = [
         replace(run, survey=item.summary, option_marks={*run.option_marks, *item.option_marks})
         for run, item in zip(inputs, surveys, strict=True)
     ]
+    if gate.allow_incomplete and isinstance(document, Result):
+        document = _add_marked_workers(document, surveys[0].summary)
+    elif gate.allow_incomplete and isinstance(document, Comparison):
+        a, b = map(_add_marked_workers, (document.a, document.b), (x.summary for x in surveys))
+        document = structs.replace(document, a=a, b=b)
     return GateEvidence(document, options, surveyed)
+
+
+def _add_marked_workers(result: Result, survey: SurveySummary) -> Result:
+    """Return the `result` of an export with the workers that its run lacks, as its mark says.
+
+    Waived workers still matter: they explain absent tests, and may have had further clusters.
+    """
+    counts = find_worker_counts(survey.marked_gaps)
+    is_open = result.run_id and result.state != "sealed"
+    if len(counts) != 1 or result.expected_workers or is_open:
+        return result
+    reported_count, expected_count = counts.pop()
+    is_whole_run = 0 <= result.worker_count - reported_count <= survey.retry_worker_count
+    if not (is_whole_run and reported_count < expected_count):
+        return result
+    return structs.replace(
+        result,
+        is_incomplete=True,
+        expected_workers=expected_count,
+        missing_worker_count=expected_count - reported_count,
+    )

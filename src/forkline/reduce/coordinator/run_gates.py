@@ -80,7 +80,7 @@ class RunGates:
             )
             for side, selection in enumerate(request.selections)
         ]
-        evidence = build_evidence(document, request.options, inputs, surveys)
+        evidence = build_evidence(document, request.options, inputs, surveys, request.gate)
         if not any(survey.summary.has_imports for survey in surveys):
             return evidence
         is_run_metric = "metric" not in request.chosen_names
