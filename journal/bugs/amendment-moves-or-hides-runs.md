@@ -11,6 +11,7 @@ a trace.
 **Fix.** The selection reads ancestors outside the filter, and the creation time in their tombstones. A tombstone has
 no labels, so an amendment of an amendment also stores `amended_original`. An amendment of an unknown run has no
 position in a trend. `notes` names every replaced run.
+A token may set either label only to a run that it may operate.
 
 **Cost.** One or two reads for each ancestor outside the filter. A chain that 0.5.0 made still ends at a deleted
 intermediate amendment.

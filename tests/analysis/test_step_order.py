@@ -43,6 +43,7 @@ def test_steps_are_ordered_by_their_numbers(steps):
         ["900", "1.000"],
         ["1.9", "1.10"],
         ["1.1", "1.10"],
+        ["model-1.9-1.5b", "model-1.11-1.5b"],
         ["1.8", "1.9", "1.11"],
         ["model-0.25", "model-0.5"],
         [None],

@@ -14,7 +14,7 @@ from forkline.schema import AMENDED_LABEL, ORIGINAL_LABEL, RUN_ID_PATTERN, RunIn
 KnownRuns: TypeAlias = Mapping[str, RunInfo | None]  # by ID; None if the run has never existed
 
 
-class SelectedRun(NamedTuple):
+class MatchedRun(NamedTuple):
     """A run that an analysis takes."""
 
     info: RunInfo
@@ -92,7 +92,7 @@ def _trace_amendments(run_id: str, known_runs: KnownRuns) -> list[str]:
     return chain
 
 
-def remove_amended_runs(runs: Sequence[RunInfo], known_runs: KnownRuns) -> list[SelectedRun]:
+def remove_amended_runs(runs: Sequence[RunInfo], known_runs: KnownRuns) -> list[MatchedRun]:
     """Return `runs` by creation time. The last sealed amendment takes its original's position.
 
     `known_runs` has `runs` and their ancestors. Without its original, an amendment does not move.
@@ -105,7 +105,7 @@ def remove_amended_runs(runs: Sequence[RunInfo], known_runs: KnownRuns) -> list[
     selected = {}
     for original_id, (*replaced, latest) in versions_by_original.items():
         original = known_runs.get(original_id)
-        selected[(original or latest).created_at, original_id] = SelectedRun(
+        selected[(original or latest).created_at, original_id] = MatchedRun(
             latest, tuple(run.run_id for run in replaced), None if original else original_id
         )
     return [selected[key] for key in sorted(selected)]

@@ -47,27 +47,34 @@ def parse_step(text: str) -> ParsedStep:
     return ParsedStep(_NUMBER.sub("#", text), tuple(numbers))
 
 
-def _parse_version(text: str) -> list[tuple[Decimal, Decimal]] | None:
-    """Return each number of `text` as a major and a minor version, or None if it is no version.
+def _parse_versions(keys: dict[str, ParsedStep]) -> dict[str, list[tuple[Decimal, ...]]]:
+    """Return the numbers of each step, with a major and a minor version where they may be one.
 
-    A version has no sign, and its fraction no leading zero, exponent or unit.
+    The numbers at one index are decimals if any has a fraction with a leading zero, an exponent or
+    a unit. So are steps of which any has a sign or is a time.
     """
-    text, parts = _normalize_step(text), []
-    if _TIMESTAMP.match(text.upper()) or text.startswith(("-", "+", ".")):
-        return None
-    for digits, unit in _NUMBER.findall(text):
-        major, point, minor = digits.partition(".")
-        if point and (unit or not re.fullmatch(r"0|[1-9]\d*", minor)):
-            return None
-        parts.append((Decimal(major) * _MULTIPLIERS[unit], Decimal(minor or 0)))
-    return parts
+    texts = {step: _normalize_step(step) for step in keys}
+    if any(x.startswith(("-", "+", ".")) or _TIMESTAMP.match(x.upper()) for x in texts.values()):
+        return {step: [key.numbers] for step, key in keys.items()}
+    versions: dict[str, list[tuple[Decimal, ...]]] = {step: [] for step in keys}
+    for index, column in enumerate(zip(*map(_NUMBER.findall, texts.values()), strict=False)):
+        parts = [(*digits.partition("."), unit) for digits, unit in column]
+        is_decimal = any(
+            point and (unit or not re.fullmatch(r"0|[1-9]\d*", minor))
+            for _, point, minor, unit in parts
+        )
+        for step, (major, _, minor, unit) in zip(keys, parts, strict=True):
+            versions[step].append(
+                (keys[step].numbers[index],)
+                if is_decimal
+                else (Decimal(major) * _MULTIPLIERS[unit], Decimal(minor or 0))
+            )
+    return versions
 
 
 def _check_version_order(keys: dict[str, ParsedStep], order_by: str) -> None:
     """Refuse steps that may be decimals or versions, if the two orders differ."""
-    versions = {step: version for step in keys if (version := _parse_version(step)) is not None}
-    if len(versions) < len(keys):
-        return
+    versions = _parse_versions(keys)
     for first, second in pairwise(sorted(keys, key=keys.__getitem__)):
         is_equal = keys[first] == keys[second]
         if versions[first] > versions[second] or is_equal != (versions[first] == versions[second]):

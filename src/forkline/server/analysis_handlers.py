@@ -2,7 +2,7 @@
 
 from forkline.analysis.ranks import compute_ranking
 from forkline.analysis.regressions import compute_trend
-from forkline.analysis.run_selection import SelectedRun
+from forkline.analysis.run_selection import MatchedRun
 from forkline.analysis.step_order import sort_by_step
 from forkline.server.handlers import Backend
 from forkline.server.http.http_context import HttpRequest
@@ -32,7 +32,7 @@ async def find_regressions(backend: Backend, request: HttpRequest, body: bytes) 
     return build_json_response(report)
 
 
-async def _find_permitted_runs(backend: Backend, request: HttpRequest) -> list[SelectedRun]:
+async def _find_permitted_runs(backend: Backend, request: HttpRequest) -> list[MatchedRun]:
     query = request.query
     runs = await find_analysis_runs(backend.runs, query.parse_run_ids(), query.parse_filter())
     backend.access.authorize_request(request.head, "read", [run.info.run_id for run in runs])

@@ -1,7 +1,7 @@
 """Request handlers. Each docstring is its operation's description in the OpenAPI document."""
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Mapping
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
 from typing import Annotated, Literal
@@ -27,8 +27,10 @@ from forkline.records.ingest import parse_body
 from forkline.records.record_limits import ID_EXPORT_FIELD
 from forkline.replication.reducers import Selection
 from forkline.schema import (
+    AMENDED_LABEL,
     ARCHIVE_TYPE,
     NDJSON_TYPE,
+    ORIGINAL_LABEL,
     RECORD_COUNT_HEADER,
     REQUEST_ID_HEADER,
     CommitRequest,
@@ -125,9 +127,18 @@ class Status(msgspec.Struct, frozen=True):
 _OK = build_json_response(Status("ok"))
 
 
+def _authorize_amendment(
+    backend: Backend, request: HttpRequest, labels: Mapping[str, str | None]
+) -> None:
+    """An amendment replaces the runs that its `labels` name in everyone's rankings and trends."""
+    if run_ids := list(filter(None, map(labels.get, (AMENDED_LABEL, ORIGINAL_LABEL)))):
+        backend.access.authorize_request(request.head, "operate", run_ids)
+
+
 async def create_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Create a run (201), or confirm that it exists with this configuration (200)."""
     config, roster_records = await backend.documents.decode_run_request(body)
+    _authorize_amendment(backend, request, config.labels)
     run, is_created = await backend.runs.create_run(request.resource_id, config, roster_records)
     return build_json_response(run, 201 if is_created else 200)
 
@@ -156,6 +167,7 @@ async def issue_run_request_id(backend: Backend, request: HttpRequest, body: byt
 async def edit_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Set or remove labels of a run, which may be sealed."""
     edit = await backend.documents.decode_body(body, RunEdit)
+    _authorize_amendment(backend, request, edit.labels)
     change = _describe_change(request, body)
     run = await backend.runs.edit_labels(request.resource_id, edit.labels, change)
     return build_json_response(run)

@@ -15,7 +15,7 @@ from forkline.analysis.gate_queries import (
     advance_analysis,
 )
 from forkline.analysis.run_selection import (
-    SelectedRun,
+    MatchedRun,
     check_matches,
     check_selection,
     list_unread_ancestors,
@@ -42,11 +42,11 @@ _REPORT_DECODER = msgspec.json.Decoder(GateReport)
 
 async def find_analysis_runs(
     runs: RunService, run_ids: Sequence[str], run_filter: RunFilter
-) -> list[SelectedRun]:
+) -> list[MatchedRun]:
     """Return the runs `run_ids`, or without any those of `run_filter` by creation time."""
     check_selection(run_ids, run_filter != RunFilter())
     if run_ids:
-        return [SelectedRun(await runs.get_run(run_id)) for run_id in run_ids]
+        return [MatchedRun(await runs.get_run(run_id)) for run_id in run_ids]
     page = await runs.list_runs(run_filter, MAX_RUN_COUNT, None)
     if page.next_cursor:
         raise InvalidRequestError(f"over {MAX_RUN_COUNT:,} runs match; narrow the filter")

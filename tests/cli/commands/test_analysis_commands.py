@@ -12,6 +12,7 @@ import pyarrow as pa
 import pytest
 
 import forkline
+from forkline.tokens import create_token
 from tests.analysis.score_series import LANGUAGES, build_record, draw_scores
 from tests.cli.gate_inputs import create_run
 from tests.importers.inspect_logs import fail_on_request, make_sample, scripted, write_log
@@ -302,3 +303,18 @@ def test_options_that_compare_refuses_are_refused_across_a_run_without_any(
     for analyze in client.rank_runs, client.find_regressions:
         with pytest.raises(forkline.ForklineError, match=message):
             analyze(prefix=run_id)
+
+
+def test_token_cannot_replace_a_run_outside_its_prefix(start_cluster):
+    secret = "a secret that only this test uses"
+    urls, token = (
+        start_cluster(1, secret=secret).urls,
+        create_token(secret, "operate", run_prefix="a."),
+    )
+    with forkline.Client(urls, token=token) as client:
+        client.create_run("a.2", labels={"amended_from": "a.1"})
+        for name in "amended_from", "amended_original":
+            with pytest.raises(forkline.ForbiddenError):
+                client.create_run("a.3", labels={name: "b.1"})
+            with pytest.raises(forkline.ForbiddenError):
+                client.edit_labels("a.2", {name: "b.1"})

@@ -15,7 +15,7 @@ from forkline.analysis.gate_queries import Analysis, AnalyzedRun, GateQuery, run
 from forkline.analysis.ranks import compute_ranking
 from forkline.analysis.regressions import compute_trend
 from forkline.analysis.run_selection import (
-    SelectedRun,
+    MatchedRun,
     check_selection,
     list_unread_ancestors,
     omit_given_options,
@@ -137,7 +137,7 @@ class AnalysisCommand:
     def _build_client_arguments(self) -> dict[str, Any]:
         return {**self._filter, **self._given, **msgspec.to_builtins(self._options)}
 
-    def _find_matching_runs(self) -> dict[str, SelectedRun]:
+    def _find_matching_runs(self) -> dict[str, MatchedRun]:
         with self.connection.open_client() as client:
             runs = client.find_runs(**self._filter)
             known_runs: dict[str, RunInfo | None] = {run.run_id: run for run in runs}
@@ -176,7 +176,7 @@ class AnalysisCommand:
 
             def describe_run(run: AnalyzedRun) -> AnalyzedRun:
                 if isinstance(source := sources.get(run.name), RunSource):
-                    selected = matches.get(run.name) or SelectedRun(source.run)
+                    selected = matches.get(run.name) or MatchedRun(source.run)
                     return selected.build_analyzed_run(self._given, order_by, is_ordered)
                 declared = resolve_arguments(self._given, [source]) if source else {}
                 declared = omit_given_options(declared, self._given)

@@ -1,0 +1,31 @@
+"""`rank` takes too small a suite, or a run that an amendment replaces."""
+
+import forkline
+from tests.cli.gate_inputs import create_run
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+
+
+def build_run(percentage, extra_name="t", extra_count=0):
+    names = [f"t{x}" for x in range(1000)] + [f"{extra_name}{x}" for x in range(extra_count)]
+    scores = {name: int(index % 100 < percentage) for index, name in enumerate(names)}
+    return [{"worker_id": "w", "scores": scores}]
+
+
+@xfail_with_trigger("gates return no test IDs, so the suite is the largest union of two runs")
+def test_suite_has_the_tests_of_more_than_two_runs(has_trigger):
+    """On 1,400 tests, b may be the best."""
+    runs = {"a": build_run(90), "b": build_run(55)}
+    runs |= {name: build_run(5, name, 100) for name in "cdef"}
+    ranking = forkline.rank_runs(runs, **({} if has_trigger else {"expected_tests": 1400}))
+    assert_correct("b" in ranking.tied_for_best, ranking.tied_for_best)
+
+
+@xfail_with_trigger("release 0.5.0 wrote no label amended_original, and a tombstone has no labels")
+def test_amendment_of_an_earlier_release_replaces_its_first_original(client, run_id, has_trigger):
+    for index in range(3):
+        labels = {"amended_from": f"{run_id}-{index - 1}"} if index else {}
+        create_run(client, f"{run_id}-{index}", build_run(70), labels=labels)
+    if has_trigger:
+        client.delete_run(f"{run_id}-1")
+    names = [entry.name for entry in client.rank_runs(prefix=run_id).entries]
+    assert_correct(names == [f"{run_id}-2"], names)
