@@ -196,9 +196,9 @@ class LocalCheckpoint:
                 return False
         async with self._write_lock:
             is_damaged = await self._disk.run(has_damaged_slot)
-        for _ in SLOT_PATHS if is_damaged else ():
-            assert self._slot is not None
-            await self.write(self._slot.checkpoint)
+        for _ in SLOT_PATHS:
+            if is_damaged and self._slot:
+                await self.write(self._slot.checkpoint)
         return True
 
     async def claim_epoch(self, epoch: int) -> None:
