@@ -12,7 +12,7 @@ bound replaces only the variance of the evidence, so the effects keep the view w
 
 **Rejected.** Excluding a hypothesis by the workers' spread. Shared tests lower the spread and worker effects raise it, so some effect always hides them.
 
-**Cost.** Width, because the lists of 200 tests, half of them shared, are also those of 100 shared tests with two repeats. Such flat lists with observations are twice as wide as by
+**Cost.** Width, because the lists of 200 tests, half of them shared, are also those of 100 shared tests with two repeats. Such flat lists with observations are 1.4 times as wide as by
 kind, and `width_advice` says so. One test required the narrow width of such lists; it now requires it by kind. [Workers that share most tests](../shared-tests.md) has the figures.
 
 **Tests.** `tests/pooling/means/test_flat_variance.py`.

@@ -5,6 +5,8 @@ import pytest
 from scipy import stats
 
 import forkline
+from calibration.shared_test_designs import draw_design
+from calibration.shared_tests import MAX_MISS_RATE, measure_design
 from tests.pooling.means.builders import RecordDict, list_ids
 
 
@@ -77,3 +79,10 @@ def test_worker_ids_of_reexecutions_do_not_change_the_interval() -> None:
 
     assert interval.lower == pytest.approx(expected.lower, rel=0.02)
     assert interval.upper == pytest.approx(expected.upper, rel=0.02)
+
+
+def test_interrupted_execution_and_its_shard_are_one_sibling() -> None:
+    """Workers have one to three private tests, and a third run again, often without the last."""
+    lower, _, _ = measure_design(draw_design(1037), 100, seed=0).T
+
+    assert np.count_nonzero(lower > 0) <= stats.binom.ppf(0.99, 100, MAX_MISS_RATE)

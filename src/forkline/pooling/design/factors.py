@@ -242,9 +242,11 @@ def _find_lineage_factors(
         return []
     all_weights = [counts]
     if test_shares is not None:
-        all_weights.append(test_shares[positions[rows]].astype(np.float64))
+        all_weights.append(test_shares[0, positions[rows]].astype(np.float64))
     if includes_workers:
         shards = records.shard_nodes
+        if test_shares is not None:
+            shards = _merge_reexecutions(records, test_shares[1, positions])
         # The shares of a shard's workers add up to those of one, but their test counts do not.
         if any(
             are_siblings_uneven(parents, nodes[rows], weights)
@@ -267,13 +269,15 @@ def _find_lineage_factors(
     return [replace(factor, is_even=True)] if np.ptp(hashes) and not branches.is_flat else []
 
 
-def _merge_reexecutions(records: RecordSet) -> Integers:
+def _merge_reexecutions(records: RecordSet, keys: Integers | None = None) -> Integers:
     """Take siblings with one test set for executions of a shard, unless very many have that set.
 
-    Those are replicates of a suite.
+    Those are replicates of a suite. Records with equal, positive `keys` count as one test set.
     """
     columns, positions, rows = records.columns, records.positions, records.distinct_rows
     workers, sets = columns.node_indexes[positions], columns.test_set_indexes[positions]
+    if keys is not None:
+        sets = find_first_rows(np.where(keys > 0, -keys, sets))
     record_counts = np.bincount(workers[rows], minlength=len(columns.node_parents))
     max_count = math.isqrt(np.count_nonzero(record_counts))
     record_counts[columns.node_parents[1:]] = 0  # A worker that others fork from stays a node.
