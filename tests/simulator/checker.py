@@ -129,7 +129,9 @@ class RunChecker:
                 and self._get_result(copy) == result,
                 "deletion": known.is_deleted > kept.is_deleted and copy.is_deleted,
                 "pin": known.is_pinned > kept.is_pinned and copy.is_pinned,
-                "late stream": (known.late_records - kept.late_records).intersection(
+                # The tombstone of a forked history can lack the stream. It has no records anyway.
+                "late stream": not (run and run.is_deleted)
+                and (known.late_records - kept.late_records).intersection(
                     self._list_kept_late_records(copy)
                 ),
             }
