@@ -143,7 +143,7 @@ def test_checkpoint_with_equally_many_other_tests_is_not_conclusive():
     assert forkline.find_regressions(runs, allow_different_tests=True).is_conclusive
 
 
-@pytest.mark.parametrize(("fall", "expected"), [(0.2, []), (0.9, [("48", None)])])
+@pytest.mark.parametrize(("fall", "expected"), [(0.2, []), (0.7, [("48", None)])])
 def test_lasting_change_of_means_on_the_same_tests_keeps_its_margin(fall, expected):
     """If the effects of the 50 tests change once, the mean falls by 0.2 in 15% of series."""
     evidence = {"test_case": [f"t{index}" for index in range(50)]}

@@ -6,7 +6,9 @@ tests does not average out. Pairs within a block measure the first part, and pai
 blocks both. For w = 1 the result is the interval of the one pair.
 
 Means are not paired by test, so the margin of any pair of them has both parts. Their noise is
-measured by the differences within the blocks.
+measured by the differences within the blocks. That margin also allows for a negative correlation of
+the two means. A test's lasting effects on two blocks are taken to be at worst independent, so this
+allowance averages out too.
 """
 
 import math
@@ -39,6 +41,13 @@ def list_block_pairs(baseline: Sequence[int], compared: Sequence[int]) -> BlockP
     )
 
 
+def _compute_anticorrelation_share(item: Comparison) -> float:
+    """Return the share of a squared margin that allows for a negative `correlation` of the runs."""
+    a, b = (x.interval.upper - x.interval.lower if x.interval else 0.0 for x in (item.a, item.b))
+    covariance_term = -2 * min(0.0, item.correlation) * a * b
+    return covariance_term / (a * a + b * b + covariance_term) if covariance_term else 0.0
+
+
 def combine_differences(
     across: Sequence[Comparison | ScoreDifference],
     within: Sequence[Comparison | ScoreDifference],
@@ -62,9 +71,15 @@ def combine_differences(
     noise = 0.0
     if within:
         noise = fmean(x * x * is_noise(item) for item in within for x in get_margins(item))
-    if any(isinstance(item, Comparison) and not item.a.metrics for item in within):
+    if means := [x for x in within if isinstance(x, Comparison) and not x.a.metrics]:
         z = NormalDist().inv_cdf((1 - confidence) / 2)
-        noise = min(noise, fmean((z * item.difference) ** 2 for item in within))
+        measured = fmean((z * item.difference) ** 2 for item in means)
+        allowance = fmean(
+            x * x * _compute_anticorrelation_share(item)
+            for item in means
+            for x in get_margins(item)
+        )
+        noise = min(noise, measured + allowance)
     below, above = (
         math.sqrt(noise / block_size + max(0.0, fmean(x * x for x in margins) - noise))
         for margins in zip(*map(get_margins, across), strict=True)
