@@ -11,4 +11,4 @@ directory with a file for each test.
 
 **Cost.** Up to two more passes over the scores, if there is a small file. A summary that is submitted to a run on its own is still a test, unless it has a known label.
 
-**Tests.** `tests/importers/tables/test_summary_files.py`.
+**Tests.** `tests/importers/tables/test_summary_tables.py`.

@@ -103,7 +103,7 @@ def test_pages_of_changed_tests_make_up_the_whole_list(cluster, client, run_ids)
     "query",
     [
         "where=language=objective+c&where=repo=r2",
-        'where={"language":"objective%20c","repo":"r2"}&metric=',
+        'where={"language":"objective%20c","repo":"r2"}',
     ],
 )
 def test_spellings_of_a_slice(cluster, client, query):

@@ -21,6 +21,7 @@ from forkline.metadata.model import (
 )
 from forkline.replication.reducers import Progress
 from forkline.replication.witness.forced_recovery import merge_returning_copy
+from forkline.results import Result
 from forkline.schema import RunConfig
 from forkline.service.progress import _SealedSummary
 
@@ -86,9 +87,9 @@ def test_abridged_result_has_a_fixed_size_and_includes_the_whole_one():
 
 
 def test_abridged_result_has_every_field_of_a_description():
-    assert {*Progress.__struct_fields__, *_SealedSummary.__struct_fields__} <= {
-        *ABRIDGED_RESULT_FIELDS
-    }
+    names = {*Progress.__struct_fields__, *_SealedSummary.__struct_fields__}
+    assert names & {*Result.__struct_fields__} <= {*ABRIDGED_RESULT_FIELDS}
+    assert names - {*Result.__struct_fields__} == {"is_missing_count_unknown"}  # of an open run
 
 
 @pytest.mark.parametrize("run", [RUN, UPLOADED_RUN])

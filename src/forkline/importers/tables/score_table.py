@@ -30,7 +30,7 @@ from forkline.importers.tables.repeats import check_repeats
 from forkline.importers.tables.row_attempts import TableAttempts, arrange_attempts
 from forkline.importers.tables.row_scores import RowScores
 from forkline.importers.tables.row_selection import has_match, select_rows
-from forkline.importers.tables.summary_files import check_summary_files
+from forkline.importers.tables.summary_tables import check_summary_files
 from forkline.importers.tables.table_logs import build_logs
 from forkline.importers.tables.table_rows import TableRows, join_keys
 from forkline.importers.tables.table_scores import TableScores
