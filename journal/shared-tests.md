@@ -100,7 +100,8 @@ Two sets were drawn after the fixes, with 200 runs of each design. Each found on
 
 ## 40,000 workers
 
-Each design has 600 runs, so 3.5% and 6% are 3.3 standard errors apart. Means draw their evidence anew for every 100 runs.
+Each design has 600 runs, so 3.5% and 6% are 3.3 standard errors apart. Means draw their evidence anew for every 100 runs. Per-test scores are not measured at this size: 600 runs of
+`scores_few_tests` did not finish in 40 minutes. In one run of `scores_private_3`, the width went from 0.012 to 0.088.
 
 | Design | Lower too high | Upper too low | Width |
 |---|--:|--:|--:|
