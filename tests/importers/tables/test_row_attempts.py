@@ -303,3 +303,45 @@ def test_speculative_copy_keeps_the_trials_and_their_weights():
     expected = pool_files(write_table("a.csv", header, rows)).estimate
     assert pool_files(write_table("a.csv", header, [*rows, copy])).estimate == expected
     assert {record.trial for record in list_records("a.csv")} == {"trial=0", "trial=1", "trial=2"}
+
+
+@pytest.mark.parametrize("missing_score", ["unknown", "random", 0])
+def test_final_executions_pool_alike_under_equal_and_random_seeds(missing_score):
+    def evaluate_table(has_random_seeds):
+        rng = random.Random(0)
+        rows = [
+            (f"t{test}", trial + 1000 * test * has_random_seeds, retry, int(retry == 0))
+            for test in range(200)
+            for trial, retry in enumerate(rng.choices([0, 1, 2], [30, 2, 1], k=4))
+        ]
+        write_table("a.csv", "test_id seed retry score", rows)
+        records = list(open_files("a.csv").iterate_records())
+        estimate = forkline.pool(records, missing_score=missing_score).estimate
+        assert estimate == pytest.approx(sum(row[3] for row in rows) / len(rows))
+        report = forkline.evaluate_gate(records, at_least=0.98, missing_score=missing_score)
+        return report.decision, pytest.approx(report.gate_interval.upper)
+
+    assert evaluate_table(True) == evaluate_table(False)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_retry_numbers_of_final_executions_never_change_the_estimate(seed):
+    rng, options = random.Random(seed), {"has_planned_repeats": seed % 3 == 0}
+    rows = [
+        (f"t{test}", trial, f"w{test % 3}", rng.choice([0, 0, 1, 2]), rng.randrange(2))
+        for test in range(3000 if seed == 1 else 30)
+        for trial in range(rng.randint(2, 5))
+        if seed % 2 or rng.random() < 0.9
+    ]
+    header = "test_id trial worker retry score"
+    result = pool_files(write_table("a.csv", header, rows), **options)
+    first_executions = [(*row[:3], 0, row[4]) for row in rows]
+    expected = pool_files(write_table("b.csv", header, first_executions), **options)
+    assert result.estimate == pytest.approx(expected.estimate)
+
+
+def test_unequal_lists_that_all_have_a_lost_execution_are_partial():
+    rows = [(f"t{test}", trial, trial % 2, 1) for test in range(30) for trial in range(3)]
+    write_table("a.csv", "test_id trial retry score", rows[:-1])
+    assert "each has a retry without its first execution" in open_files("a.csv").gaps[0]
+    assert not open_files("a.csv", has_planned_repeats=True).gaps

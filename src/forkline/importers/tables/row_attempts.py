@@ -83,7 +83,7 @@ class TableAttempts:
             lists, _ = group_rows(self.workers, self.tests)
             self.select(sort_rows(lists, gather(order, self.repeats), self.retries))
         self.skipped_counts: Array | None = None  # the repeats without a row before each attempt
-        self.is_missing: Array | None = None  # whether each attempt's scores are replaced by nulls
+        self.lost_execution_count = 0  # the attempts in lists whose first execution has no row
         # The record of each attempt, and the worker and the execution of each record.
         self.records: Array | None = None
         self.executions = list(enumerate([Execution(None)] * len(self.worker_keys)))
@@ -281,17 +281,30 @@ def _check_repeat_times(attempts: TableAttempts) -> None:
             )
 
 
-def _mark_lost_executions(attempts: TableAttempts, lowest_retry: int) -> None:
-    """Make each remaining retry a null. `lowest_retry` is an index in `retry_numbers`.
-
-    A gate takes a retry for a missing score if the first execution has no row. A list of repeats
-    has one `retry` for all of its scores, so it can say that only with a null.
-    """
-    if attempts.has_retries and are_counters(attempts.retry_numbers):
-        attempts.is_missing = attempts.retries > lowest_retry
-        # Another submission may have the first executions of all of these rows.
-        execution = Execution(None, int(attempts.retry_numbers[lowest_retry]))
-        attempts.executions = [(worker, execution) for worker, _ in attempts.executions]
+def _mark_lost_executions(
+    attempts: TableAttempts, lowest_retry: int, has_planned_repeats: bool
+) -> None:
+    """Count the remaining retries. `lowest_retry` is an index in `retry_numbers`."""
+    if not (attempts.has_retries and are_counters(attempts.retry_numbers)):
+        return
+    attempts.lost_execution_count = int(np.count_nonzero(attempts.retries > lowest_retry))
+    # Another submission may have the first executions of all of these rows.
+    execution = Execution(None, int(attempts.retry_numbers[lowest_retry]))
+    attempts.executions = [(worker, execution) for worker, _ in attempts.executions]
+    if has_planned_repeats or not attempts.lost_execution_count:
+        return
+    weights = None if attempts.skipped_counts is None else attempts.skipped_counts + 1
+    if np.ptp(np.bincount(attempts.tests, weights)[1:]):
+        # The order and the lengths of the lists decide which scores count. So a list stays in one
+        # record, which has its highest retry.
+        starts, lengths = attempts.find_lists()
+        attempts.retries = np.maximum.reduceat(attempts.retries, starts).repeat(lengths)
+        if attempts.retries.min() > lowest_retry:  # A gate would take those for first executions.
+            attempts.gaps.append(
+                "the tests have unequal numbers of attempts, and each has a retry without its "
+                "first execution; add the lost rows, or pass --repeats planned if no score chose "
+                "these numbers"
+            )
 
 
 def _check_order(attempts: TableAttempts) -> None:
@@ -355,7 +368,7 @@ def arrange_attempts(tables: Sequence[RowScores]) -> TableAttempts:
     lowest_retry = int(attempts.retries.min())
     if not has_planned_repeats:
         attempts = _order_repeats(attempts)
-    _mark_lost_executions(attempts, lowest_retry)
+    _mark_lost_executions(attempts, lowest_retry, has_planned_repeats)
     return attempts
 
 

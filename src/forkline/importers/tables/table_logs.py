@@ -121,9 +121,9 @@ def build_logs(scores: TableScores, exported: Sequence[ExportedFields] = ()) -> 
     tag_fields = read_tag_fields(all_rows, unscored_tests)
     logs = _group_workers(scores, examples, tag_fields, exported)
     logs[0].gaps = attempts.gaps
-    if attempts.is_missing is not None and (count := np.count_nonzero(attempts.is_missing)):
+    if count := attempts.lost_execution_count:
         logs[0].diagnostics.append(
-            f"{count:,} retries have no row for their first execution and count as missing"
+            f"{count:,} retries have no row for their first execution and are missing for a gate"
         )
     groups = Column.from_keys(map(id, scores.logs)).codes - 1
     index_tests = functools.cache(functools.partial(scores.index_tests, groups))

@@ -24,6 +24,7 @@ from forkline.importers.tables.coded_columns import (
     group_rows,
     sort_rows,
 )
+from forkline.importers.tables.retry_records import split_by_retry
 from forkline.importers.tables.table_scores import TableScores
 from forkline.records import canonical, record_limits, validation
 from forkline.records.score_validation import resolve_test_cases, validate_test_tags
@@ -40,8 +41,8 @@ class TableEncoder:
     def __init__(
         self, scores: TableScores, logs: Sequence[ImportedLog], options: ImportOptions
     ) -> None:
-        self._scores, attempts = scores, scores.attempts
-        self._logs, self._executions = logs, attempts.executions
+        self._scores = scores = split_by_retry(scores)
+        self._logs, self._executions = logs, scores.executions
         self._descriptions = [msgspec.to_builtins(describe_import(x, options)) for x in logs]
         indexes = {id(log): index for index, log in enumerate(logs)}
         self._log_indexes = [indexes[id(log)] for log in scores.logs]  # by worker

@@ -27,6 +27,7 @@ from forkline.importers.tables.row_scores import ScoreCells
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD
 
 _BATCH_SCORE_COUNT = 2**16
+NULL_ITEM = 0  # the index in `TableScores.numbers` of a null
 
 
 def _list_cells(attempts: TableAttempts) -> tuple[Array, Column, Array, ScoreCells]:
@@ -82,8 +83,6 @@ class TableScores:
             self.is_plain.astype(codes.dtype), gather(attempts.workers, attempt_indexes)
         )
         slot_codes[slots] = codes
-        if attempts.is_missing is not None and attempts.is_missing.any():
-            slot_codes[attempts.is_missing[attempt_indexes] & (cells.counts[slot_codes] > 0)] = 1
         if attempts.skipped_counts is not None:  # A skipped repeat is a null in each metric.
             counts = attempts.skipped_counts[attempt_indexes] + 1
             attempt_indexes, metric_codes = (
@@ -94,7 +93,9 @@ class TableScores:
         slots, self.items = cells.expand_cells(slot_codes)  # indexes in `numbers`
         attempt_indexes, self.metrics = attempt_indexes[slots], metric_codes[slots]
         self.workers = gather(attempts.workers, attempt_indexes)
-        self.records = self.workers
+        self.records, self.executions = self.workers, attempts.executions
+        # An index in `attempts.retry_numbers` for each score, if a worker's lists have several.
+        self.retries = attempts.retries[attempt_indexes] if attempts.lost_execution_count else None
         if attempts.records is not None:
             dtype = np.min_scalar_type(len(attempts.executions))
             self.records = gather(attempts.records.astype(dtype), attempt_indexes)
