@@ -10,7 +10,7 @@ Means had no count for each test, and a table's numbers only ordered its rows.
 
 **Fix.** Both methods report the same counts: tests by their number of trials, and repeats for each trial. `gates/expected_attempts.py` takes the
 largest expectation of all sources, and `--expected-worker-tests` only adds to it. A list is compared with the longest of the run. A skipped number of
-a table becomes a null. The numbers after a test's last row do not, because equal lists would make retries count. A comparison excuses a trial only if
+a table [becomes a null](table-trial-offsets-become-nulls.md). The numbers after a test's last row do not, because equal lists would make retries count. A comparison excuses a trial only if
 the other side lacks it on the same test, as it already did for lists. `--allow-different-tests` waives no attempt.
 
 Two designs give unequal counts with nothing missing, and the first versions counted both. Workers with shared and private tests may each declare

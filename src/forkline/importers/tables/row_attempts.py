@@ -30,13 +30,12 @@ from forkline.importers.tables.repeat_order import (
     rank_repeats,
 )
 from forkline.importers.tables.row_scores import RowScores
+from forkline.importers.tables.skipped_repeats import count_skipped_repeats
 from forkline.importers.tables.table_rows import WorkerKey, join_columns, locate_row
 
 # Several workers may have the first execution of one test and repeat. For up to the first share of
 # the tests, those are speculative copies. Above the second, they are the workers' planned trials.
 _MAX_SPECULATIVE_SHARE, _MIN_REPLICATED_SHARE = 0.25, 0.5
-# A column with more numbers for each attempt of the most repeated test numbers rows, not repeats.
-_MAX_NUMBERS_PER_ATTEMPT = 4
 _SINGLE_TRIAL = "0"  # of a table that has retries and no repeats
 
 
@@ -335,26 +334,6 @@ def _keep_first_attempts(attempts: TableAttempts) -> None:
     )
 
 
-def _count_skipped_repeats(attempts: TableAttempts) -> Array | None:
-    """Return how many numbers of the repeat column have no row just before each attempt.
-
-    Those after a test's last row stay a short list, because further attempts may be retries.
-    """
-    ranks = np.unique(attempts.ranks[attempts.repeats], return_inverse=True)[1]
-    # Either each worker numbers its own attempts, or the numbers of a test run across workers.
-    has_own_numbers = count_keys(attempts.tests, ranks) < len(ranks)
-    keys = (attempts.workers, attempts.tests) if has_own_numbers else (attempts.tests,)
-    lists, number_count = group_rows(*keys)[0], int(ranks.max()) + 1
-    if number_count > min(_MAX_NUMBERS_PER_ATTEMPT * np.bincount(lists).max(), len(ranks) / 2):
-        return None
-    if np.array_equal(np.unique(attempts.count_by_test()), [1, number_count]):
-        return None  # The numbers may name sandboxes that have shared and private tests.
-    order, counts = sort_rows(lists, ranks), np.empty(len(ranks), np.int64)
-    previous_ranks = np.where(mark_changes(lists[order]), -1, np.roll(ranks[order], 1))
-    counts[order] = np.maximum(0, ranks[order] - previous_ranks - 1)
-    return counts if counts.any() else None
-
-
 def arrange_attempts(tables: Sequence[RowScores]) -> TableAttempts:
     """Return the attempts of `tables`, with declared executions or with ordered repeats."""
     has_planned_repeats = tables[0].rows.options.has_planned_repeats
@@ -385,5 +364,11 @@ def _order_repeats(attempts: TableAttempts) -> TableAttempts:
         elif np.ptp(attempts.find_lists()[1]):
             _check_order(attempts)
     if has_one_counter([table.rows for table in tables]) and not attempts.gaps:
-        attempts.skipped_counts = _count_skipped_repeats(attempts)
+        file_ends = np.cumsum([len(table.rows.table) for table in tables])
+        attempts.skipped_counts = count_skipped_repeats(
+            attempts.tests,
+            attempts.ranks[attempts.repeats],
+            attempts.workers,
+            file_ends.searchsorted(attempts.rows, "right"),
+        )
     return attempts
