@@ -5,7 +5,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from forkline.errors import ForklineError, InvalidRecordError, StorageFullError
+from forkline.errors import (
+    ForklineError,
+    InvalidRecordError,
+    NotFoundError,
+    RunNotFoundError,
+    StorageFullError,
+)
 from forkline.live import record_sender
 from forkline.live.record_sender import RecordSender
 
@@ -32,3 +38,36 @@ def test_failed_batch_does_not_lose_a_plan(monkeypatch, error_class):
     is_queued.set()
     assert has_ended.wait(30)
     assert stored == [b"plan", *[b"sample"] * (not is_permanent), b"last"]
+
+
+def build_refusing_sender(errors):
+    """Return a sender whose first submissions raise `errors`, and the list of stored records."""
+    stored = []
+
+    def submit_many(run_id, records):
+        if errors:
+            raise errors.pop()
+        stored.extend(records)
+        return []
+
+    return RecordSender(SimpleNamespace(submit_many=submit_many), "r1"), stored
+
+
+def test_refused_mark_is_sent_with_a_later_batch():
+    errors = [RunNotFoundError("scripted")] * 100
+    sender, stored = build_refusing_sender(errors)
+    sender.add_producer(lambda: [b"mark"], is_required=True)
+    sender.add_producer(lambda: [b"refused sample"])
+    assert not sender.wait_until_sent()
+    errors.clear()
+    sender.add_producer(lambda: [b"sample"])
+    sender.wait_until_sent()
+    assert stored == [b"mark", b"sample"]
+
+
+def test_reply_of_a_proxy_drops_no_record(monkeypatch):
+    monkeypatch.setattr(record_sender, "RETRY_INTERVAL_SECONDS", 0)
+    sender, stored = build_refusing_sender([NotFoundError("scripted", http_status=404)])
+    sender.add_producer(lambda: [b"sample"])
+    assert sender.wait_until_sent() or sender.wait_until_sent()
+    assert stored == [b"sample"]

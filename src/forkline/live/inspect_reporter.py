@@ -37,20 +37,20 @@ class InspectReporter:
 
     def start_task(self, header: EvalLog) -> None:
         """Create the run unless it exists, and report which samples the task plans."""
-        self._sender.add_producer(partial(self._encode_plan, RunningTask(header)))
-        self._sender.add_producer(self._encode_marks)
+        self._sender.add_producer(partial(self._encode_plan, RunningTask(header)), is_required=True)
+        self._sender.add_producer(self._encode_marks, is_required=True)
 
     def add_sample(self, eval_id: str, sample: EvalSample) -> None:
         """Report one finished epoch of a sample."""
         names = "id", "epoch", "input", "choices", "target", "metadata", "scores", "error"
         summary = EvalSample.model_construct(**{name: getattr(sample, name) for name in names})
         self._sender.add_producer(partial(self._encode_sample, eval_id, summary))
-        self._sender.add_producer(self._encode_marks)
+        self._sender.add_producer(self._encode_marks, is_required=True)
 
     def add_log(self, eval_id: str, location: str) -> None:
         """Report the log of a task that succeeded."""
         self._sender.add_producer(partial(self._encode_log, eval_id, location))
-        self._sender.add_producer(self._encode_marks)
+        self._sender.add_producer(self._encode_marks, is_required=True)
 
     def wait_until_sent(self) -> bool:
         """Return whether the run has everything that was reported."""

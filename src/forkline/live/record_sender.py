@@ -6,10 +6,10 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from forkline.client import Client
-from forkline.errors import ForklineError, OverloadedError, UnreachableError
+from forkline.errors import ForklineError, LimitExceededError, OverloadedError, UnreachableError
 
 T = TypeVar("T")
 
@@ -17,6 +17,11 @@ RETRY_INTERVAL_SECONDS = 1.0
 _MAX_BATCH_RECORD_COUNT = 1000
 
 logger = logging.getLogger(__name__)
+
+
+class _Group(NamedTuple):
+    records: list[bytes]
+    is_required: bool
 
 
 class RecordSender:
@@ -27,22 +32,27 @@ class RecordSender:
 
     def __init__(self, client: Client, run_id: str) -> None:
         self._client, self._run_id = client, run_id
-        self._producers: deque[Callable[[], list[bytes]]] = deque()
-        self._groups: deque[list[bytes]] = deque()  # of each producer, until acknowledged
+        self._producers: deque[tuple[Callable[[], list[bytes]], bool]] = deque()
+        self._groups: deque[_Group] = deque()  # of each producer, until acknowledged
+        self._refused_groups: list[_Group] = []  # the required ones
         self._condition = threading.Condition()
-        self._is_running = self._is_unavailable = False
+        self._is_running = self._is_unavailable = self._has_logged_proxy_reply = False
         self._warnings: set[str] = set()
 
-    def add_producer(self, producer: Callable[[], list[bytes]]) -> None:
-        """Queue `producer`, and return at once."""
+    def add_producer(self, producer: Callable[[], list[bytes]], is_required: bool = False) -> None:
+        """Queue `producer`, and return at once.
+
+        With `is_required`, records that the run refuses are sent again with each later batch.
+        """
         with self._condition:
-            self._producers.append(producer)
+            self._producers.append((producer, is_required))
             if not self._is_running:
                 self._is_running = True
                 threading.Thread(target=self._send_all, name="forkline-live", daemon=True).start()
 
     def wait_until_sent(self) -> bool:
         """Return whether every record is stored. The wait ends when an attempt times out."""
+        self.add_producer(list)  # one more batch, for the refused groups
         with self._condition:
             self._is_unavailable = False
             self._condition.wait_for(lambda: self._is_unavailable or not self._is_running)
@@ -58,29 +68,36 @@ class RecordSender:
             try:
                 self._produce_groups()
                 self._submit_groups()
-            except ForklineError:  # a transient one
+            except ForklineError as error:  # a transient one
+                if "http_status" in error.details and not self._has_logged_proxy_reply:
+                    self._has_logged_proxy_reply = True
+                    logger.warning("Forkline retries run %s after %s", self._run_id, error)
                 with self._condition:
                     self._is_unavailable = True
                     self._condition.notify_all()
                 time.sleep(RETRY_INTERVAL_SECONDS)
 
     def _produce_groups(self) -> None:
-        record_count = sum(map(len, self._groups))
+        record_count = sum(len(group.records) for group in self._groups)
         while self._producers and record_count < _MAX_BATCH_RECORD_COUNT:
-            if records := self._call_or_warn(self._producers[0]):
-                self._groups.append(records)
+            producer, is_required = self._producers[0]
+            if records := self._call_or_warn(producer):
+                self._groups.append(_Group(records, is_required))
                 record_count += len(records)
             self._producers.popleft()
 
     def _submit_groups(self) -> None:
         """Submit all groups. One that the run refuses must not take the others with it."""
         submit = functools.partial(self._client.submit_many, self._run_id)
-        records = [record for group in self._groups for record in group]
-        if self._call_or_warn(lambda: submit(records)) is not None or len(self._groups) == 1:
+        while self._refused_groups:
+            self._groups.appendleft(self._refused_groups.pop())
+        records = [record for group in self._groups for record in group.records]
+        if len(self._groups) > 1 and self._call_or_warn(lambda: submit(records)) is not None:
             self._groups.clear()
         while self._groups:
-            self._call_or_warn(lambda: submit(self._groups[0]))
-            self._groups.popleft()
+            is_refused = self._call_or_warn(lambda: submit(self._groups[0].records)) is None
+            if (group := self._groups.popleft()).is_required and is_refused:
+                self._refused_groups.append(group)
 
     def _call_or_warn(self, function: Callable[[], T]) -> T | None:
         """Return None after a failure that a repetition would not end."""
@@ -102,5 +119,8 @@ class RecordSender:
 
 def _is_transient(error: Exception) -> bool:
     """Whether the cluster has failed, and not refused the request for its content or its token."""
+    if not isinstance(error, ForklineError) or isinstance(error, LimitExceededError):
+        return False
+    is_from_proxy = "http_status" in error.details
     is_unsent = isinstance(error, OverloadedError | UnreachableError)
-    return is_unsent or (isinstance(error, ForklineError) and error.status >= 500)
+    return is_from_proxy or is_unsent or error.status >= 500
