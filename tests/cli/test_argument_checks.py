@@ -18,6 +18,8 @@ PASSING = [{"worker_id": "w", "scores": {f"t{index}": index % 20 > 0 for index i
         (["check", ".", "--at-least", 0.8, "--roster", ""], "the value of --roster must not"),
         (["check", ".", "--at-least", 0.8, "--roster="], "the value of --roster must not"),
         (["check", ".", "--at-least", 0.99, "--at-least=0.8"], "--at-least is both '0.99' and"),
+        (["check", ".", "--at-least", 0.8, "--token", "--at-most=0.9"], "--token needs a value"),
+        (["check", ".", "--at-least", 0.8, "--token", "--distribution-free"], "--token needs a"),
     ],
 )
 def test_empty_or_contradictory_argument_is_an_error(
@@ -39,3 +41,9 @@ def test_library_refuses_an_empty_path(write_records, monkeypatch, read):
     monkeypatch.chdir(write_records(PASSING).parent)
     with pytest.raises(forkline.InvalidRequestError, match="path must not be empty"):
         list(read(""))
+
+
+def test_empty_name_selects_the_index_column(run_command, write_records):
+    rows = "".join(f"t{index},{index % 2}\n" for index in range(40))
+    (path := write_records(PASSING).with_name("scores.csv")).write_text(f",score\n{rows}")
+    assert "Estimate      0.500 " in run_command("pool", path, "--test-column", "").stdout

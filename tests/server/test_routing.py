@@ -36,3 +36,16 @@ def test_equal_values_and_the_empty_filters_of_the_client_are_accepted():
     query = parse_query("runs=&prefix=&label=a=1&label=b=2&metric=m&metric=m&", RankQuery)
     assert (query.parse_run_ids(), query.parse_filter().labels) == ([], {"a": "1", "b": "2"})
     assert query.metric == "m"
+
+
+@pytest.mark.parametrize(
+    ("suffix", "message"),
+    [
+        ("stratum_weights=null", "stratum_weights='null': it needs a value"),
+        ("score_range=null", "score_range='null': it needs a value"),
+        ('where={"level":"hard","level":"easy"}', "the key 'level' twice"),
+    ],
+)
+def test_null_or_repeated_key_in_json_parameter_is_an_error(suffix, message):
+    with pytest.raises(InvalidRequestError, match=message):
+        parse_query(f"at_least=0.75&{suffix}", GateQuery).parse_overrides()

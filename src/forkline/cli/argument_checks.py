@@ -24,12 +24,16 @@ class CheckedCommand(TyperCommand):
             if isinstance(option, TyperOption) and not option.is_flag
             for name in option.opts
         }
+        names = {name for item in self.params for name in item.opts if name.startswith("--")}
         remaining, values = iter(arguments), dict[TyperOption, str]()
         for argument in remaining:
             name, separator, attached = argument.partition("=")
             option = options.get(name)
             value = argument if option is None else attached if separator else next(remaining, None)
-            if value is not None and not value.strip():
+            if option and not separator and value and value.partition("=")[0] in names:
+                raise typer.BadParameter(f"{name} needs a value, got the option {value!r}")
+            # The index column that pandas writes has an empty name.
+            if value is not None and not value.strip() and name != "--test-column":
                 subject = f"the value of {name}" if option else "an argument"
                 raise typer.BadParameter(f"{subject} must not be empty, got {value!r}")
             # An option with a variable is a setting, whose earlier value is meant as a default.

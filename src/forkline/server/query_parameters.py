@@ -10,6 +10,7 @@ import msgspec
 from forkline.analysis.analysis_schema import AnalysisOptions
 from forkline.errors import InvalidRequestError
 from forkline.gates.gate_schema import GateOptions, split_gate_arguments
+from forkline.importers.model.json_values import build_object
 from forkline.request_validation import build_pooling_options, build_run_filter, convert_document
 from forkline.schema import RUN_ID_PATTERN, PoolingOptions, RunFilter, RunOrder, RunState
 
@@ -148,9 +149,12 @@ def _parse_assignments(field: str, texts: tuple[str, ...]) -> dict[str, object]:
 
 def _parse_json(field: str, text: str) -> object:
     try:
-        return json.loads(text)
+        value = json.loads(text, object_pairs_hook=build_object)
     except (ValueError, RecursionError) as error:
         raise _build_error(field, text, f"malformed JSON: {error}") from None
+    if value is None:
+        raise _build_error(field, text, "it needs a value")
+    return value
 
 
 def _build_error(field: str, text: str, reason: str) -> InvalidRequestError:

@@ -12,7 +12,8 @@ from forkline.errors import InvalidRecordError
 _NON_SPACE = re.compile(r"[^\s\ufeff]")  # Concatenated files repeat the byte-order mark.
 
 
-def _build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+def build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    """Return a JSON object. Raise ValueError if it has a key twice."""
     if len(members := dict(pairs)) < len(pairs):
         names = [name for name, _ in pairs]
         name = next(x for x, y in zip(names, [*members, None], strict=False) if x != y)
@@ -22,7 +23,7 @@ def _build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
 
 def iterate_json_values(data: bytes) -> Iterator[tuple[int, Any]]:
     """Yield the line number of each JSON value in `data`, and the value."""
-    decoder, line_number, start, end = json.JSONDecoder(object_pairs_hook=_build_object), 1, 0, 0
+    decoder, line_number, start, end = json.JSONDecoder(object_pairs_hook=build_object), 1, 0, 0
     try:
         text = data.decode()
         while match := _NON_SPACE.search(text, end):
