@@ -227,7 +227,7 @@ def test_gate_on_an_empty_run_says_that_it_has_no_records(client, run_on_cluster
     assert f"{run_id} has no records" in run_on_cluster(*gate, exit_code=4).stderr
 
 
-def test_sampled_candidate_is_told_of_allow_different_tests(client, run_on_cluster, run_id):
+def test_sampled_candidate_is_told_of_planned_repeats(client, run_on_cluster, run_id):
     for name, test_count in ("a", 75), ("b", 100):
         records = [
             {
@@ -238,8 +238,9 @@ def test_sampled_candidate_is_told_of_allow_different_tests(client, run_on_clust
         ]
         create_run(client, run_id + name, records, branch_depth=0)
     gate = "compare", run_id + "a", run_id + "b", "--at-least=-0.1"
-    assert "--allow-different-tests" in run_on_cluster(*gate, exit_code=3).stdout
-    run_on_cluster(*gate, "--allow-different-tests")
+    assert "--repeats planned" in run_on_cluster(*gate, exit_code=3).stdout
+    run_on_cluster(*gate, "--allow-different-tests", exit_code=3)
+    run_on_cluster(*gate, "--repeats", "planned")
 
 
 def test_sandbox_command_copies_a_run_and_its_late_records(cluster, client, run_on_cluster, run_id):

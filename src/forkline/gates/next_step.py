@@ -11,6 +11,7 @@ from forkline.errors import ConflictError
 from forkline.gates.bounds import GateInterval, compute_gate_interval
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions, NextStep
+from forkline.gates.missing_parts import list_missing_parts
 from forkline.gates.open_runs import check_pending_records
 from forkline.gates.refusals import check_evidence
 
@@ -65,9 +66,10 @@ def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInte
     )
     if (share := max(gated.missing_shares)) > evidence.options.get_max_missing_share():
         message += f" --max-missing-share {math.ceil(100 * share - 1e-10) / 100:g}"
-    return NextStep(
-        action="rerun_missing", message=f"{message} instead.", expected_decision=decision
-    )
+    message += " instead."
+    if any(part.option == "--repeats planned" for part in list_missing_parts(evidence, options)):
+        message += " If the numbers of attempts differ by design, pass --repeats planned."
+    return NextStep(action="rerun_missing", message=message, expected_decision=decision)
 
 
 def _plan_larger_run(evidence: GateEvidence, options: GateOptions, gated: GateInterval) -> NextStep:
