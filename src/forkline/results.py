@@ -147,7 +147,7 @@ class AttemptCounts(msgspec.Struct, frozen=True, kw_only=True):
     each of its tests: the scores of a list, or the samples of a mean.
     """
 
-    trial_counts: tuple[tuple[int, int], ...]  # a number of trials, and the tests that have so many
+    trial_counts: list[list[int]]  # rows of a number of trials, and the tests that have so many
     declared_trial_count: int = 0  # the distinct values of `trial`; 0 unless most records have one
     max_worker_trial_count: int = 0  # the most of those that one worker has
     has_private_trials: bool = False  # most of those have one worker
@@ -444,7 +444,7 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     correlation: float  # between the two estimates, as used for `interval`
     test_counts: ComparedTestCounts | None = None
     # Rows of the trials of a test in `a`, those in `b`, and the number of such common tests.
-    trial_counts: list[tuple[int, int, int]] = []
+    trial_counts: list[list[int]] = []
     omitted_by_a: OmittedTests | None = None
     omitted_by_b: OmittedTests | None = None
     verdict_reason: str | None = None  # why `verdict` does not follow from `interval` alone

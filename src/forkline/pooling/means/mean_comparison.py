@@ -157,9 +157,7 @@ def _count_ids(union: RecordColumns, columns: RecordColumns) -> Rounds[Integers]
     return np.array([count for count, _ in answers])
 
 
-def _count_trials(
-    union: RecordColumns, runs: Sequence[MeanRun]
-) -> Rounds[list[tuple[int, int, int]]]:
+def _count_trials(union: RecordColumns, runs: Sequence[MeanRun]) -> Rounds[list[list[int]]]:
     """Return `Comparison.trial_counts`."""
     weights = np.zeros(len(union.estimates), np.int64)
     for run, weight in zip(runs, (1 << TRIAL_COUNT_BITS, 1), strict=True):

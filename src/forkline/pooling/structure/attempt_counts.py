@@ -21,15 +21,15 @@ _MIN_MEAN_REPEAT_COUNT = 1.25
 _DECIMALS = 9  # The last bits of a sum depend on the order of the records, and so on their names.
 
 
-def list_trial_counts(histogram: KeyedSums) -> list[tuple[int, int, int]]:
+def list_trial_counts(histogram: KeyedSums) -> list[list[int]]:
     """Return rows of a test's trials in each of two runs, and the number of such tests."""
     columns = *divmod(histogram.keys, 2**TRIAL_COUNT_BITS), histogram.sums[:, 0]
-    return list(zip(*(column.tolist() for column in columns), strict=True))
+    return [list(row) for row in zip(*(column.tolist() for column in columns), strict=True)]
 
 
 def describe_trials(columns: RecordColumns, rows: Integers, histogram: KeyedSums) -> AttemptCounts:
     """Return the fields about trials. `rows` are the reported records that count."""
-    counts = AttemptCounts(trial_counts=tuple(row[::2] for row in list_trial_counts(histogram)))
+    counts = AttemptCounts(trial_counts=[row[::2] for row in list_trial_counts(histogram)])
     declared = rows[columns.trial_indexes[rows] >= 0]
     if 2 * len(declared) <= len(rows):
         return counts
