@@ -11,6 +11,7 @@ from forkline.gates.evidence import GateEvidence, GateInput
 from forkline.gates.gate_schema import GateOptions
 from forkline.gates.verdicts import decide_verdicts
 from forkline.request_validation import build_pooling_options
+from forkline.results import SurveySummary
 from tests.cluster.helpers import assert_pools, get_statistics, send_request
 
 LANGUAGES = ("go", "C++", "objective c", "a=b&c")
@@ -75,7 +76,8 @@ def test_reads_equal_offline_pooling(client, options):
     expected = forkline.compare(RECORDS_A, RECORDS_B, **CONFIG | options)
     # Only the cluster knows that a worker is missing, which the verdicts allow for.
     incomplete = msgspec.structs.replace(expected, a=comparison.a, b=comparison.b)
-    inputs = [GateInput(name.upper(), Completeness(run_id=name)) for name in "ab"]
+    survey = SurveySummary(worker_counts_by_size={20: 12})
+    inputs = [GateInput(name.upper(), Completeness(run_id=name), survey) for name in "ab"]
     evidence = GateEvidence(incomplete, build_pooling_options(**CONFIG | options), inputs)
     assert comparison == decide_verdicts(evidence, GateOptions())
     for actual, offline in (comparison.a, expected.a), (comparison.b, expected.b):

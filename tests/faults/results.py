@@ -124,12 +124,16 @@ def _list_attempts(records: list[SentRecord]) -> Iterator[tuple[str, list[float 
 
 
 def count_nulls(records: list[SentRecord]) -> int:
-    """Records of one worker and lineage are averaged, so their nulls count as a fraction."""
+    """Records of one worker and lineage are averaged, so their nulls count as a fraction.
+
+    A list that is shorter than the run's longest lacks its last scores.
+    """
+    max_length = max(len(attempts) for _, attempts in _list_attempts(records))
     flags_by_attempt = defaultdict(list)
     for sent in records:
         worker = sent.fields["worker_id"], *sent.fields["lineage"]
         for test_case, attempts in _list_attempts([sent]):
-            for index, score in enumerate(attempts):
+            for index, score in enumerate(attempts + [None] * (max_length - len(attempts))):
                 flags_by_attempt[worker, test_case, index].append(score is None)
     return math.ceil(sum(Fraction(sum(flags), len(flags)) for flags in flags_by_attempt.values()))
 
