@@ -8,6 +8,7 @@ import pytest
 import forkline
 from forkline.errors import ConflictError, InvalidRecordError, RunIncompleteError
 from forkline.importers import FileSet, ImportOptions
+from forkline.importers.directories import expand_directory
 
 
 def write_json(path, document):
@@ -238,6 +239,35 @@ def test_job_directory_hides_no_other_results(tmp_path, name):
     with FileSet([tmp_path], on_notice=notices.append) as files:
         assert forkline.pool(files.iterate_records()).estimate == 0.5
     assert ["scores.csv is left out" in notice for notice in notices] == [True]
+
+
+def test_unrelated_results_file_makes_no_trial_directory(tmp_path):
+    write_tau2_results(tmp_path / "results.json", "airline", [[1, 1]])
+    write_tau2_results(tmp_path / "hard/retail.json", "retail", [[0, 0]])
+    write_json(tmp_path / "hard/results.json", {"status": "finished"})
+    assert pool_files(tmp_path)[0].estimate == 0.5
+
+
+@pytest.mark.parametrize("name", ["hard/scores.csv", "artifacts/x.json.gz", "hard.csv.bz2"])
+def test_only_files_of_trials_are_left_out_silently(tmp_path, name):
+    write_harbor_job(tmp_path, {"agent": [[1], [0]]})
+    write_json(tmp_path / "unfinished/config.json", {"trial_name": "unfinished"})
+    write_json(tmp_path / "unfinished/agent/trajectory.json", {"steps": []})
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).write_text("id,score\na,0\n")
+    notices = []
+    assert expand_directory(tmp_path, notices.append) == [tmp_path / "result.json"]
+    (notice,) = notices
+    assert name in notice
+    assert "unfinished" not in notice
+
+
+def test_truncated_results_below_a_job_are_refused(tmp_path):
+    write_tau2_results(tmp_path / "results.json", "airline", [[1, 1]])
+    path = write_tau2_results(tmp_path / "hard/retail.json.gz", "retail", [[0, 0]])
+    path.write_bytes(gzip.compress(path.read_bytes())[:-12])
+    with pytest.raises(InvalidRecordError, match=r"retail\.json\.gz"):
+        pool_files(tmp_path)
 
 
 @pytest.mark.parametrize("is_copy", [False, True])

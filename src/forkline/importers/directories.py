@@ -3,6 +3,7 @@
 import gzip
 import os
 import re
+import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -19,6 +20,11 @@ DATA_SUFFIXES = (
     *(".json", ".jsonl", ".ndjson", ".archive", ".eval"),
     *(".csv", ".tsv", ".parquet", ".xlsx", ".ods"),
 )
+_UNREADABLE_SUFFIXES = (
+    *(".bz2", ".xz", ".lzma", ".zst", ".zstd", ".lz4", ".br", ".zip", ".7z", ".tar", ".tgz"),
+    *(".xls", ".feather", ".arrow"),
+)
+_GZIP_WBITS = 16 + zlib.MAX_WBITS
 _JOB_FILE_NAMES = "result.json", "results.json", "result.json.gz", "results.json.gz"
 _JOB_SETTINGS_NAMES = "config.json", "lock.json", "run_metadata.json"  # beside a job's results
 _DATE = r"\d{4}-\d\d-\d\dT"
@@ -35,34 +41,56 @@ def _read_head(path: Path) -> bytes:
         return file.read(CHUNK_SIZE)
 
 
+def _list_keys(path: Path) -> set[bytes]:
+    """Return the keys at the start of a JSON file, or of the readable part of a damaged one."""
+    if not (path.name.removesuffix(".gz").endswith((".json", ".jsonl")) and path.is_file()):
+        return set()
+    with name_file_in_errors(str(path)), path.open("rb") as file:
+        head = file.read(CHUNK_SIZE)
+    if path.suffix != ".gz":
+        return list_json_keys(head)
+    try:
+        return list_json_keys(zlib.decompressobj(_GZIP_WBITS).decompress(head, CHUNK_SIZE))
+    except zlib.error:
+        return set()
+
+
 def _is_harness_result(path: Path) -> bool:
-    is_json = path.name.removesuffix(".gz").endswith((".json", ".jsonl")) and path.is_file()
-    return is_json and find_job_reader(list_json_keys(_read_head(path))) is not None
+    return find_job_reader(_list_keys(path)) is not None
 
 
-def _list_entries(directory: Path) -> list[Path]:
+def _list_entries(directory: Path, on_notice: Callable[[str], object]) -> list[Path]:
     """Return the subdirectories, and the files with a known suffix."""
-    names = sorted(os.listdir(directory))
-    # Those are checkpoints, buffers and lock files.
-    paths = [directory / name for name in names if not name.startswith((".", "~$"))]
-    return [
-        path
-        for path in paths
-        if path.is_dir() or path.name.lower().removesuffix(".gz").endswith(DATA_SUFFIXES)
-    ]
+    entries = []
+    for name in sorted(os.listdir(directory)):
+        if name.startswith((".", "~$")):  # checkpoints, buffers and lock files
+            continue
+        path, plain_name = directory / name, name.lower().removesuffix(".gz")
+        if path.is_dir() or plain_name.endswith(DATA_SUFFIXES):
+            entries.append(path)
+        elif plain_name.endswith(_UNREADABLE_SUFFIXES):
+            on_notice(f"{path} is left out: if it has scores, unpack it or convert it to CSV")
+    return entries
 
 
 def _is_job_directory(directory: Path) -> bool:
     return any(_is_harness_result(directory / name) for name in _JOB_FILE_NAMES)
 
 
-def _iterate_job_results(directory: Path) -> Iterator[Path]:
-    """Yield the harnesses' results in and below a job's directory, but not below a trial's."""
-    for path in _list_entries(directory):
+def _is_trial_directory(directory: Path) -> bool:
+    """Return whether `directory` is that of a trial of Harbor or Terminal-Bench."""
+    names = *_JOB_FILE_NAMES, "config.json"  # An unfinished trial has only its settings.
+    has_trial_name = any(b"trial_name" in _list_keys(directory / name) for name in names)
+    return has_trial_name and not _is_job_directory(directory)
+
+
+def _iterate_job_files(directory: Path, on_notice: Callable[[str], object]) -> Iterator[Path]:
+    """Yield the data files in and below a job's directory, but none of a trial."""
+    for path in _list_entries(directory, on_notice):
         if not path.is_dir():
-            yield from filter(_is_harness_result, [path])
-        elif _is_job_directory(path) or not any((path / x).exists() for x in _JOB_FILE_NAMES):
-            yield from _iterate_job_results(path)
+            yield path
+        elif not _is_trial_directory(path):
+            yield from _iterate_job_files(path, on_notice)
 
 
 def _iterate_data_files(
@@ -73,14 +101,25 @@ def _iterate_data_files(
     Of an agent harness's job directory, yield only the results. The rest are its trials and
     artifacts.
     """
-    is_job = _is_job_directory(directory)
-    results = list(_iterate_job_results(directory)) if is_job else []
-    yield from results
-    for path in _list_entries(directory):
-        if not is_job:
+    if not _is_job_directory(directory):
+        for path in _list_entries(directory, on_notice):
             yield from _iterate_data_files(path, on_notice) if path.is_dir() else [path]
-        elif not (path.is_dir() or path in results or path.name in _JOB_SETTINGS_NAMES):
+        return
+    other_paths = []
+    for path in _iterate_job_files(directory, on_notice):
+        if _is_harness_result(path):
+            yield path
+        elif path.name in _JOB_SETTINGS_NAMES:
+            continue
+        elif path.parent == directory:
             on_notice(f"{path} is left out: it is beside a harness's results, and is none of them")
+        else:
+            other_paths.append(str(path.relative_to(directory)))
+    if other_paths:  # There may be thousands of artifacts.
+        on_notice(
+            f"{directory}: these files below a harness's results are none of them, and are left "
+            f"out: {format_names(other_paths)}"
+        )
 
 
 def _is_sidecar(path: Path) -> bool:
