@@ -19,7 +19,7 @@ A task that plans nothing uses a test of another task of its process. For a run 
 it has a successful log. Names are shortened with a hash. The sender retries every 5xx, and after a refusal sends each group of records alone.
 
 **Cost.** One more record for each log that is submitted before its eval set is complete, and for each live task, so `record_count` and the digest differ from the directory's. Storing only some tasks of an eval set needs `--seal` or
-`--where task=NAME`.
+[`--where task=NAME`](where-task-refused-by-submit.md).
 
 **Limit.** A process whose only task plans nothing and fails before its first score still leaves no record.
 

@@ -16,6 +16,9 @@ from forkline.importers.model.import_description import build_absent_log
 from forkline.importers.model.import_options import ImportOptions, InputKind, format_names
 from forkline.importers.model.imported_log import ImportedLog, ManifestEntry
 
+# A file of these kinds has one task.
+TASK_LOG_KINDS: tuple[InputKind, ...] = "Inspect AI log", "harness samples file"
+
 
 def _find_manifests(arguments: Sequence[str | Path]) -> dict[Path, bool]:
     """Return each possible manifest, and whether the arguments stand for its whole directory."""
@@ -83,8 +86,7 @@ def _find_absent_entries(
 
 def _split_by_kind(all_logs: Sequence[ImportedLog]) -> Iterator[list[ImportedLog]]:
     """Yield the logs of each kind that has manifests."""
-    kinds: tuple[InputKind, ...] = "Inspect AI log", "harness samples file"
-    for kind in kinds:
+    for kind in TASK_LOG_KINDS:
         if logs := [log for log in all_logs if log.kind == kind and log.manifest_keys]:
             yield logs
 

@@ -12,7 +12,7 @@ from typing import Any, Self
 
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.gates.exports import format_run_options
-from forkline.importers.absent_logs import add_absent_logs
+from forkline.importers.absent_logs import TASK_LOG_KINDS, add_absent_logs
 from forkline.importers.checks.archived_runs import read_archived_runs
 from forkline.importers.checks.consistency import check_consistency
 from forkline.importers.checks.definition_checks import check_pooled_scores
@@ -126,6 +126,8 @@ class FileSet:
             if "harness samples file" not in self.kinds:  # else they are its manifests
                 for name in self._results_file_names:
                     self._on_notice(f"{name} is left out: it has no per-sample scores")
+            if self._options.omits_other_tasks and "task" in self._options.where:
+                self._remove_other_tasks(self._options.where["task"])
             if self._tables:
                 from forkline.importers.tables.score_table import import_tables  # loads NumPy
 
@@ -315,6 +317,17 @@ class FileSet:
         table = dataclasses.replace(table, file_name=file_name)
         with name_file_in_errors(file_name):
             self._tables.append(add_path_columns(table, self._options, label))
+
+    def _remove_other_tasks(self, task: str) -> None:
+        """Keep the logs of `task`, and every input that is not the log of one task."""
+        others = [x for x in self.logs if x.kind in TASK_LOG_KINDS and x.task not in (None, task)]
+        if others and len(others) == len(self.logs):
+            names = format_names(sorted({str(log.task) for log in others}))
+            raise InvalidRecordError(f"--where task={task} selects no log; the tasks are {names}")
+        for log in others:
+            self._on_notice(f"{log.file_name} is left out: its task is {log.task!r}, not {task!r}")
+        other_ids = set(map(id, others))
+        self.logs = [log for log in self.logs if id(log) not in other_ids]
 
     def _remove_superseded_logs(self) -> list[ImportedLog]:
         """Return the logs without those that a retry of the same samples replaces."""

@@ -188,6 +188,22 @@ def test_run_of_an_eval_set_needs_every_log(run_on_cluster, run_id, write_log, i
         run_on_cluster("check", name, "--at-least=0", exit_code=0 if is_supplied else 4)
 
 
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_where_task_submits_one_task_of_an_eval_set(
+    run_on_cluster, run_id, write_log, is_directory
+):
+    easy, _ = write_eval_set("logs", ["easy", "hard"])
+    submit = "runs", "submit", run_id, "logs" if is_directory else easy, "--create"
+    assert "selects no log" in run_on_cluster(*submit, "--where=task=other", exit_code=2).stderr
+    assert ("its task is 'hard'" in run_on_cluster(*submit, "--where=task=easy").stderr) == (
+        is_directory
+    )
+    result = run_on_cluster("runs", "seal", run_id, "--json").parse_json()
+    expected = run_on_cluster("pool", easy, "--json").parse_json()
+    assert result["design"]["test_count"] == expected["design"]["test_count"]
+    run_on_cluster("check", run_id, "--at-least=0")
+
+
 def test_separately_submitted_rerun_of_failures_is_no_trial(run_on_cluster, run_id, write_log):
     paths = {
         "logs": [

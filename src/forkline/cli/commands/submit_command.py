@@ -59,7 +59,10 @@ def submit_files(
     roster: RosterPath = None,
     where: Annotated[
         list[str] | None,
-        typer.Option(metavar="COLUMN=VALUE", help="Select a table's model or run. Repeatable."),
+        typer.Option(
+            metavar="COLUMN=VALUE",
+            help="Select a table's model or run, or the logs of one task. Repeatable.",
+        ),
     ] = None,
     allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
@@ -99,12 +102,13 @@ def submit_files(
             allow_unscored=is_existing_run,
             worker_id=worker_id,
             expects_later_logs=not seal,
+            omits_other_tasks=True,
         )
         options = apply_run_labels(options, run.labels if run else {})
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
         _check_worker_id(source, worker_id, run)
-        source.check_selector(options.where)
+        source.check_selector(options.where, allow_task=True)
         if is_existing_run:
             _adapt_to_run(source, run, given, arguments, options)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.

@@ -79,9 +79,17 @@ class FileSource:
     def __exit__(self, *_: object) -> None:
         self.files.__exit__()
 
-    def check_selector(self, selector: Mapping[str, str]) -> None:
-        """Refuse a condition of the import that is a slice; the files keep the other tests."""
+    def check_selector(self, selector: Mapping[str, str], allow_task: bool = False) -> None:
+        """Refuse a condition of the import that is a slice; the files keep the other tests.
+
+        With `allow_task`, the condition may name the task of all logs.
+        """
+        from forkline.importers.absent_logs import TASK_LOG_KINDS
+
+        has_task_logs = allow_task and self.files.kinds.issubset(TASK_LOG_KINDS)
         for name, value in selector.items():
+            if has_task_logs and name == "task" and {x.task for x in self.files.logs} == {value}:
+                continue
             logs, has_models = (
                 self.files.logs,
                 self.files.kinds <= {"table", "agent harness result"},
