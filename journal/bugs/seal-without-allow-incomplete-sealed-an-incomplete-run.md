@@ -6,10 +6,12 @@
 
 **Cause.** The seal checks once, and assumes that a further record cannot lower the count. But only the lowest numbered retry of a whole trial counted.
 
-**Fix.** Each trial takes the larger of two counts: that of its lowest retry, and that of the later number with the most workers. In the second, larger first executions add their tests first, so that retries of failures still stand in for no lost worker. The numbers do not add up, because a retry may resume another worker.
+**Fix.** Each trial takes the larger of two counts: that of its lowest retry, and that of the later number with the most workers, if that number repeats all tests of the lowest. In the second, larger first executions add their tests first, so that retries of failures still stand in for no lost worker. The numbers do not add up, because a retry may resume another worker.
 
-**What is left.** A larger worker that arrives in that window can still lower the count, and the sealed result then says `is_incomplete`. No count of the records alone can prevent that safely. Workers with the tests {a} and {b} complete a run that expects two. With {a, b, c} added, a monotone count must stay 2, but those are also the records of one worker, two retries of its failures, and a lost worker. Two counts were rejected on paper for that reason: the maximum over subsets, and a matching of workers to tests. A seal that reopens the run after its fence would be safe, but the witnesses and the recovery rely on a fence being final. A roster's count is monotone.
+**A failed first fix** lacked that condition, and so was monotone over more arrival orders. A second tester (a model) resumed six unreported tests in six sandboxes. They outnumbered the three first executions and hid a lost fourth worker, so the run sealed as complete and passed a gate.
 
-**Cost.** One more query if a trial has several numbered retries. If a worker's unreported tests are resumed under one number by more workers than the first executions had, those count in their place.
+**What is left.** The count of an incomplete run can fall when a first execution of another shard arrives, and so can one with a third number that has many small workers. A larger worker that arrives in that window can still lower the count, and the sealed result then says `is_incomplete`. No count of the records alone can prevent that safely. Workers with the tests {a} and {b} complete a run that expects two. With {a, b, c} added, a monotone count must stay 2, but those are also the records of one worker, two retries of its failures, and a lost worker. Two counts were rejected on paper for that reason: the maximum over subsets, and a matching of workers to tests. A seal that reopens the run after its fence would be safe, but the witnesses and the recovery rely on a fence being final. A roster's count is monotone.
 
-**Test.** `test_delayed_execution_of_a_shard_never_lowers_the_count` in `tests/pooling/surveys/test_record_survey.py`. `tests/known_issues/test_worker_counts.py` shows what is left.
+**Cost.** One more query if a trial has several numbered retries.
+
+**Test.** `test_delayed_execution_of_a_shard_never_lowers_a_complete_count` and `test_resumed_tests_do_not_stand_in_for_a_lost_worker` in `tests/pooling/surveys/test_record_survey.py`. `tests/known_issues/test_worker_counts.py` shows what is left.

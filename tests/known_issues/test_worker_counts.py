@@ -11,3 +11,10 @@ def test_larger_worker_does_not_lower_the_count_that_a_seal_has_checked(has_trig
     records.append(build_record("delayed", "abcd" if has_trigger else "ab"))
     sealed_count = count_reported_workers(records)
     assert_correct(sealed_count >= checked_count, (checked_count, sealed_count))
+
+
+@xfail_with_trigger("the retries may have resumed the first execution, so they no longer count")
+def test_first_execution_of_another_shard_does_not_lower_the_count(has_trigger):
+    records = [build_record(tests, tests, retry=1) for tests in ("ab", "cd")]
+    records.append(build_record("delayed", "ef" if has_trigger else "ab"))
+    assert_correct(count_reported_workers(records) >= 2, count_reported_workers(records))

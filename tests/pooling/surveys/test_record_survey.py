@@ -79,8 +79,15 @@ def test_numbered_retries_of_failures_do_not_stand_in_for_a_lost_worker():
     assert count_reported_workers(records) == 2
 
 
+@pytest.mark.parametrize("resumed_tests", ["xyz", ("stu", "vwx", "yz")])
+def test_resumed_tests_do_not_stand_in_for_a_lost_worker(resumed_tests):
+    records = [build_record(tests, tests) for tests in ("abc", "def")]
+    records += [build_record(tests, tests, retry=1) for tests in resumed_tests]
+    assert count_reported_workers(records) == 2
+
+
 @pytest.mark.parametrize("seed", range(30))
-def test_delayed_execution_of_a_shard_never_lowers_the_count(seed):
+def test_delayed_execution_of_a_shard_never_lowers_a_complete_count(seed):
     rng, has_stable_ids = random.Random(seed), seed % 2
     records = [
         build_record(
@@ -92,8 +99,8 @@ def test_delayed_execution_of_a_shard_never_lowers_the_count(seed):
     ]
     rng.shuffle(records)
     counts = [count_reported_workers(records[:end], 1 + end % 2) for end in range(1, 25)]
-    assert counts == sorted(counts)
-    assert counts[-1] == 8
+    assert max(counts) == 8
+    assert set(counts[counts.index(8) :]) == {8}
 
 
 @pytest.mark.parametrize("seed", range(30))

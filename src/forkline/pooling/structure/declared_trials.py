@@ -34,8 +34,8 @@ def find_first_executions(columns: RecordColumns, test_counts: Array) -> Rounds[
     a whole one. A worker without a trial can repeat no other.
 
     A numbered retry may resume another worker, so the workers of different numbers do not add up.
-    Each trial takes the number that shows the most workers. A delayed first execution therefore
-    does not discount the retries that have counted.
+    A later number replaces the lowest only if it repeats all of the lowest's tests, and shows more
+    workers. So a delayed first execution does not discount the retries of all shards.
     """
     trials, workers, retries = number_trials(columns), columns.worker_indexes, columns.retries
     lowest_retries, any_workers = np.full((2, trials.max() + 1), retries.max())
@@ -64,8 +64,11 @@ def find_first_executions(columns: RecordColumns, test_counts: Array) -> Rounds[
     ):
         is_adding[rows] = counts > 0
     jobs = trials.astype(np.int64) << 32 | workers
+    if is_later.any():
+        is_unrepeated = adds_later_test & ~np.isin(jobs, jobs[is_later])
+        adds_later_test &= ~np.isin(trials, trials[is_unrepeated])
     for is_other in (
-        adds_later_test & np.isin(jobs, jobs[is_later]) if is_later.any() else adds_later_test,
+        adds_later_test,
         _find_first_reports(columns, trials, lowest_sizes, is_lowest & is_shared),
     ):
         if is_other.any():
