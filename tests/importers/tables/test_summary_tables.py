@@ -46,3 +46,17 @@ def test_files_of_one_test_each_are_no_summaries(is_graded):
     for index in range(60):
         write_summary(f"output/{index}.json", round(rng.random(), 2 * is_graded), f"t{index}")
     assert pool_files("output").design.test_count == 60
+
+
+@pytest.mark.parametrize(
+    ("name", "score", "is_test"),
+    [("misc", 0.75, True), ("misc", 0.4, True), ("misc", 40, False), ("mean", 0.4, False)],
+)
+def test_file_named_after_its_test_like_all_others_may_have_partial_credit(name, score, is_test):
+    for test_id, test_score in [*ROWS, (name, score)]:
+        write_summary(f"output/{test_id}.json", test_score, test_id)
+    if is_test:
+        assert pool_files("output").design.test_count == 41
+    else:
+        with pytest.raises(InvalidRecordError, match="looks like a summary"):
+            open_files("output")

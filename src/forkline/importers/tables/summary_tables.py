@@ -27,6 +27,11 @@ def _find_id_column(table: RowScores) -> int:
     )
 
 
+def _is_named_after_tests(table: RowScores) -> bool:
+    ids = table.rows.read_texts(_find_id_column(table)).iterate_values()
+    return _is_small(table) and all(test_id in table.rows.table.file_name for test_id in ids)
+
+
 def _check_joined_rows(tables: Sequence[RowScores]) -> None:
     """Refuse a row of a small table that is a summary row in the concatenation of `tables`."""
     all_rows, scores = zip(*(table.list_selected_scores() for table in tables), strict=True)
@@ -34,8 +39,12 @@ def _check_joined_rows(tables: Sequence[RowScores]) -> None:
     ids = concatenate_columns(
         [Column(x.codes[rows], x.values) for x, rows in zip(columns, all_rows, strict=True)]
     )
-    found = find_summary_row(ids.codes, *classify_ids(ids), np.concatenate(scores))
-    if found is None:
+    (is_plain, is_label), all_scores = classify_ids(ids), np.concatenate(scores)
+    if (found := find_summary_row(ids.codes, is_plain, is_label, all_scores)) is None:
+        return
+    # With a file for each test, any ID without a digit sorts last, so its position is no sign.
+    is_in_range = (np.delete(all_scores, found) >= all_scores[found]).any()
+    if is_in_range and not is_label[ids.codes[found]] and all(map(_is_named_after_tests, tables)):
         return
     index = int(np.cumsum(list(map(len, all_rows))).searchsorted(found, "right"))
     if _is_small(table := tables[index]):
