@@ -120,6 +120,9 @@ class NotificationCursor(msgspec.Struct, frozen=True):
 
     epoch: int
     revision: int  # increases whenever notifications are cleared
+    # It replaces a missing cursor, and the disk has yet to be compared with all runs. Until then,
+    # `revision` exceeds that of the intact disk by 1.
+    awaits_sweep: bool = False
 
 
 class RequestLog(msgspec.Struct, frozen=True, array_like=True):

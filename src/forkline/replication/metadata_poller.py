@@ -105,7 +105,7 @@ class MetadataPoller:
                 if node is None or node.epoch != epoch:
                     raise UnavailableError(f"epoch {epoch} of {name} has ended")
             header = self._witness.copies.header
-            if stored and 0 < header.notified_revision < stored.revision:
+            if stored and 0 < header.notified_revision < stored.revision - stored.awaits_sweep:
                 await self._witness.mark_incomplete()
             # A delayed commit can give a restored store a cursor of this epoch or a later one.
             is_inherited = stored is not None and (
@@ -117,8 +117,12 @@ class MetadataPoller:
             elif is_inherited:
                 self._is_disk_current = True
             # A missing cursor restarts ahead of the disk, until that has been compared.
-            cursor = NotificationCursor(
-                epoch, stored.revision if stored else header.notified_revision + 1
+            cursor = (
+                NotificationCursor(epoch, stored.revision, stored.awaits_sweep)
+                if stored
+                else NotificationCursor(
+                    epoch, header.notified_revision + 1, awaits_sweep=header.notified_revision > 0
+                )
             )
             if committed := await self._registry.commit_notification_cursor(name, cursor, revision):
                 self._cursor = cursor
@@ -176,9 +180,11 @@ class MetadataPoller:
             return  # until the sweep ends, a later cursor would make this disk look rolled back
         if notifications:
             cursor = NotificationCursor(cursor.epoch, max(revision, cursor.revision + 1))
+        elif is_current:
+            cursor = NotificationCursor(cursor.epoch, cursor.revision)  # ends `awaits_sweep`
         if is_current and header.notified_revision < cursor.revision:
             await witness.update_header(notified_revision=cursor.revision)
-        if not notifications:
+        if cursor == self._cursor:
             return
         previous_revision, self._cursor_revision = self._cursor_revision, 0
         if committed := await self._registry.commit_notification_cursor(
