@@ -10,10 +10,12 @@ from unittest import mock
 
 import pytest
 
+from forkline.archives.archive_mover import ArchiveMover
 from forkline.reconciliation import recent_changes
 from forkline.reconciliation.reconciler import Reconciler
 from forkline.replication.witness.handoff import Handoffs
 from forkline.schema import RunConfig
+from forkline.service import cluster_service
 from forkline.service.background.run_mover import RunMover
 from forkline.service.cluster_service import ClusterService
 from tests.reconciliation.test_catch_up import assert_readiness, delay_copies
@@ -123,6 +125,26 @@ def test_members_are_ready_only_once_no_group_needs_a_removed_node(suspend_move,
         await wipe_once_ready(script, wiped)
 
     check_readiness_bug(steps, "ignore_deficits", f"all members are ready, and.* {violation}", 4, 3)
+
+
+def test_members_are_unready_while_an_accepted_loss_leaves_one_archive(monkeypatch):
+    monkeypatch.setattr(cluster_service, "_require_remaining_majorities", lambda *_: None)
+
+    async def steps(script: Script) -> None:
+        cluster, (holder, *majority) = script.cluster, script.list_replicas()
+        with mock.patch.object(ArchiveMover, "move_stream", do_nothing):
+            with suspend_evacuations():
+                for machine in majority:
+                    await remove_machine(cluster, machine)
+                    await asyncio.sleep(3)  # the home groups move
+            assert await script.client.accept_loss(holder) == "ok"
+            await asyncio.sleep(10)
+            stream = script.checker.stored.streams[0]
+            assert (stream.state, stream.replicas) == ("archived", (holder.node_name,))
+            await assert_deficit(cluster, 3)
+        await wipe_once_ready(script, holder)
+
+    run_script(steps, 6, 3)
 
 
 def test_stopped_node_that_an_operator_has_drained_counts_as_removed():

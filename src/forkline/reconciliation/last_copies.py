@@ -57,15 +57,18 @@ class LastCopies:
     def _is_at_risk(self, stream: Stream, removed_names: set[str]) -> bool:
         """Return whether this node may have the only archive of `stream`, although it needs more.
 
-        A removed node stays in `stream.replicas` until its successors have the archive.
+        A removed node stays in `stream.replicas` until its successors have the archive, unless an
+        operator has accepted its loss. The stream is then archived on its other replicas alone.
         """
         removed_count = len(removed_names.intersection(stream.replicas))
-        if not removed_count and len(stream.epochs) > 1:
+        dropped_names = stream.accepted_losses.keys() - stream.replicas
+        original_count = min(len(stream.epochs.keys() - dropped_names), len(stream.replicas))
+        if not removed_count and original_count > 1:
             return False
         replication_factor = get_membership(self._replica.context).replication_factor
         return (
             replication_factor > 1
-            and removed_count >= min(len(stream.epochs), replication_factor) - 1
+            and removed_count >= min(original_count, replication_factor) - 1
             and self._replica.archives.has_intact_archive(stream.stream_id)
         )
 
