@@ -6,7 +6,7 @@ A process that resumes without the store gets the whole table from its predecess
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -153,6 +153,16 @@ class StreamTable:
         base_epoch = self._get_base_epoch(stream_id, stream.epochs)
         return self._has_damage(stream_id, base_epoch) and not self.is_damaged(stream)
 
+    def has_damage_since(self, stream: Stream, accepted_epochs: Iterable[int]) -> bool:
+        """Like `is_damaged`, for acceptances at `accepted_epochs` in place of the stored ones.
+
+        This also serves a deleted run, whose streams have no state in the table.
+        """
+        base_epoch = self._get_base_epoch(stream.stream_id, stream.epochs)
+        return self._has_damage(stream.stream_id, base_epoch) and not any(
+            self._covers_damage(epoch, base_epoch) for epoch in accepted_epochs
+        )
+
     def may_confirm(self, stream_id: str, opened_epochs: dict[str, int]) -> bool:
         """Whether no quorum can still count another process or another disk of this node.
 
@@ -217,10 +227,12 @@ class StreamTable:
         )
 
     def _is_loss_accepted(self, stream_id: str, base_epoch: int) -> bool:
-        """Return whether an operator has accepted the loss of the disk that ran `base_epoch`.
-
-        An acceptance does not cover damage that occurred after it.
-        """
+        """Return whether an operator has accepted the loss of the disk that ran `base_epoch`."""
         state = self.states.get(stream_id)
         epoch = state.accepted_losses.get(self._node_name, 0) if state else 0
-        return epoch > base_epoch and self.history.get_trust(epoch) > Trust.DAMAGED
+        return self._covers_damage(epoch, base_epoch)
+
+    def _covers_damage(self, accepted_epoch: int, base_epoch: int) -> bool:
+        """An acceptance covers no damage that occurred after `accepted_epoch` began."""
+        is_same_disk = self.history.get_trust(accepted_epoch) > Trust.DAMAGED
+        return accepted_epoch > base_epoch and is_same_disk

@@ -60,7 +60,11 @@ class WitnessService:
         stream, table = request.tombstone.get_stream(request.stream_id), self._replica.streams
         await self._witness.record_deletion(request.tombstone)
         is_recovered = table.may_confirm(stream.stream_id, stream.epochs)
-        is_damaged = table.is_damaged(stream)
+        name, generation = self._replica.name, self._replica.context.registry.generation
+        accepted_epochs = [stream.accepted_losses.get(name, 0)]
+        if generation.has_omitted_disk(name, stream.epochs[name]):
+            accepted_epochs.append(generation.forgotten_epoch + 1)  # its first since that recovery
+        is_damaged = table.has_damage_since(stream, accepted_epochs)
         table.retire(stream)
         return RetirementReply(self._replica.get_epochs(stream.replicas), is_recovered, is_damaged)
 

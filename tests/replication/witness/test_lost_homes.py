@@ -2,11 +2,12 @@
 
 import asyncio
 from contextlib import suppress
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
 from forkline.errors import ConflictError, RunDeletedError
+from forkline.replication.streams import StreamTable
 from forkline.replication.witness import confirmation
 from tests.service.test_deletions import assert_is_deleted, create_run_outside_home, list_run_ids
 from tests.simulator.steps import (
@@ -20,7 +21,14 @@ from tests.simulator.steps import (
     start_machines,
     submit_records,
 )
-from tests.simulator.store_steps import READS, accept_losses, edit_labels, restore_before_change
+from tests.simulator.store_steps import (
+    READS,
+    accept_losses,
+    edit_labels,
+    recover_without_others,
+    replace_disks,
+    restore_before_change,
+)
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
@@ -223,6 +231,43 @@ def test_no_deletion_is_confirmed_beside_the_old_processes_of_a_stream_majority(
         await assert_is_deleted(third, run_id)
         await asyncio.sleep(3)
         assert await get_problems(home[0]) == []
+
+    simulate(steps, node_count=6)
+
+
+@pytest.mark.parametrize("is_forced_recovery", [False, True])
+def test_deletion_waits_for_nodes_that_were_replaced_after_an_earlier_loss(is_forced_recovery):
+    async def steps(cluster):
+        run_id, (*originals, third), home = await create_run_outside_home(cluster)
+        if is_forced_recovery:
+            await recover_without_others(cluster, [third, *home])
+            await start_machines(originals)
+        else:
+            await replace_disks(cluster, originals)
+            await accept_losses(third, run_id)
+        await asyncio.sleep(3)
+        await submit_records(originals[0], [1], run_id)
+        await replace_behind_partition(cluster, originals)
+        outcome = await get_outcome(delete_run(home[0], run_id))
+        await submit_records(originals[0], [2], run_id)
+        assert f"accept-loss {run_id}" in outcome
+        for machine in originals:
+            machine.lose_power()
+        await accept_losses(third, run_id)
+        await delete_run(home[0], run_id)
+        await assert_is_deleted(third, run_id)
+
+    simulate(steps, node_count=6)
+
+
+def test_deletion_needs_no_second_acceptance_for_disks_that_have_not_recovered():
+    async def steps(cluster):
+        run_id, (*majority, third), home = await create_run_outside_home(cluster)
+        await replace_disks(cluster, majority)
+        with patch.object(StreamTable, "add_recovery"):
+            await accept_losses(third, run_id)
+            await delete_run(home[0], run_id)
+            await assert_is_deleted(third, run_id)
 
     simulate(steps, node_count=6)
 

@@ -361,13 +361,12 @@ class ConfirmedRuns:
             replies = await self._quorums.gather(
                 voters, request, RetirementReply, timeout_seconds, known_replies=replies
             )
-        nodes, generation = self._context.directory.nodes, self._registry.generation
+        nodes = self._context.directory.nodes
         replaced_names = [
             name
             for name, reply in sorted(replies.items())
             if reply.is_damaged
-            and not (name in stream.losses or nodes[name].is_loss_accepted)
-            and not generation.has_omitted_disk(name, stream.epochs[name])
+            and not (nodes[name].is_loss_accepted and nodes[name].epoch >= reply.epochs[name])
         ]
         removed_count = len(stream.replicas) - len(names)
         if replaced_names and len(replaced_names) + removed_count >= stream.majority:

@@ -44,7 +44,9 @@ class RetireStream(PeerRequest, frozen=True):
 
 class RetirementReply(QuorumReply, frozen=True):
     is_recovered: bool  # False: an earlier process of the node may still count in a quorum
-    is_damaged: bool  # the disk is not the one on which the node has served the stream
+    # The disk is not the one on which the node has served the stream, and neither the stream's
+    # accepted losses nor a forced recovery cover that replacement.
+    is_damaged: bool
 
 
 class ReportDeletionBlocker(PeerRequest, frozen=True):
