@@ -6,7 +6,9 @@ import pytest
 from aiohttp import web
 
 from forkline.errors import UnavailableError
-from forkline.metadata import member_health
+from forkline.metadata import etcd_messages, member_health
+from forkline.metadata.endpoints import Endpoints
+from forkline.metadata.member_connections import ConnectError
 from forkline.metadata.member_health import MemberHealth
 from tests.metadata.mock_members import answer_request, run_with_members
 
@@ -66,3 +68,32 @@ def test_store_names_its_failing_members():
 
     failing_urls, urls = run_with_members(map(build_member, [200, 503, 404]), list_failing_urls)
     assert failing_urls == [urls[1]]
+
+
+@pytest.mark.parametrize(
+    ("message", "is_refusal_expected"),
+    [
+        ("[SSL: SSLV3_ALERT_BAD_CERTIFICATE] sslv3 alert bad certificate (_ssl.c:2580)", True),
+        ("[SSL: TLSV1_ALERT_UNKNOWN_CA] tlsv1 alert unknown ca (_ssl.c:2580)", True),
+        ("[SSL: CERTIFICATE_VERIFY_FAILED] certificate verify failed (_ssl.c:992)", True),
+        ("[Errno 111] Connection refused", False),
+    ],
+)
+def test_rejected_certificate_is_a_refusal(monkeypatch, message, is_refusal_expected):
+    monkeypatch.setattr(member_health, "MIN_REFUSAL_SECONDS", 0)
+    monkeypatch.setattr(member_health, "MIN_CHECK_INTERVAL_SECONDS", 0)
+
+    async def reject_request(*arguments):
+        raise ConnectError(message)
+
+    async def get_refusal():
+        endpoints = Endpoints(["https://etcd"], None, None, 30)
+        monkeypatch.setattr(endpoints._connections, "send_request", reject_request)
+        for _ in range(2):
+            with pytest.raises(UnavailableError):
+                await endpoints.send_hedged(etcd_messages.RANGE_PATH, etcd_messages.Header())
+            for _ in range(20):
+                await asyncio.sleep(0)
+        return endpoints.health.refusal
+
+    assert (message in (asyncio.run(get_refusal()) or "")) == is_refusal_expected

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import itertools
+import re
 from collections.abc import Sequence
 
 import msgspec
@@ -24,6 +25,8 @@ QUOTA_ERROR_TEXT = "database space exceeded"
 LARGE_MESSAGE_ERROR_TEXT = "received message larger than max"
 # States of one member, which have status 400 from etcd 3.6 on.
 MEMBER_ERROR_TEXTS = ("rpc not supported for learner", "etcdserver: not capable")
+# OpenSSL's reason if either side of a handshake rejects the other's certificate.
+CERTIFICATE_ERROR_PATTERN = re.compile(r"\[SSL: \w*(CERTIFICATE|UNKNOWN_CA)")
 
 
 class MetadataRequestError(ForklineError):
@@ -106,6 +109,7 @@ class Endpoints:
         deadline = (started_at := loop.time()) + self._timeout_seconds
         first_index = self.urls.index(self.preferred_url)
         errors: dict[str, EndpointError] = {}
+        rejecting_urls: set[str] = set()  # A later attempt may see a reset before the TLS alert.
         async with HedgedCalls[EtcdResponse, str]() as attempts:
             for attempt_index in itertools.count():
                 round_index, offset = divmod(attempt_index, len(self.urls))
@@ -119,6 +123,8 @@ class Endpoints:
                         response = attempt.result()
                     except EndpointError as error:
                         errors[url] = error
+                        if CERTIFICATE_ERROR_PATTERN.search(str(error)):
+                            rejecting_urls.add(url)
                     else:
                         self.preferred_url = url
                         self.health.record_success()
@@ -137,7 +143,9 @@ class Endpoints:
         failure = UnavailableError(f"the metadata store is unavailable ({causes})")
         if is_refused := self._have_all_failed(errors, (MetadataAccessError,)):
             failure = MetadataAccessError(f"the metadata store refuses this node ({causes})")
-        self.health.record_failure(failure, started_at, is_refused)
+        self.health.record_failure(
+            failure, started_at, is_refused or rejecting_urls >= {*self.urls}
+        )
         raise failure
 
     def _is_store_replaced(self, errors: dict[str, EndpointError]) -> bool:
