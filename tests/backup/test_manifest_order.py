@@ -12,7 +12,7 @@ from forkline.backup.backup_files import Manifest, encode_manifest
 from forkline.backup.backup_store import DirectoryStore
 from forkline.backup.manifest_order import find_regressions
 from forkline.backup_schema import RunVersions
-from forkline.errors import ConflictError
+from forkline.errors import ConflictError, CorruptDataError
 from tests.archives.s3_server import run_s3_server
 from tests.backup.helpers import LATE_RECORDS, RECORDS, InterruptionError, create_run
 from tests.cli.backup_helpers import get_archive_path, read_manifest
@@ -260,3 +260,41 @@ def test_runs_with_the_largest_labels_are_restored(open_client, tmp_path, charac
     assert not write_backup(source, tmp_path).failures
     assert not restore_backup(target, tmp_path).restore_errors
     assert [(run.labels, run.initial_labels) for run in target.list_runs()] == [(edits, labels)] * 4
+
+
+def report_file_missing_once(monkeypatch, missing_name):
+    def open_file(store, name):
+        if name != missing_name:
+            return open_existing_file(store, name)
+        monkeypatch.setattr(DirectoryStore, "open_file", open_existing_file)
+        return open_existing_file(store, "absent")
+
+    open_existing_file = DirectoryStore.open_file
+    monkeypatch.setattr(DirectoryStore, "open_file", open_file)
+
+
+@pytest.mark.parametrize("is_successor_damaged", [False, True])
+def test_pruning_removes_no_archive_that_it_has_failed_to_read(
+    open_client, tmp_path, monkeypatch, is_successor_damaged
+):
+    client, names = open_client(), []
+    for record_count in 5, 20:
+        create_run(client, "a", RECORDS[:record_count], is_sealed=False)
+        path = write_backup(client, tmp_path).manifest_path
+        names += read_manifest(path).entries["a"].archive_names
+    if is_successor_damaged:
+        (tmp_path / names[1]).write_bytes(b"")
+    report_file_missing_once(monkeypatch, names[0])
+    assert prune_backups(tmp_path, 1) == (0 if is_successor_damaged else 1, 0)
+    assert (tmp_path / names[0]).exists()
+
+
+def test_pruning_removes_no_manifest_that_it_has_failed_to_read(open_client, tmp_path, monkeypatch):
+    client = open_client()
+    create_run(client, "a")
+    path = write_backup(client, tmp_path).manifest_path
+    write_backup(client, tmp_path, is_full=True)
+    report_file_missing_once(monkeypatch, path.name)
+    with pytest.raises(CorruptDataError):
+        prune_backups(tmp_path, 1)
+    assert path.exists()

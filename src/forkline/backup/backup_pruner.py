@@ -15,7 +15,12 @@ from forkline.backup.backup_files import (
     read_manifest_file,
     write_manifest,
 )
-from forkline.backup.backup_store import BackupStore, UnreadableFileError, open_backup_store
+from forkline.backup.backup_store import (
+    BackupStore,
+    MissingFileError,
+    UnreadableFileError,
+    open_backup_store,
+)
 from forkline.backup.manifest_order import describe_missing_content
 from forkline.errors import ConflictError, CorruptDataError, InvalidRequestError
 
@@ -50,11 +55,12 @@ def prune_backups(
                 kept_entries[run_id].append(entry)
         used_names = {n for items in kept_entries.values() for e in items for n in e.archive_names}
         old_archive_names: set[str] = set()
+        unverified_names: set[str] = set()  # they stay, because the next read may succeed
         retained: dict[str, Manifest] = {}  # by name
         for name in old_names:
             try:
                 manifest = read_manifest_file(store, name)
-            except UnreadableFileError:  # it may name the only copy of a run
+            except (MissingFileError, UnreadableFileError):  # it may name the only copy of a run
                 raise
             except CorruptDataError:  # it restores nothing; its archives stay
                 continue
@@ -65,7 +71,8 @@ def prune_backups(
                         "backups; restore or delete it, and back up again"
                     )
                 old_archive_names.update(entry.archive_names)
-                if subject := _describe_only_copy(store, entry, kept_entries[run_id]):
+                subject = _describe_only_copy(store, entry, kept_entries[run_id], unverified_names)
+                if subject:
                     reduced = retained.setdefault(name, Manifest({}, {}, manifest.format_version))
                     reduced.entries[run_id] = entry
                     used_names.update(entry.archive_names)
@@ -75,7 +82,7 @@ def prune_backups(
                     )
         if read_manifest_file(store, kept_names[0]).parent:
             write_manifest(store, kept_names[0], base, is_new=False)
-        for name in sorted(unused_names := old_archive_names - used_names):
+        for name in sorted(unused_names := old_archive_names - used_names - unverified_names):
             store.remove_file(name)
         for name in reversed(old_names):  # so no manifest is left whose parent is reduced
             if name in retained:
@@ -86,7 +93,7 @@ def prune_backups(
 
 
 def _describe_only_copy(
-    store: BackupStore, entry: RunEntry, kept_entries: list[RunEntry]
+    store: BackupStore, entry: RunEntry, kept_entries: list[RunEntry], unverified_names: set[str]
 ) -> str | None:
     """Return what no kept entry has of `entry`, unless one of them is its run's deletion."""
     live_entries = [kept for kept in kept_entries if kept.state != "deleted"]
@@ -96,6 +103,6 @@ def _describe_only_copy(
     subject: str | None = "a verified copy"
     for kept in reversed(live_entries):
         with contextlib.suppress(CorruptDataError):
-            if (subject := describe_missing_content(store, kept, entry)) is None:
+            if (subject := describe_missing_content(store, kept, entry, unverified_names)) is None:
                 break
     return subject

@@ -22,6 +22,10 @@ class UnreadableFileError(CorruptDataError):
     """The device has failed a read of a backup's file. A later read may succeed."""
 
 
+class MissingFileError(CorruptDataError):
+    """The store has reported a backup's file as absent, which a bucket can do wrongly."""
+
+
 class BackupStore(Protocol):
     """The storage of a backup's files.
 
@@ -37,7 +41,7 @@ class BackupStore(Protocol):
         """Return the sizes of the files that are in no subdirectory."""
 
     def open_file(self, name: str) -> contextlib.AbstractContextManager[Path]:
-        """Yield a local path of the file, or raise `CorruptDataError` if there is none."""
+        """Yield a local path of the file, or raise `MissingFileError` if there is none."""
 
     def lock(self) -> contextlib.AbstractContextManager[None]:
         """Enclose all changes. Raises `ConflictError` if it can tell that another writer runs."""
@@ -82,7 +86,7 @@ class DirectoryStore:
     @contextlib.contextmanager
     def open_file(self, name: str) -> Iterator[Path]:
         if not (path := self._directory / name).exists():
-            raise CorruptDataError(f"the backup lacks {path}")
+            raise MissingFileError(f"the backup lacks {path}")
         try:
             yield path
         except OSError as error:

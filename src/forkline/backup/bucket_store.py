@@ -8,7 +8,8 @@ from pathlib import Path
 import obstore
 from obstore.exceptions import AlreadyExistsError
 
-from forkline.errors import ConflictError, CorruptDataError
+from forkline.backup.backup_store import MissingFileError
+from forkline.errors import ConflictError
 from forkline.utils.buckets import convert_errors, open_bucket
 
 
@@ -38,7 +39,7 @@ class BucketStore:
                 try:
                     file.writelines(obstore.get(self._store, name).stream())
                 except FileNotFoundError:
-                    raise CorruptDataError(f"the backup lacks {self.location}/{name}") from None
+                    raise MissingFileError(f"the backup lacks {self.location}/{name}") from None
             yield path
 
     def lock(self) -> contextlib.AbstractContextManager[None]:

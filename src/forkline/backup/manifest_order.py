@@ -10,7 +10,12 @@ import math
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
-from forkline.backup.backup_files import RunEntry, read_manifest_file, read_saved_ids
+from forkline.backup.backup_files import (
+    RunEntry,
+    format_archive_name,
+    read_manifest_file,
+    read_saved_ids,
+)
 from forkline.backup.backup_store import BackupStore, UnreadableFileError
 from forkline.errors import CorruptDataError
 
@@ -47,8 +52,12 @@ def find_regressions(
     return regressions
 
 
-def describe_missing_content(store: BackupStore, entry: RunEntry, earlier: RunEntry) -> str | None:
+def describe_missing_content(
+    store: BackupStore, entry: RunEntry, earlier: RunEntry, skipped_names: set[str]
+) -> str | None:
     """Return which result, roster or records of `earlier` the `entry` of the same run lacks.
+
+    A missing or damaged archive of `earlier` is not compared, and is added to `skipped_names`.
 
     Raises:
         CorruptDataError: an archive of `entry` that must contain one of `earlier` is damaged.
@@ -62,13 +71,14 @@ def describe_missing_content(store: BackupStore, entry: RunEntry, earlier: RunEn
         (entry.late_records_digest, earlier.late_records_digest, "late records"),
     ):
         earlier_ids: set[str] = set()
-        if digest != earlier_digest:
+        if earlier_digest and digest != earlier_digest:
             try:
                 earlier_ids = read_saved_ids(store, run_id, earlier_digest)
             except UnreadableFileError:
                 raise
-            except CorruptDataError:  # a damaged archive restores nothing
-                continue
+            except CorruptDataError:
+                skipped_names.add(format_archive_name(run_id, earlier_digest))
+                read_saved_ids(store, run_id, digest)  # raises unless the successor is intact
         if earlier_ids and (lost_ids := earlier_ids - read_saved_ids(store, run_id, digest)):
             return f"{len(lost_ids)} {subject}"
     if earlier.roster and not (
@@ -158,7 +168,7 @@ def _iterate_losses(
     """Yield what `entry` lacks of `earlier`. Neither is a deletion."""
     subject, has_accepted_loss = None, _has_accepted_loss(entry, earlier, is_same_cluster)
     with contextlib.suppress(CorruptDataError):  # a restore reports that damage
-        subject = describe_missing_content(store, entry, earlier)
+        subject = describe_missing_content(store, entry, earlier, set())
     if subject and (entry.versions or subject != "the roster"):
         has_result = earlier.result in (None, entry.result)
         yield _Loss(subject, has_result and has_accepted_loss)
