@@ -129,6 +129,7 @@ class RunVersions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     loss_epochs: dict[str, int] = {}  # by node: the last epoch whose loss an operator accepted
     # Some of `lost_disks` are due to a restore from the bucket, or to a home group's lost quorum.
     has_unaccepted_loss: bool = False
+    has_expired: bool = False  # retention has deleted the run, and not a client
 
 
 class VersionedRun(msgspec.Struct, frozen=True, kw_only=True):

@@ -16,7 +16,7 @@ from forkline.errors import ConflictError, CorruptDataError
 from tests.archives.s3_server import run_s3_server
 from tests.backup.helpers import LATE_RECORDS, RECORDS, InterruptionError, create_run
 from tests.cli.backup_helpers import get_archive_path, read_manifest
-from tests.cluster.helpers import export_raw
+from tests.cluster.helpers import export_raw, wait_until
 
 REMOVALS = {
     "the pin": lambda client: client.unpin_run("a"),
@@ -298,3 +298,50 @@ def test_pruning_removes_no_manifest_that_it_has_failed_to_read(open_client, tmp
     with pytest.raises(CorruptDataError):
         prune_backups(tmp_path, 1)
     assert path.exists()
+
+
+@pytest.mark.parametrize("is_pin_lost", [False, True])
+def test_expiry_of_a_pinned_run_counts_only_after_an_unpin(start_cluster, tmp_path, is_pin_lost):
+    location, directory = tmp_path / "backup", tmp_path / "cluster"
+    cluster = start_cluster(1, data_directory=directory)
+    with forkline.Client(cluster.urls) as client:
+        create_run(client, "a")
+    cluster.stop()
+    shutil.copytree(directory, tmp_path / "copy")
+    cluster = start_cluster(1, data_directory=directory)
+    with forkline.Client(cluster.urls) as client:
+        client.pin_run("a")
+        write_backup(client, location)
+        client.unpin_run("a")
+    cluster.stop()
+    directory = tmp_path / "copy" if is_pin_lost else directory
+    cluster = start_cluster(1, data_directory=directory, node_arguments=["--retention-seconds=1"])
+    with forkline.Client(cluster.urls) as client:
+        wait_until(lambda: list(client.list_runs("deleted")))
+        for _ in range(2):
+            failures = write_backup(client, location).failures
+            assert "retention has deleted it" in failures["a"] if is_pin_lost else not failures
+    if is_pin_lost:
+        with pytest.raises(ConflictError):
+            prune_backups(location, 1)
+
+
+@pytest.mark.parametrize("subject", REMOVALS)
+def test_own_backups_of_a_restored_copy_do_not_replace_its_promotion(
+    open_client, tmp_path, subject
+):
+    source, target = open_client(), open_client()
+    shared_location, own_location = tmp_path / "shared", tmp_path / "own"
+    create_pinned_run(source)
+    write_backup(source, shared_location)
+    restore_backup(target, shared_location)
+    for location in shared_location, shared_location, own_location:
+        assert not write_backup(target, location, is_full=True).failures
+    prune_backups(shared_location, 1)
+    REMOVALS[subject](target)
+    assert not write_backup(target, own_location).failures
+    for _ in range(2):
+        assert f"has removed {subject}" in write_backup(target, shared_location).failures["a"]
+    assert not write_backup(source, shared_location).failures
+    target.promote_cluster()
+    assert not write_backup(target, shared_location).failures

@@ -53,6 +53,8 @@ class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     # Both are absent if the manifest's format, or the cluster's release, is an earlier one.
     cluster_id: str = ""
     versions: RunVersions | None = None  # a deleted run has none
+    # The cluster is a restored copy that is not promoted, and another has saved the run here.
+    is_shared: bool = False
 
     @property
     def archive_names(self) -> list[str]:

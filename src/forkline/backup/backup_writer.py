@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -20,7 +20,7 @@ from forkline.backup.backup_files import (
     write_manifest,
 )
 from forkline.backup.backup_store import BackupStore, open_backup_store
-from forkline.backup.manifest_order import find_regressions
+from forkline.backup.manifest_order import Regression, find_regressions, mark_shared_runs
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
 from forkline.backup_schema import RunChanges, RunVersions
 from forkline.client import Client
@@ -74,10 +74,11 @@ def write_backup(client: Client, location: str | Path, *, is_full: bool = False)
         if parent and changes.run_ids is not None:
             run_ids = dict.fromkeys((*changes.run_ids, *parent.failures))
             manifest = _save_changed_runs(client, store, run_ids, earlier_names[-1], changes)
-        if manifest and find_regressions(
-            store, manifest.entries, earlier_names, run_ids=manifest.entries.keys() & saved_ids
-        ):
-            manifest = None  # the cluster has lost something, so every run is compared
+        if manifest:
+            changed_ids = manifest.entries.keys()
+            compared_ids = changed_ids if changes.is_restored_copy else changed_ids & saved_ids
+            if _compare_runs(client, store, manifest.entries, earlier_names, changes, compared_ids):
+                manifest = None  # the cluster has lost something, so every run is compared
         manifest = manifest or _save_all_runs(client, store, earlier_names, changes)
         name = _add_manifest(store, manifest, earlier_names)
     run_counts = Counter(entry.state for entry in manifest.entries.values())
@@ -86,6 +87,31 @@ def write_backup(client: Client, location: str | Path, *, is_full: bool = False)
         run_counts,
         manifest.failures,
         is_incremental=bool(manifest.parent),
+    )
+
+
+def _compare_runs(
+    client: Client,
+    store: BackupStore,
+    entries: dict[str, RunEntry],
+    earlier_names: list[str],
+    changes: RunChanges,
+    run_ids: Collection[str] | None = None,
+) -> dict[str, Regression]:
+    """Return the regressions of `entries`, and set `is_shared` in those of a restored copy."""
+
+    def read_versions(run_id: str) -> RunVersions:
+        return client.get_run_versions(run_id).versions
+
+    if changes.is_restored_copy:
+        mark_shared_runs(store, entries, earlier_names)
+    return find_regressions(
+        store,
+        entries,
+        earlier_names,
+        run_ids=run_ids,
+        is_restored_copy=changes.is_restored_copy,
+        read_versions=read_versions if changes.cluster_id else None,
     )
 
 
@@ -168,9 +194,7 @@ def _save_all_runs(
     reasons = dict.fromkeys(restoring_ids, "its restore is unfinished; repeat the restore")
     reasons |= {run_id: str(error) for run_id, error in errors.items()}
     failures = {run_id: reason for run_id, reason in reasons.items() if run_id not in entries}
-    regressions = find_regressions(
-        store, entries, earlier_names, is_restored_copy=changes.is_restored_copy
-    )
+    regressions = _compare_runs(client, store, entries, earlier_names, changes)
     # A restore creates a sealed run in one step, so an interrupted one can leave no run restoring.
     may_be_restoring = bool(restoring_ids) or changes.is_restored_copy
     for run_id, regression in regressions.items():

@@ -7,8 +7,10 @@ earlier state of this one.
 
 import contextlib
 import math
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from forkline.backup.backup_files import (
     RunEntry,
@@ -17,6 +19,7 @@ from forkline.backup.backup_files import (
     read_saved_ids,
 )
 from forkline.backup.backup_store import BackupStore, UnreadableFileError
+from forkline.backup_schema import RunVersions
 from forkline.errors import CorruptDataError
 
 
@@ -32,24 +35,38 @@ def find_regressions(
     *,
     run_ids: Collection[str] | None = None,
     is_restored_copy: bool = False,
+    read_versions: Callable[[str], RunVersions] | None = None,
 ) -> dict[str, Regression]:
     """Return the runs of which `entries` lack something that an earlier manifest has.
 
     Args:
         run_ids: The runs to compare. The default is all that the last backup names.
         is_restored_copy: Whether `entries` are from a restored copy that is not promoted.
+        read_versions: Returns the versions of a deleted run, which its entry lacks.
     """
     regressions = {}
     for name, run_id, earlier in _iterate_last_entries(store, earlier_names, run_ids):
         if run_id in regressions:
             continue
-        if problem := _describe_regression(store, entries.get(run_id), earlier, is_restored_copy):
+        entry, was_pinned = entries.get(run_id), earlier and earlier.run.is_pinned
+        if read_versions and was_pinned and entry and entry.state == "deleted":
+            entry = replace(entry, versions=read_versions(run_id))
+        if problem := _describe_regression(store, entry, earlier, is_restored_copy):
             reason = (
                 f"{problem.format(manifest=name)}; if that is lost, or this is another "
                 "cluster, back up into a new directory"
             )
             regressions[run_id] = Regression(reason, earlier)
     return regressions
+
+
+def mark_shared_runs(
+    store: BackupStore, entries: dict[str, RunEntry], earlier_names: list[str]
+) -> None:
+    """Set `is_shared` in the `entries` of a restored copy that is not promoted."""
+    for _, run_id, earlier in _iterate_last_entries(store, earlier_names, list(entries)):
+        if earlier and (earlier.is_shared or earlier.cluster_id != entries[run_id].cluster_id):
+            entries[run_id] = replace(entries[run_id], is_shared=True)
 
 
 def describe_missing_content(
@@ -143,13 +160,20 @@ def _describe_regression(
     if entry.state == "deleted":
         if entry.cluster_id and entry.run.created_at != earlier.run.created_at:
             return "the cluster has deleted another run with its ID than {manifest} has"
+        versions = entry.versions
+        if versions and versions.has_expired and not _has_unpin(versions, earlier, is_same_cluster):
+            return (
+                "retention has deleted it, although {manifest} has its pin; restore it from that "
+                "manifest into another cluster"
+            )
         losses = [_Loss("the content", is_confirmed=True)]
     else:
         losses = list(_iterate_losses(store, entry, earlier, is_same_cluster))
     for subject, is_confirmed in losses:
         if not is_confirmed:
             return f"it lacks {subject} that {{manifest}} has"
-        if is_restored_copy and not is_same_cluster:  # its original may still have the run
+        # Its original may still have the run.
+        if is_restored_copy and (earlier.is_shared or not is_same_cluster):
             return (
                 f"this restored copy has removed {subject} that {{manifest}} has, which counts "
                 "only after `forkline cluster promote`"
@@ -174,15 +198,19 @@ def _iterate_losses(
         yield _Loss(subject, has_result and has_accepted_loss)
     if (versions := entry.versions) is None:
         return
-    # Versions are comparable only within one cluster. A restore sets `pin_version` to 0 or 1.
-    base = earlier.versions if is_same_cluster else None
     if earlier.run.is_pinned and not entry.run.is_pinned:
-        is_unpinned = versions.pin_version > (base.pin_version if base else 1)
         is_given_up = entry.run.may_lack_pin and not versions.has_unaccepted_loss
-        yield _Loss("the pin", is_unpinned or is_given_up)
+        yield _Loss("the pin", _has_unpin(versions, earlier, is_same_cluster) or is_given_up)
     if not earlier.run.labels.items() <= entry.run.labels.items():
+        base = earlier.versions if is_same_cluster else None
         is_edited = versions.label_version > base.label_version if base else versions.has_label_edit
         yield _Loss("labels", is_edited or has_accepted_loss)
+
+
+def _has_unpin(versions: RunVersions, earlier: RunEntry, is_same_cluster: bool) -> bool:
+    """Versions are comparable only within one cluster. A restore sets `pin_version` to 0 or 1."""
+    base = earlier.versions if is_same_cluster else None
+    return versions.pin_version > (base.pin_version if base else 1)
 
 
 def _has_accepted_loss(entry: RunEntry, earlier: RunEntry, is_same_cluster: bool) -> bool:

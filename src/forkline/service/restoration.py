@@ -135,6 +135,7 @@ def get_run_versions(run: Run, lost_disks: list[str]) -> RunVersions:
         pin_version=run.pin_version,
         label_version=run.label_version,
         has_label_edit="labels" in run.request_logs,
+        has_expired=run.has_expired,
         loss_epochs={n: epoch for n, epoch in sorted(losses) if epoch and n in run.lost_disks},
         has_unaccepted_loss=lost_disks != run.lost_disks
         or any(

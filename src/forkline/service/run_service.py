@@ -300,7 +300,7 @@ class RunService:
         return await self._retry_attempt(attempt)
 
     async def get_run_versions(self, run_id: str) -> VersionedRun:
-        run = await self._retry_attempt(partial(self._lifecycle.read_run, run_id))
+        run = await self._retry_attempt(partial(self._lifecycle.runs.read_run, run_id))
         [info] = await describe_runs(self._lifecycle, [run])
         return VersionedRun(run=info, versions=get_run_versions(run, info.lost_disks))
 
