@@ -108,6 +108,19 @@ def test_examples_do_not_displace_two_system_prompts() -> None:
     assert get_half_width(forkline.pool(records)) > stats.t.ppf(0.975, 1) * 0.4
 
 
+def test_examples_do_not_displace_randomly_assigned_system_prompts() -> None:
+    """Each example has two thirds of the workers, so 24 sets are larger than a system prompt's."""
+    prompts = np.random.default_rng(1).integers(2, size=3000).tolist()
+    records = build_run(3000, 180, prompts.__getitem__, [0.2, 1.0], 180, example_count=16)
+    for record in records:
+        record["evidence"]["test_case"] += list_ids(record["worker_id"], 20)
+        record |= {"sample_count": 200, "precision": 200.0}
+        del record["evidence"]["base_model"]
+
+    # Student's margin for the two prompts is 5.1.
+    assert get_half_width(forkline.pool(records)) > 4
+
+
 @pytest.mark.parametrize("pool_size", [110, 600, 5000])
 def test_sampled_tests_alone_add_little_width(pool_size: int) -> None:
     records = build_run(300, pool_size, lambda _: None)
