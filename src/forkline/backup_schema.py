@@ -120,12 +120,18 @@ class RunChanges(msgspec.Struct, frozen=True, kw_only=True):
     is_restored_copy: bool = False
 
 
-class RunVersions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """What shows whether a request to this cluster has removed a pin, a label or records."""
+class EditVersions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What shows whether a request to one cluster has removed a pin or a label."""
 
     pin_version: int = 0  # increases at every pin and unpin
     label_version: int = 0  # increases at every edit, and can at a restore
-    has_label_edit: bool = False  # a client has sent one to this cluster
+    has_label_edit: bool = False  # a client has sent one to the cluster
+
+
+class RunVersions(EditVersions, frozen=True, kw_only=True, omit_defaults=True):
+    """What shows whether a request to this cluster has removed a pin, a label or records."""
+
+    original_versions: dict[str, EditVersions] = {}  # as in `Run`
     loss_epochs: dict[str, int] = {}  # by node: the last epoch whose loss an operator accepted
     # Some of `lost_disks` are due to a restore from the bucket, or to a home group's lost quorum.
     has_unaccepted_loss: bool = False

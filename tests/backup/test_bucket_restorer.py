@@ -130,3 +130,33 @@ def test_late_records_that_only_a_backup_has_are_named_and_stay(
         prune_backups(tmp_path, 1)
     assert not restore_backup(target, path, ["a"]).restore_errors
     assert not write_backup(target, tmp_path).failures
+
+
+@pytest.mark.parametrize("is_backup_later", [False, True])
+@pytest.mark.parametrize("subject", ["the pin", "labels"])
+def test_edit_in_the_bucket_excuses_only_what_an_earlier_backup_has(
+    open_bucket_client, bucket, tmp_path, subject, is_backup_later
+):
+    def set_saved_value(is_set):
+        if subject == "labels":
+            source.edit_labels("a", {"stage": "candidate" if is_set else "released"})
+        else:
+            (source.pin_run if is_set else source.unpin_run)("a")
+
+    def has_edit(run):
+        return run.has_stored_objects and run.pin_version + run.label_version == 2
+
+    source, target = open_bucket_client(), open_bucket_client()
+    cluster_id = source.get_cluster_status().cluster_id
+    create_run(source, "a")
+    set_saved_value(True)
+    write_backup(source, tmp_path)
+    set_saved_value(False)
+    wait_until(lambda: any(map(has_edit, bucket.read_saved_runs(cluster_id))))
+    restore_from_bucket(target, cluster_id)
+    target.promote_cluster()
+    if is_backup_later:
+        set_saved_value(True)
+        write_backup(source, tmp_path)
+    failures = write_backup(target, tmp_path).failures
+    assert f"lacks {subject}" in failures["a"] if is_backup_later else not failures

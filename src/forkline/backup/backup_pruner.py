@@ -15,13 +15,9 @@ from forkline.backup.backup_files import (
     read_manifest_file,
     write_manifest,
 )
-from forkline.backup.backup_store import (
-    BackupStore,
-    MissingFileError,
-    UnreadableFileError,
-    open_backup_store,
-)
+from forkline.backup.backup_store import BackupStore, open_backup_store
 from forkline.backup.manifest_order import describe_missing_content
+from forkline.backup.store_errors import MissingFileError, UnreadableFileError
 from forkline.errors import ConflictError, CorruptDataError, InvalidRequestError
 
 logger = logging.getLogger(__name__)

@@ -10,20 +10,13 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol
 
-from forkline.errors import ConflictError, CorruptDataError, InvalidRequestError
+from forkline.backup.store_errors import MissingFileError, UnreadableFileError
+from forkline.errors import ConflictError, InvalidRequestError
 from forkline.settings import OBJECT_STORE_URL_PATTERN
 
 ARCHIVE_DIRECTORY = "archives"
 LOCK_NAME = "backup.lock"
 TEMPORARY_SUFFIX = ".incomplete"
-
-
-class UnreadableFileError(CorruptDataError):
-    """The device has failed a read of a backup's file. A later read may succeed."""
-
-
-class MissingFileError(CorruptDataError):
-    """The store has reported a backup's file as absent, which a bucket can do wrongly."""
 
 
 class BackupStore(Protocol):

@@ -8,7 +8,7 @@ from pathlib import Path
 import obstore
 from obstore.exceptions import AlreadyExistsError
 
-from forkline.backup.backup_store import MissingFileError
+from forkline.backup.store_errors import MissingFileError
 from forkline.errors import ConflictError
 from forkline.utils.buckets import convert_errors, open_bucket
 

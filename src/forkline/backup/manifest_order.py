@@ -18,8 +18,9 @@ from forkline.backup.backup_files import (
     read_manifest_file,
     read_saved_ids,
 )
-from forkline.backup.backup_store import BackupStore, UnreadableFileError
-from forkline.backup_schema import RunVersions
+from forkline.backup.backup_store import BackupStore
+from forkline.backup.store_errors import UnreadableFileError
+from forkline.backup_schema import EditVersions, RunVersions
 from forkline.errors import CorruptDataError
 
 
@@ -202,15 +203,30 @@ def _iterate_losses(
         is_given_up = entry.run.may_lack_pin and not versions.has_unaccepted_loss
         yield _Loss("the pin", _has_unpin(versions, earlier, is_same_cluster) or is_given_up)
     if not earlier.run.labels.items() <= entry.run.labels.items():
-        base = earlier.versions if is_same_cluster else None
-        is_edited = versions.label_version > base.label_version if base else versions.has_label_edit
+        is_edited = any(
+            later.label_version > base.label_version if base else later.has_label_edit
+            for later, base in _iterate_version_pairs(versions, earlier, is_same_cluster)
+        )
         yield _Loss("labels", is_edited or has_accepted_loss)
 
 
 def _has_unpin(versions: RunVersions, earlier: RunEntry, is_same_cluster: bool) -> bool:
-    """Versions are comparable only within one cluster. A restore sets `pin_version` to 0 or 1."""
-    base = earlier.versions if is_same_cluster else None
-    return versions.pin_version > (base.pin_version if base else 1)
+    """A restore sets `pin_version` to 0 or 1."""
+    pairs = _iterate_version_pairs(versions, earlier, is_same_cluster)
+    return any(later.pin_version > (base.pin_version if base else 1) for later, base in pairs)
+
+
+def _iterate_version_pairs(
+    versions: RunVersions, earlier: RunEntry, is_same_cluster: bool
+) -> Iterator[tuple[EditVersions, EditVersions | None]]:
+    """Yield the versions of each cluster that can have edited the run since `earlier`.
+
+    Each has those of `earlier` with it, or None: versions are comparable only within one cluster.
+    """
+    yield versions, earlier.versions if is_same_cluster else None
+    for cluster_id, original in versions.original_versions.items():
+        if earlier.cluster_id in ("", cluster_id):
+            yield original, earlier.versions
 
 
 def _has_accepted_loss(entry: RunEntry, earlier: RunEntry, is_same_cluster: bool) -> bool:

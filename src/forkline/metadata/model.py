@@ -8,7 +8,7 @@ from typing import Literal, TypeVar
 import msgspec
 from xxhash import xxh3_64_digest
 
-from forkline.backup_schema import RestoreOwner, RunRestoration
+from forkline.backup_schema import EditVersions, RestoreOwner, RunRestoration
 from forkline.errors import ConfigurationError, CorruptDataError, UnavailableError
 from forkline.schema import RunConfig, RunState
 from forkline.settings import NodeSettings
@@ -255,6 +255,8 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     uncertain_pin_version: int = 0  # every pin or unpin since then has a higher `pin_version`
     is_restored_with_uncertain_pin: bool = False  # its backup had `may_lack_pin`; until a pin edit
     has_foreign_objects: bool = False  # restored from another cluster, whose objects it still names
+    # By the ID of each cluster from whose bucket it descends, and that had a pin or a label edit.
+    original_versions: dict[str, EditVersions] = {}
 
     def __post_init__(self) -> None:
         """Derive the streams' kinds from their indexes, since releases before 0.3.0 stored none."""

@@ -24,6 +24,7 @@ from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, call_replicas
 from forkline.service.cluster_identity import mark_restored_copy
 from forkline.service.lifecycle import Lifecycle
+from forkline.service.restoration import get_edit_versions
 
 MAX_TRANSACTION_RUNS = 120  # etcd allows 128 comparisons
 MAX_TRANSACTION_BYTES = 2**19
@@ -63,9 +64,11 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
         raise UnavailableError("run IDs are moving to their new home groups")
     await context.directory.refresh()
     own_layout = ObjectLayout(context.cluster_id)
-    runs = [_convert_run(context, layout, own_layout, r) for r in saved_runs if _is_restorable(r)]
+    runs = list(filter(_is_restorable, saved_runs))
     if request.cluster_id != format_cluster_id(context.cluster_id):
+        runs = [_add_original_versions(run, request.cluster_id) for run in runs]
         await mark_restored_copy(context, {run.run_id for run in runs})
+    runs = [_convert_run(context, layout, own_layout, run) for run in runs]
     await registry.store.require_headroom()
     created_runs = await _create_runs(context, layout, layout_revision, runs)
     created_ids = {run.run_id for run in created_runs}
@@ -153,6 +156,14 @@ def _is_restorable(run: Run) -> bool:
     )
 
 
+def _add_original_versions(run: Run, cluster_id: str) -> Run:
+    """Keep what shows the edits that `cluster_id` has confirmed since its last backup."""
+    if not (run.pin_version or run.label_version):
+        return run
+    versions = {cluster_id: get_edit_versions(run)}
+    return replace(run, original_versions=run.original_versions | versions)
+
+
 def _convert_run(context: NodeContext, layout: Layout, objects: ObjectLayout, run: Run) -> Run:
     """Return the first value of `run` in this cluster, without the original's nodes and logs."""
     [home], nodes = layout.list_homes(run.run_id), context.directory.nodes
@@ -194,6 +205,7 @@ def _convert_run(context: NodeContext, layout: Layout, objects: ObjectLayout, ru
         version=1,
         pin_version=int(run.is_pinned),
         edited_labels=run.edited_labels,
+        original_versions=run.original_versions,
         is_restored_without_roster=run.is_restored_without_roster
         or (run.roster_stream is not None and not run.has_stored_roster),
         has_checksum=True,

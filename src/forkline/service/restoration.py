@@ -8,9 +8,10 @@ A restore becomes the run's owner before it sends a record, and only the owner m
 import hashlib
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from forkline.backup_schema import (
+    EditVersions,
     RestoreCompletion,
     RestoreOwner,
     RunContent,
@@ -121,6 +122,14 @@ async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
     )
 
 
+def get_edit_versions(run: Run) -> EditVersions:
+    return EditVersions(
+        pin_version=run.pin_version,
+        label_version=run.label_version,
+        has_label_edit="labels" in run.request_logs,
+    )
+
+
 def get_run_versions(run: Run, lost_disks: list[str]) -> RunVersions:
     """`lost_disks` are those of the run's description, which also has the uncommitted ones.
 
@@ -132,9 +141,8 @@ def get_run_versions(run: Run, lost_disks: list[str]) -> RunVersions:
         *(item for disks in missing_disks if disks for item in disks.epochs.items()),
     ]
     return RunVersions(
-        pin_version=run.pin_version,
-        label_version=run.label_version,
-        has_label_edit="labels" in run.request_logs,
+        **asdict(get_edit_versions(run)),
+        original_versions=run.original_versions,
         has_expired=run.has_expired,
         loss_epochs={n: epoch for n, epoch in sorted(losses) if epoch and n in run.lost_disks},
         has_unaccepted_loss=lost_disks != run.lost_disks
