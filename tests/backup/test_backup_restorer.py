@@ -499,3 +499,22 @@ def test_later_manifest_adds_its_marks_or_fails(open_client, tmp_path, is_sealed
             assert name in str(errors["a"])
         else:
             assert (errors, getattr(target.get_run("a"), name)) == ({}, value)
+
+
+def test_refusal_of_a_diverged_open_run_names_the_command_that_merges_it(
+    open_client, tmp_path, run_on_cluster
+):
+    source, target = open_client(), open_client()
+    create_run(source, "a", RECORDS[:5], is_sealed=False)
+    restore_backup(target, write_backup(source, tmp_path).manifest_path)
+    target.promote_cluster()
+    source.submit_many("a", RECORDS[5:20])
+    path = write_backup(source, tmp_path).manifest_path
+    target.submit_many("a", RECORDS[20:])
+    assert "lacks 15 records" in write_backup(target, tmp_path).failures["a"]
+    message = str(restore_backup(target, path, ["a"]).restore_errors["a"])
+    arguments = message.partition("`forkline ")[2].rstrip("`").split()
+    assert arguments[:2] == ["runs", "submit"]
+    run_on_cluster(*arguments, "--url", target.urls[0])
+    assert not write_backup(target, tmp_path).failures
+    assert target.seal("a").record_count == len(RECORDS)

@@ -245,7 +245,7 @@ def _add_content(
     """Add the records, the seal and the late records that `target` lacks, and let it serve."""
     run, run_id = entry.run, entry.run.run_id
     record_ids = read_saved_ids(store, run_id, entry.records_digest)
-    _require_earlier_content(content, record_ids, entry, target)
+    _require_earlier_content(store, content, record_ids, entry, target)
     missing_ids = record_ids.difference(content.record_ids)
     needs_seal = content.result != entry.result
     needs_owner = target.is_restoring or missing_ids or needs_seal
@@ -292,7 +292,7 @@ def _require_loss_marks(target: RunInfo, saved: RunInfo) -> None:
 
 
 def _require_earlier_content(
-    content: RunContent, record_ids: set[str], entry: RunEntry, target: RunInfo
+    store: BackupStore, content: RunContent, record_ids: set[str], entry: RunEntry, target: RunInfo
 ) -> None:
     if content.result not in (None, entry.result):
         state = "has another result" if entry.result else "is open"
@@ -306,9 +306,14 @@ def _require_earlier_content(
     is_in_use = not target.is_restoring and target.created_at == entry.run.created_at
     other_ids = set(content.record_ids) - record_ids
     if other_ids and (entry.result or not is_in_use or record_ids.difference(content.record_ids)):
+        advice = _format_advice(target)
+        if is_in_use and not entry.result:
+            advice = (
+                f"; to keep the records of both, run `forkline runs submit {target.run_id} "
+                f"{store.locate_file(entry.archive_names[0])} --allow-incomplete`"
+            )
         raise ConflictError(
-            f"it has {len(other_ids)} records in the cluster that the backup lacks"
-            f"{_format_advice(target)}"
+            f"it has {len(other_ids)} records in the cluster that the backup lacks{advice}"
         )
 
 
