@@ -107,3 +107,15 @@ def test_expired_hold_delays_no_deletion(bucket, source):
     source.delete_run(RUN_IDS[0])
     wait_until(lambda: len(list_archives(bucket, source)) == len(RUN_IDS) - 1)
     assert bucket.store.list("holds").collect() == []
+
+
+def test_missing_object_keeps_no_hold(bucket, source, open_client):
+    bucket.store.delete(list_archives(bucket, source)[0])
+    target = open_client(f"--object-store-url={bucket.url}")
+    restore_from_bucket(target, source.cluster_id)
+    target.cluster_id = target.get_cluster_status().cluster_id
+    for run_id in RUN_IDS:
+        source.delete_run(run_id)
+    wait_until(lambda: len(list_archives(bucket, target)) == len(RUN_IDS) - 1)
+    wait_until(lambda: not list_archives(bucket, source))
+    assert "cannot copy" in str(target.get_cluster_status().problems)

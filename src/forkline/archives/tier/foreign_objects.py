@@ -10,7 +10,7 @@ from forkline.archives.tier.object_layout import get_owner_id
 from forkline.archives.tier.object_reconciler import ObjectReconciler
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.errors import ForklineError, ObjectStoreError
-from forkline.metadata.model import Run
+from forkline.metadata.model import Run, StoredObject
 from forkline.replication.replica import Replica
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import PeerRequest, call_replicas
@@ -30,7 +30,8 @@ class ForeignObjectCopier:
     """Of the replicas of a run's primary stream, the first by rank that can copies its objects.
 
     The node's index of those runs is durable, so a restart or a new disk continues the work. While
-    that index has a run, the node holds the original's objects.
+    that index has a run with an object that is not known to be missing, the node holds the
+    original's objects.
     """
 
     def __init__(
@@ -52,6 +53,8 @@ class ForeignObjectCopier:
         self._loop = asyncio.get_running_loop()
         self._due_at = self._loop.time()
         self._restored_at = -math.inf  # when a restore last read a segment through this node
+        self._missing_keys: set[str] = set()  # of the original's objects, at the last check
+        self._needs_holds = False  # a run with another object was seen since that check began
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
 
     def track_run(self, run: Run) -> None:
@@ -75,8 +78,7 @@ class ForeignObjectCopier:
         self.has_foreign_objects, last_error = bool(runs), None
         if not runs:
             self.error = None
-            if self._monitor.is_usable and self._loop.time() > self._restored_at + QUIET_SECONDS:
-                await self._holds.release_holds()
+            await self._release_holds()
             return
         await self._renew_holds()
         after, started_at = "", self._loop.time()
@@ -85,6 +87,8 @@ class ForeignObjectCopier:
                 retry_seconds = QUIET_SECONDS + 10 * (self._loop.time() - started_at)
                 self.error = last_error
                 self._due_at = self._loop.time() + min(retry_seconds, MAX_RETRY_SECONDS)
+                if not await self._has_remaining_object():
+                    await self._release_holds()
                 return
             await self._monitor.wait_until_usable()
             for run in runs:
@@ -95,9 +99,32 @@ class ForeignObjectCopier:
             self.error, after = last_error or self.error, runs[-1].run_id
 
     def _add_originals(self, run: Run) -> None:
-        for stream in run.streams:
-            if stream.stored_object:
-                self._holds.add_original(get_owner_id(stream.stored_object))
+        for stored in self._list_foreign_objects(run):
+            if stored.key not in self._missing_keys:
+                self._needs_holds = True
+                self._holds.add_original(get_owner_id(stored))
+
+    def _list_foreign_objects(self, run: Run) -> list[StoredObject]:
+        objects = (stream.stored_object for stream in run.streams)
+        return [item for item in objects if item and self._holds.layout.is_foreign(item)]
+
+    async def _has_remaining_object(self) -> bool:
+        """Return False if every object that is left to copy is missing, so no hold protects one."""
+        self._needs_holds, after = False, ""
+        while runs := await self._witness.list_foreign_runs(after, PAGE_SIZE):
+            for run in runs:
+                for stored in self._list_foreign_objects(run):
+                    if await self._holds.has_object(stored.key):
+                        self._missing_keys.discard(stored.key)
+                        self._add_originals(run)
+                        return True
+                    self._missing_keys.add(stored.key)
+            after = runs[-1].run_id
+        return self._needs_holds
+
+    async def _release_holds(self) -> None:
+        if self._monitor.is_usable and self._loop.time() > self._restored_at + QUIET_SECONDS:
+            await self._holds.release_holds()
 
     async def _renew_holds(self) -> None:
         """A bucket that refuses the hold must stop no restore. The next step tries again."""

@@ -27,12 +27,12 @@ class ObjectHolds:
     def __init__(self, context: NodeContext, store: ObjectStore, layout: ObjectLayout) -> None:
         self._context = context
         self._store = store
-        self._layout = layout
+        self.layout = layout
         self._renewed_at: dict[str, float] = {}  # Unix time by the original's ID; 0: not written
 
     def add_original(self, cluster_id: str) -> None:
         """Have the next `renew_holds` hold the objects of `cluster_id`."""
-        if cluster_id != self._layout.cluster_id:
+        if cluster_id != self.layout.cluster_id:
             self._renewed_at.setdefault(cluster_id, 0.0)
 
     async def renew_holds(self) -> None:
@@ -48,9 +48,12 @@ class ObjectHolds:
             await self._store.delete_object(self._format_key(cluster_id))
             self._renewed_at.pop(cluster_id, None)
 
+    async def has_object(self, key: str) -> bool:
+        return key in await self._store.list_keys(key.rpartition("/")[0])
+
     async def require_no_hold(self) -> None:
         """Raise `UnavailableError` while a restored cluster needs this cluster's objects."""
-        for key in await self._store.list_keys(self._layout.hold_directory):
+        for key in await self._store.list_keys(self.layout.hold_directory):
             with suppress(MissingObjectError):
                 content = await read_whole_object(self._store, key)
                 try:
@@ -62,5 +65,5 @@ class ObjectHolds:
                 await self._store.delete_object(key)
 
     def _format_key(self, cluster_id: str) -> str:
-        name = f"{self._layout.cluster_id}-{self._context.settings.name}"
+        name = f"{self.layout.cluster_id}-{self._context.settings.name}"
         return f"{ObjectLayout(cluster_id).hold_directory}/{name}"
