@@ -140,6 +140,10 @@ class ClusterMargins(msgspec.Struct, frozen=True, kw_only=True):
     with_fixed: tuple[float, float]  # of all tags
 
 
+# A mean with fewer samples for each test may count its other IDs as samples, and have no repeats.
+MIN_MEAN_REPEAT_COUNT = 1.25
+
+
 class AttemptCounts(msgspec.Struct, frozen=True, kw_only=True):
     """The attempts of a run, null or not, in the same terms for scores and for means.
 
@@ -365,6 +369,7 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     min_worker_test_count: int = 0  # every worker has a record with so many tests
     total_test_count: int = 0  # summed over the records
     total_sample_count: int = 0  # of each worker's largest record, at most one for each test
+    largest_sample_total: int = 0  # the same without that limit
     unscored_id_count: int = 0  # how many more tests than samples those records name
     has_unscored_ids: bool = False  # a flat list has more IDs than samples, other than episodes
     has_equal_tests: bool = False  # all records have the same tests

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from forkline.gates.completeness import count_missing_workers
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
-from forkline.results import Comparison
+from forkline.results import MIN_MEAN_REPEAT_COUNT, Comparison
 
 # From so many workers on the average test, workers replicate tests and are not overlapping shards.
 _MIN_REPLICATED_OVERLAP = 1.5
@@ -20,6 +20,9 @@ _MIN_REPLICATED_OVERLAP = 1.5
 # stay below this one.
 _MIN_PENDING_OVERLAP = 1.1
 _MIN_TIER_SHORTFALL_SHARE = 0.9
+# Workers with this share of their expected tests still show the design of their run.
+_MIN_WHOLE_SHARE = 0.9
+_MIN_UNEVEN_SHARD_SIZE = 10
 
 
 @dataclass(frozen=True)
@@ -95,6 +98,7 @@ class _RunAttempts:
         self._own_tests, self._tests = own, common or own
         self._test_count = sum(x.test_count for x in self._tests)
         self._pair_count = sum(x.trial_count * x.test_count for x in self._tests)
+        self._own_pair_count = sum(x.trial_count * x.test_count for x in own)
         self._max_count = max(x.trial_count for x in self._tests)
 
     def _limit_trials(self, count: int) -> int:
@@ -111,6 +115,35 @@ class _RunAttempts:
         return len({x.trial_count for x in self._own_tests}) == 1
 
     @property
+    def _has_whole_workers(self) -> bool:
+        """Whether the workers' sizes differ no more than those of complete shards do."""
+        sizes = self._survey.worker_counts_by_size
+        # In a small worker, one test less may be an omitted failure.
+        return bool(sizes) and max(sizes) - min(sizes) <= (min(sizes) >= _MIN_UNEVEN_SHARD_SIZE)
+
+    @property
+    def _has_common_tests(self) -> bool:
+        """Whether some tests are in the only trial of every worker, so workers are no shards."""
+        counts, worker_count = self.counts, self._result.worker_count
+        if self._has_any_order or counts.max_worker_trial_count > 1:
+            return False
+        max_count, common_count = max(counts.trial_counts)
+        if max_count >= worker_count or self._result.where:
+            return max_count >= worker_count
+        # Scores count a trial once, however many workers have it. Their sizes count each.
+        total_size = sum(x * count for x, count in self._survey.worker_counts_by_size.items())
+        min_size = (worker_count - 1) * common_count + sum(row[1] for row in counts.trial_counts)
+        return self._is_declared and total_size >= _MIN_WHOLE_SHARE * min_size
+
+    @property
+    def _has_equal_replicates(self) -> bool:
+        """Whether most workers also have the largest size, which omitted failures would vary."""
+        sizes = self._survey.worker_counts_by_size
+        return self._has_common_tests and 2 * sizes.get(max(sizes, default=0), 0) > sum(
+            sizes.values()
+        )
+
+    @property
     def _has_tiers(self) -> bool:
         """Whether a test has all trials or few of them, as shared and private tests do."""
         max_count = max(x.trial_count for x in self._own_tests)
@@ -120,7 +153,7 @@ class _RunAttempts:
             for tests in (near, self._own_tests)
         )
         return (
-            max_count > 2
+            (max_count > 2 or (self._is_declared and self._has_equal_replicates))
             and shortfall - near_shortfall >= _MIN_TIER_SHORTFALL_SHARE * shortfall > 0
             and 2 * sum(x.test_count for x in near if x.trial_count == max_count)
             > sum(x.test_count for x in near)
@@ -133,11 +166,19 @@ class _RunAttempts:
         pair_count = sum(x.trial_count * x.test_count for x in tests)
         cell_count = counts.declared_trial_count * sum(x.test_count for x in tests)
         return (
-            counts.has_private_trials
+            (counts.has_private_trials or self._has_common_tests)
             and max(x.trial_count for x in tests) > counts.max_worker_trial_count
             and pair_count >= 2 * counts.declared_trial_count
             and (2 * pair_count <= cell_count or self._has_tiers)
         )
+
+    @property
+    def _has_one_record_each(self) -> bool:
+        """Whether most workers have one record, so that further ones are re-executions.
+
+        In flat lists, those have new observation IDs, and so count as trials on other tests.
+        """
+        return 2 * self._result.reexecuted_worker_count < self._result.worker_count
 
     @property
     def _may_have_partial_workers(self) -> bool:
@@ -150,7 +191,10 @@ class _RunAttempts:
         if self._is_declared:
             candidates = [self._count_declared_trials(other)]
         else:
-            candidates = [self._spread_trials(self._count_absent_workers(other))]
+            candidates = [
+                self._spread_trials(self._count_absent_workers(other)),
+                self._count_short_workers(other),
+            ]
             if self._may_have_partial_workers and self._overlap >= _MIN_PENDING_OVERLAP:
                 candidates.append(self._count_lacking_trials(self._max_count))
         if self._is_paired and self.is_open:
@@ -184,14 +228,24 @@ class _RunAttempts:
             return self._count_lacking_trials(max_count)
         if self._is_paired:  # Each side has drawn its own tests, so only the totals compare.
             total = sum(min(max_count, x.other_trial_count) * x.test_count for x in self._tests)
-            absent = self._spread_trials(total - self._pair_count - self._count_missing_trials())
+            count = total - self._pair_count
+            if (
+                other.counts.has_flat_lists
+                and self._has_one_record_each
+                and other._has_one_record_each
+            ):
+                lack = other._survey.largest_sample_total - self._survey.largest_sample_total
+                count = min(count, lack)
+            absent = self._spread_trials(count - self._count_missing_trials())
             if other._samples_tests or not other._is_declared:
                 return AbsentAttempts(absent.count, absent.share, is_uniform=False)
         elif not (self._has_suite or self._may_have_partial_workers):
             return AbsentAttempts()
         return self._count_lacking_trials(max_count)
 
-    def _count_lacking_trials(self, full_count: int) -> AbsentAttempts:
+    def _count_lacking_trials(
+        self, full_count: int, has_private_tier: bool = False
+    ) -> AbsentAttempts:
         """Expect `full_count` trials of each test, less the share that the other run lacks too."""
         other_count = _find_median(
             [
@@ -201,12 +255,13 @@ class _RunAttempts:
             ]
         )
         count, share, is_uniform = 0, 0.0, True
+        has_private_tier |= self._has_private_tier
         for trial_count, other_trial_count, test_count in self._tests:
             expected_count = full_count
             if self._is_paired:
                 scaled_count = full_count * other_trial_count // other_count
                 expected_count = min(full_count, max(scaled_count, other_trial_count))
-            if self._has_private_tier and 2 * trial_count <= full_count:
+            if has_private_tier and 2 * trial_count <= full_count:
                 expected_count = trial_count
             is_uniform &= expected_count == full_count
             if (lack := expected_count - trial_count) > 0:
@@ -226,6 +281,36 @@ class _RunAttempts:
         is_sampled = self._samples_tests or not self._is_declared
         return bool(self._options.expected_worker_tests) and is_sampled and self._has_tiers
 
+    def _count_short_workers(self, other: "_RunAttempts") -> AbsentAttempts:
+        """Return the pairs by which uneven workers fall short of the other side's even ones.
+
+        Each side may have drawn its own tests, so a lack must show on the common tests and on all.
+        """
+        sizes, other_sizes = (run._survey.worker_counts_by_size for run in (self, other))
+        if not (self._is_paired and sizes and other_sizes):
+            return AbsentAttempts()
+        full_size = max(other_sizes)
+        mean_size = sum(x * count for x, count in other_sizes.items()) / sum(other_sizes.values())
+        if (
+            self._has_whole_workers
+            or self._is_balanced
+            or self._overlap < _MIN_PENDING_OVERLAP
+            or mean_size < _MIN_WHOLE_SHARE * full_size
+            or other._overlap <= _MIN_REPLICATED_OVERLAP
+            or other.counts.max_worker_trial_count > 1
+            or self.counts.has_flat_lists
+            or other.counts.has_flat_lists
+        ):
+            return AbsentAttempts()
+        ratio = min(1.0, self._result.worker_count / other._result.worker_count)
+        count = min(
+            ratio * other._pair_count - self._pair_count,
+            ratio * other._own_pair_count - self._own_pair_count,
+            sum(max(0, full_size - x) * count for x, count in sizes.items()),
+        )
+        absent = self._spread_trials(count)
+        return AbsentAttempts(absent.count, absent.share, is_uniform=not absent.count)
+
     def _count_absent_workers(self, other: "_RunAttempts") -> float:
         """Return the (worker, test) pairs that a run without declared trials lacks.
 
@@ -233,8 +318,7 @@ class _RunAttempts:
         gives the same records. So only a known suite shows a lack.
         """
         result = self._result
-        pair_count = sum(x.trial_count * x.test_count for x in self._own_tests)
-        if pair_count >= 2 * result.worker_count:
+        if self._own_pair_count >= 2 * result.worker_count:
             is_other_suite = self._is_paired and other._is_balanced and not self._has_own_tests
             return self._count_absent_pairs(other) if self._has_suite or is_other_suite else 0
         if result.expected_workers or not (self._is_paired or self._has_suite):
@@ -261,8 +345,12 @@ class _RunAttempts:
         is_replicated = 2 * survey.min_worker_test_count > suite_size or (
             has_same_workers and 2 * self._overlap > result.worker_count
         )
-        if self._has_private_tier:
-            return self._count_lacking_trials(self._max_count).count / self.counts.repeat_count
+        has_same_tiers = self._is_paired and all(
+            run._has_tiers and run._has_equal_replicates for run in (self, other)
+        )
+        if self._has_private_tier or has_same_tiers:
+            absent = self._count_lacking_trials(self._max_count, has_private_tier=True)
+            return absent.count / self.counts.repeat_count
         if is_replicated:
             return result.worker_count * test_count - self._pair_count
         if self._is_balanced:
@@ -272,7 +360,24 @@ class _RunAttempts:
         if 2 * sum(size * count for size, count in replicates) > self._pair_count:
             # The short workers beside them are shards or reruns.
             return sum(max(0, test_count - size) * count for size, count in replicates)
-        return self._max_count * test_count - self._pair_count - self._count_missing_trials()
+        full_count = self._count_planned_workers(other)
+        count = sum(max(0, full_count - x.trial_count) * x.test_count for x in self._tests)
+        return count - self._count_missing_trials()
+
+    def _count_planned_workers(self, other: "_RunAttempts") -> int:
+        """Return the workers that a test should have, without speculative copies of whole shards.
+
+        Those look like the survivors of lost workers, unless another source gives the plan.
+        """
+        expected_count = self._result.expected_workers
+        if self._has_any_order or not self._has_whole_workers:
+            return self._max_count
+        if expected_count:
+            count = self._overlap * expected_count / self._result.worker_count
+        else:
+            count = other._overlap if self._is_paired and other._is_balanced else self._max_count
+        median = _find_median([(x.trial_count, x.test_count) for x in self._tests])
+        return min(self._max_count, max(median, round(count)))
 
     def count_absent_repeats(self, other: "_RunAttempts", trials: AbsentAttempts) -> AbsentAttempts:
         """Return the samples that means lack, less the share that `other` lacks too."""
@@ -296,7 +401,13 @@ class _RunAttempts:
         counts, others = self.counts, other.counts
         full_count = sum(x.test_count for x in self._tests if x.trial_count == self._max_count)
         has_uneven_trials = trials.count and 2 * full_count <= self._test_count
-        if not (self._is_paired and (counts.has_uneven_repeats or has_uneven_trials)):
+        has_repeats = (
+            bool(self._result.metrics)
+            or counts.has_flat_lists
+            or max(counts.repeat_count, others.repeat_count) >= MIN_MEAN_REPEAT_COUNT
+        )
+        has_uneven_repeats = counts.has_uneven_repeats and has_repeats
+        if not (self._is_paired and (has_uneven_repeats or has_uneven_trials)):
             return AbsentAttempts()
         own_count = self._pair_count + trials.count / counts.repeat_count
         own_count = own_count * counts.complete_repeat_count * (1 + self._missing_worker_ratio)
@@ -311,6 +422,9 @@ class _RunAttempts:
                 for run in (self, other)
             )
             own_count += absent.count
+            if self._has_one_record_each and other._has_one_record_each:
+                lack = other._survey.largest_sample_total - self._survey.largest_sample_total
+                expected_count = min(expected_count, own_count + lack - absent.count)
         if (count := round(expected_count - own_count)) <= 0:
             return AbsentAttempts()
         # The mean of the attempts that the method has imputed is unknown.

@@ -65,6 +65,11 @@ def find_setting_factors(
     if is_listed_by_test and len(keys):
         [test_sets] = yield [LargestSetsQuery(TEST_CASE_MASK, hashes, 2)]
         keys, ambiguous_keys = classify_holder_sets(id_sets, test_sets)
+    if holder_count == np.count_nonzero(~columns.is_placeholder[rows]) < len(rows):
+        # A placeholder has no settings, so an ID of all reported records is common to the run.
+        keys, ambiguous_keys = (
+            x[x >> SET_HASH_BITS < holder_count] for x in (keys, ambiguous_keys)
+        )
     has_test_outputs = bool(is_listed_by_test) and kind == KIND_MASKS["observation"]
     common_count = id_sets.sums[id_sets.keys >> SET_HASH_BITS == len(rows), 0].sum()
     sample_id_counts = sample_counts if has_samples else test_counts[rows] * is_listed_by_test

@@ -14,10 +14,8 @@ from forkline.pooling.queries.score_queries import TRIAL_COUNT_BITS
 from forkline.pooling.queries.trial_queries import HolderWeightsQuery
 from forkline.pooling.structure.declared_trials import number_trials
 from forkline.records.record_layout import ALL_KINDS_MASK, TEST_CASE_MASK
-from forkline.results import AttemptCounts
+from forkline.results import MIN_MEAN_REPEAT_COUNT, AttemptCounts
 
-# A mean with fewer samples for each test may count its other IDs as samples, and have no repeats.
-_MIN_MEAN_REPEAT_COUNT = 1.25
 _DECIMALS = 9  # The last bits of a sum depend on the order of the records, and so on their names.
 
 
@@ -95,7 +93,7 @@ def _add_complete_repeats(
     max_count = float(repeats.max())
     if max_count == 1 or (not np.ptp(totals) and totals[0] % 1 == 0):
         return counts
-    has_repeats = max_count % 1 == 0 or counts.repeat_count >= _MIN_MEAN_REPEAT_COUNT
+    has_repeats = max_count % 1 == 0 or counts.repeat_count >= MIN_MEAN_REPEAT_COUNT
     if counts.has_flat_lists or not (has_repeats and np.ptp(repeats)):
         return replace(counts, has_uneven_repeats=max_count % 1 > 0 or bool(np.ptp(repeats)))
     complete_count = math.ceil(max_count)

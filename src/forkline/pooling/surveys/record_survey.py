@@ -156,6 +156,7 @@ def _count_tests(columns: RecordColumns, kept: Array, is_first: Array) -> Survey
         min_worker_test_count=int(sizes.min()),
         total_test_count=int(totals.sum()),
         total_sample_count=sample_count,
+        largest_sample_total=int(_reduce_groups(np.maximum, paths, columns.sample_counts).sum()),
         unscored_id_count=int(sizes.sum()) - sample_count,
         has_unscored_ids=not has_episodes and bool(kept[copy_table.IS_FLAT, samples < tests].any()),
         has_equal_tests=not np.ptp(columns.test_set_indexes),

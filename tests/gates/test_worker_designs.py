@@ -1,0 +1,100 @@
+"""Overlapping workers lack no attempt by design, and their omitted failures count."""
+
+import pytest
+
+import forkline
+from tests.gates.attempt_layouts import convert_to_mean
+from tests.gates.worker_designs import (
+    build_flat_means,
+    draw_replicated_shards,
+    draw_tiered_run,
+    omit_failures,
+)
+
+
+def list_missing_parts(*runs, **options):
+    return forkline.evaluate_gate(*runs, at_least=0, score_range=(0, 1), **options).missing.parts
+
+
+@pytest.mark.parametrize("seed_count", [2, 4])
+@pytest.mark.parametrize("convert_record", [dict, convert_to_mean])
+def test_private_tests_lack_no_shared_seed(seed_count, convert_record):
+    records = list(map(convert_record, draw_tiered_run(0.75, seed_count=seed_count)))
+    assert not list_missing_parts(records)
+    assert not list_missing_parts(records, expected_worker_tests=50)
+    assert not list_missing_parts(records, records)
+
+
+def test_shards_with_copies_lack_the_seeds_of_another_shard():
+    records = [
+        record | {"trial": f"seed-{index % 8 // 2}"}
+        for index, record in enumerate(draw_replicated_shards(0.7, 8))
+        if index < 8 or index % 8 < 2
+    ]
+    assert list_missing_parts(records)
+
+
+def test_ranking_of_shared_and_private_tests_decides():
+    runs = {f"r{n}": draw_tiered_run(rate) for n, rate in enumerate((0.9, 0.5, 0.1))}
+    for index, records in enumerate(runs.values()):
+        del records[index]["scores"][f"private-{index}-0"]
+    assert list(forkline.rank_runs(runs).tied_for_best) == ["r0"]
+
+
+def test_speculative_copy_adds_no_expected_attempts():
+    planned = draw_replicated_shards(0.7)
+    roster = [record["worker_id"] for record in planned]
+    records = [*planned, planned[0] | {"worker_id": "copy"}]
+    assert not list_missing_parts(records, roster=roster, expected_tests=320)
+    assert not list_missing_parts(records, draw_replicated_shards(0.5))
+    assert list_missing_parts(records[:-2] + records[-1:], draw_replicated_shards(0.5))
+
+
+@pytest.mark.parametrize(("repeat_count", "has_trials"), [(1, True), (3, False), (3, True)])
+def test_observations_of_flat_lists_are_no_attempts(repeat_count, has_trials):
+    runs = [build_flat_means(n, n, repeat_count, has_trials) for n in (1, 3)]
+    report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True)
+    assert not report.missing.parts
+
+
+def test_reexecutions_of_flat_lists_hide_no_omitted_samples():
+    candidate, baseline = (build_flat_means(n, n, 3, False) for n in (1, 3))
+    for record in candidate[10:15]:
+        record["sample_count"] -= 20
+    with pytest.raises(forkline.RunIncompleteError, match="lacks 100 attempts"):
+        forkline.evaluate_gate(candidate, baseline, at_least=0, allow_different_tests=True)
+
+
+def test_few_samples_beyond_the_tests_are_no_repeats():
+    runs = [list(map(convert_to_mean, draw_tiered_run(rate))) for rate in (0.7, 0.5)]
+    for limit, records in zip((3, 6), runs, strict=True):
+        for index, record in enumerate(records):
+            record["sample_count"] += 1 + index % limit
+    assert not list_missing_parts(*runs)
+
+
+def test_lost_worker_of_means_shows_no_effect_of_a_common_setting():
+    scored = [x | {"trial": x["worker_id"][-1]} for x in draw_replicated_shards(0.75)]
+    roster = [
+        {"worker_id": x["worker_id"], "trial": x["trial"], "tests": list(x["scores"])}
+        for x in scored
+    ]
+    records = list(map(convert_to_mean, scored[1:]))
+    for record in records:
+        record["evidence"]["base_model"] = ["model"]
+    report = forkline.evaluate_gate(records, at_least=0.6, roster=roster, score_range=(0, 1))
+    assert report.decision == "pass"
+
+
+@pytest.mark.parametrize("difference", ["lost attempt", "private tests", "speculative copy"])
+def test_uneven_baseline_shows_omitted_failures(difference):
+    private_count = int(difference == "private tests")
+    candidate, baseline = (draw_tiered_run(x, 8, 300, private_count) for x in (0.45, 0.5))
+    if difference == "lost attempt":
+        del baseline[0]["scores"]["shared-0"]
+    if difference == "speculative copy":
+        candidate, baseline = (draw_replicated_shards(x, 6) for x in (0.45, 0.5))
+        baseline.append(baseline[0] | {"worker_id": "copy"})
+    assert not list_missing_parts(candidate, baseline, repeats="planned")
+    assert forkline.evaluate_gate(omit_failures(candidate), baseline, at_least=0).decision != "pass"
+    assert list_missing_parts(omit_failures(candidate), baseline)
