@@ -22,6 +22,8 @@ _TIMESTAMP = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:")
 _AMBIGUOUS_DATE = re.compile(r"\d\d?([-/.])\d\d?\1\d{4}(?!\d)|\d\d?/\d\d?/\d\d(?!\d)")
 # Beside a value such as 900, the point of 1.000 may separate thousands.
 _AMBIGUOUS_POINT = re.compile(r"(?<![\d.])[1-9]\d{0,2}\.\d{3}(?!\d)")
+# Directly after a letter, as in s1e9, the e may start the number of an epoch.
+_AMBIGUOUS_EXPONENT = re.compile(r"(?<=[a-z])(\d+)e(?=\d)")
 _MULTIPLIERS = {"": 1, "k": 10**3, "m": 10**6, "b": 10**9}
 
 
@@ -86,6 +88,21 @@ def _check_version_order(keys: dict[str, ParsedStep], order_by: str) -> None:
             )
 
 
+def _check_epoch_order(keys: dict[str, ParsedStep], order_by: str) -> None:
+    """Refuse steps that may have exponents or epochs, if the two orders differ."""
+    if not all(_AMBIGUOUS_EXPONENT.search(_normalize_step(step)) for step in keys):
+        return
+    epochs = {x: parse_step(_AMBIGUOUS_EXPONENT.sub(r"\1:", _normalize_step(x))) for x in keys}
+    for first, second in pairwise(sorted(keys, key=keys.__getitem__)):
+        is_equal = keys[first] == keys[second]
+        if epochs[first] > epochs[second] or is_equal != (epochs[first] == epochs[second]):
+            raise InvalidRequestError(
+                f"the values of {order_by!r} have no certain order, got {first!r} and {second!r}, "
+                "whose e may start an exponent or an epoch; give --order-by a separator before an "
+                "epoch (s1_e9) or before a number with an exponent (step-1e9)"
+            )
+
+
 def sort_by_step(runs: Sequence[AnalyzedRun], order_by: str) -> list[AnalyzedRun]:
     """Return `runs` in the numeric order of their steps. Those without one follow, with an error.
 
@@ -109,6 +126,7 @@ def sort_by_step(runs: Sequence[AnalyzedRun], order_by: str) -> list[AnalyzedRun
             "that differ only in their numbers, such as 900, step-1000, v1.10 or 2027-01-31"
         )
     _check_version_order(keys, order_by)
+    _check_epoch_order(keys, order_by)
     ordered = sorted((x for x in runs if x.step is not None), key=lambda x: keys[x.step or ""])
     return ordered + [
         replace(
