@@ -270,3 +270,11 @@ def test_late_nulls_with_a_declared_score_are_no_random_order():
         gate_open_run(
             records, worker_count=900, assume_random_order=True, at_least=0.5, missing_score=0
         )
+
+
+def test_early_decision_needs_a_metric_that_no_later_record_replaces():
+    records = [{"worker_id": "w", "scores": {f"t{n}": {"compiled": 1} for n in range(200)}}]
+    options = {"worker_count": 1, "expected_tests": 200, "at_least": 0.7}
+    with pytest.raises(forkline.RunIncompleteError, match="pass --metric"):
+        gate_open_run(records, **options)
+    assert gate_open_run(records, metric="compiled", **options).decision == "pass"

@@ -7,6 +7,7 @@ from forkline.errors import ConflictError, RunIncompleteError
 from forkline.gates.bounds import get_metric
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
+from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import Comparison
 
 # A difference of so many standard errors contradicts --assume-random-order. A gate looks often.
@@ -63,6 +64,12 @@ def check_pending_records(evidence: GateEvidence, options: GateOptions) -> None:
         # The interval for repeated looks measures progress in workers, so it needs missing ones.
         if options.assume_random_order and evidence.is_pending(side):
             continue
+        is_metric_known = evidence.options.metric or len(open_sides) < len(sides)
+        if not is_metric_known and (metric := get_metric(evidence)) != DEFAULT_METRIC:
+            raise RunIncompleteError(
+                f"{run.name} is open and so far has only the metric {metric!r}, which a later "
+                f"{DEFAULT_METRIC!r} would replace as the default; pass --metric"
+            )
         if run.survey.may_lack_lower_retries:
             raise RunIncompleteError(
                 f"{run.name} is open, and its values of retry are start times or do not start at "
