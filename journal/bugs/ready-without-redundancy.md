@@ -38,6 +38,7 @@ Only archives were checked after a removal, and nothing after growth. A failed p
 - Raising the replication factor from 1 by a rolling restart never ended: the first restarted node had a deficit that only the last could end. Deficits now count once the factors agree.
 - The simulator's check raised four false alarms, which it omits now: the leftover bytes of a record whose loss had been accepted, a stream whose replicas were all removed,
   an upload that a restored etcd had forgotten, and a record on a replaced machine that still ran.
+- A fifth was seed 100000192 at 5ee6a7c6. The check granted the exception for a cold start as of the probe's end, and two peers had first answered during the probe.
 - It also found a real gap: a draining node reported its vote to probes before the status did, while its repair was not yet recorded. Both now use one function.
 - The planted bug `pass_readiness_without_archives` was no longer found, because the probe finds missing archives by itself. It now disables both checks.
 

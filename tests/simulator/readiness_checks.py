@@ -161,15 +161,17 @@ async def _probe_node(cluster: Cluster, machine: Machine, before: ClusterImage) 
             return error.code
         return "ok"
 
+    unanswered_names = _list_unanswered_peers(cluster, machine)
     if await start_request(cluster, machine, check_ready, "check_ready") != "ok":
         return False
     after = ClusterImage(cluster)
     if machine in after.listening_loops:
+        unanswered_names |= _list_unanswered_peers(cluster, machine)
         for copy in _find_lasting_single_copies(before, after):
             require(
                 copy.holder is machine
                 or machine.node_name not in copy.replica_names
-                or _is_cold_start(cluster, machine, copy),
+                or not unanswered_names.isdisjoint(copy.replica_names),  # a cold start
                 f"{machine.host} is ready, and {_describe_copy(copy)}",
             )
     return True
@@ -180,10 +182,14 @@ def _find_lasting_single_copies(before: ClusterImage, after: ClusterImage) -> li
     return sorted(copies and copies & before.find_single_copies(), key=lambda copy: copy.record)
 
 
-def _is_cold_start(cluster: Cluster, machine: Machine, copy: SingleCopy) -> bool:
-    """Whether some replica is no removed node, and has never answered the machine's process."""
-    check = cluster.network.servers[machine.replica_name].handlers[CheckRedundancy].__self__
-    return not all(map(check._has_answered, check._catch_up.list_peers(copy.replica_names)))
+def _list_unanswered_peers(cluster: Cluster, machine: Machine) -> set[str]:
+    """Return the peers that are not removed, and have never answered the machine's process."""
+    server = cluster.network.servers.get(machine.replica_name)
+    if not (machine.is_listening() and CheckRedundancy in server.handlers):  # it is starting
+        return set()
+    check = server.handlers[CheckRedundancy].__self__
+    names = check._catch_up.list_peers({other.node_name for other in cluster.machines})
+    return {name for name in names if not check._has_answered(name)}
 
 
 def _describe_copy(copy: SingleCopy) -> str:
