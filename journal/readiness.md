@@ -98,6 +98,7 @@ The table decides whether a node has caught up. Each `/readyz` then polls etcd a
 | Case | Exception |
 |---|---|
 | The node lacks something that exactly one answering peer holds. It first tries to copy that | |
+| A peer has failed or is removed, and the node's log does not finish its pending writes within 1 s | |
 | It lacks an archive that no answering peer holds, and a silent peer may | That peer has reported that it lacks the archive |
 | Silent, removed and recovering nodes are a majority of one of its unarchived streams, and one is silent | |
 | It cannot read etcd, a peer has failed, and too few of the others remember the changes since its last poll | |

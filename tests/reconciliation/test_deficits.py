@@ -266,6 +266,24 @@ async def acknowledge_without(script: Script, lagging: Machine, writer: Machine)
     assert await script.client.submit(writer, [RECORD]) == "ok"
 
 
+def test_node_is_unready_until_it_has_written_the_batches_of_a_destroyed_peer():
+    async def steps(script: Script) -> None:
+        cluster, (slow, holder, destroyed) = script.cluster, script.list_replicas()
+        await wait_until_ready(cluster, cluster.machines)
+        slow.file_system.latency_seconds = 5
+        assert await script.client.submit(holder, [RECORD]) == "ok"
+        destroyed.lose_power()
+        destroyed.file_system.restore_snapshot({})
+        while not any(RECORD in file.cached for file in slow.file_system.files.values()):
+            is_ready = await is_node_ready(cluster, slow)
+            assert not is_ready or any(RECORD in f.durable for f in slow.file_system.files.values())
+        slow.file_system.latency_seconds = 0.001
+        await wait_until_ready(cluster, [slow])
+        destroyed.start()
+
+    run_script(steps)
+
+
 def test_removal_of_a_holder_does_not_make_a_lagging_node_ready():
     async def steps(script: Script) -> None:
         cluster = script.cluster

@@ -96,6 +96,18 @@ class CopyComparison:
         while page := dict(itertools.islice(items, INSPECTION_PAGE_SIZE)):
             states = await self._inspect_page(page, peers)
             await self._obtain_last_copies(page, states, recent_ids, deadline)
+        if peers.failed:
+            await self._require_durable_log()
+
+    async def _require_durable_log(self) -> None:
+        """The store lists a batch before it is written, and until then it is no second copy."""
+        try:
+            await asyncio.wait_for(self._replica.store.log.flush(), INSPECTION_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(
+                "the node has yet to write records that only one other node may hold",
+                is_catching_up=True,
+            ) from None
 
     async def _fetch_recent_streams(self, peers: PeerStates) -> list[Stream]:
         """Return this node's streams that have changed since its last poll, as peers know them.
