@@ -79,6 +79,13 @@ def test_numbered_retries_of_failures_do_not_stand_in_for_a_lost_worker():
     assert count_reported_workers(records) == 2
 
 
+@pytest.mark.parametrize("retried_count", [1, 3])
+def test_resumed_worker_beside_retries_does_not_stand_in_for_a_lost_worker(retried_count):
+    records = [build_record(tests, tests) for tests in ("abc", "def")]
+    records += [build_record(tests, tests[:retried_count], retry=1) for tests in ("abc", "def")]
+    assert count_reported_workers([*records, build_record("resumed", "z", retry=1)]) == 2
+
+
 @pytest.mark.parametrize("resumed_tests", ["xyz", ("stu", "vwx", "yz")])
 def test_resumed_tests_do_not_stand_in_for_a_lost_worker(resumed_tests):
     records = [build_record(tests, tests) for tests in ("abc", "def")]
@@ -94,7 +101,7 @@ def test_delayed_execution_of_a_shard_never_lowers_a_complete_count(seed):
             f"{trial}{tests}{'' if has_stable_ids else retry}", tests, trial=trial, retry=retry
         )
         for trial in "xy"
-        for tests in ("ab", "cde", "fg", "h")
+        for tests in ("ab", "cde", "fg", "hi")
         for retry in range(3)
     ]
     rng.shuffle(records)

@@ -35,7 +35,8 @@ def find_first_executions(columns: RecordColumns, test_counts: Array) -> Rounds[
 
     A numbered retry may resume another worker, so the workers of different numbers do not add up.
     A later number replaces the lowest only if it repeats all of the lowest's tests, and shows more
-    workers. So a delayed first execution does not discount the retries of all shards.
+    workers of at least half its largest size. So a delayed first execution does not discount the
+    retries of all shards, and a worker that resumes a few tests is no shard.
     """
     trials, workers, retries = number_trials(columns), columns.worker_indexes, columns.retries
     lowest_retries, any_workers = np.full((2, trials.max() + 1), retries.max())
@@ -63,10 +64,10 @@ def find_first_executions(columns: RecordColumns, test_counts: Array) -> Rounds[
         (is_first, adds_later_test), row_lists, answers, strict=False
     ):
         is_adding[rows] = counts > 0
-    jobs = trials.astype(np.int64) << 32 | workers
-    if is_later.any():
-        is_unrepeated = adds_later_test & ~np.isin(jobs, jobs[is_later])
-        adds_later_test &= ~np.isin(trials, trials[is_unrepeated])
+    max_sizes = np.zeros(trials.max() + 1)
+    np.maximum.at(max_sizes, trials, lowest_sizes * is_lowest)
+    adds_later_test &= ~np.isin(trials, trials[adds_later_test & is_lowest])
+    adds_later_test &= 2 * later_sizes >= max_sizes[trials]
     for is_other in (
         adds_later_test,
         _find_first_reports(columns, trials, lowest_sizes, is_lowest & is_shared),
