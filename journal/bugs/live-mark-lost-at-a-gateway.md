@@ -6,8 +6,10 @@
 
 **Cause.** The sender dropped a batch after any 4xx. The task's plan and the mark of its absent log were sent only once, so the later samples had neither.
 
-**Fix.** A reply that no node wrote is retried like an outage, except 413. A plan or mark that a node refuses is sent again with each later batch, and at the end.
+**Fix.** A refused plan or mark is sent again with each later batch, and at the end. The request that starts a task is repeated after a proxy's reply or a 401.
 
-**Cost.** With a wrong URL, the records now wait in memory until the evaluation ends. One warning names the reply.
+The first fix retried every submission that a proxy refused. A second tester (a model) showed that a filter on one plan then held back its mark for good.
+
+**Cost.** With a wrong URL or token, the records now wait in memory until the evaluation ends. One warning names the reply.
 
 **Tests.** `tests/live/test_record_sender.py`.

@@ -11,6 +11,7 @@ from forkline.errors import (
     NotFoundError,
     RunNotFoundError,
     StorageFullError,
+    UnauthenticatedError,
 )
 from forkline.live import record_sender
 from forkline.live.record_sender import RecordSender
@@ -65,9 +66,34 @@ def test_refused_mark_is_sent_with_a_later_batch():
     assert stored == [b"mark", b"sample"]
 
 
-def test_reply_of_a_proxy_drops_no_record(monkeypatch):
+@pytest.mark.parametrize(
+    "error", [NotFoundError("scripted", http_status=404), UnauthenticatedError("scripted")]
+)
+def test_refusal_at_the_start_of_a_task_drops_no_task(monkeypatch, error):
     monkeypatch.setattr(record_sender, "RETRY_INTERVAL_SECONDS", 0)
-    sender, stored = build_refusing_sender([NotFoundError("scripted", http_status=404)])
-    sender.add_producer(lambda: [b"sample"])
+    (sender, stored), errors = build_refusing_sender([]), [error]
+
+    def encode_plan():
+        if errors:
+            raise errors.pop()
+        return [b"plan"]
+
+    sender.add_producer(encode_plan)
     assert sender.wait_until_sent() or sender.wait_until_sent()
-    assert stored == [b"sample"]
+    assert stored == [b"plan"]
+
+
+def test_plan_that_a_proxy_always_refuses_blocks_no_mark():
+    stored = []
+
+    def submit_many(run_id, records):
+        if b"plan" in records:
+            raise NotFoundError("scripted", http_status=404)
+        stored.extend(records)
+        return []
+
+    sender = RecordSender(SimpleNamespace(submit_many=submit_many), "r1")
+    sender.add_producer(lambda: [b"plan"], is_required=True)
+    sender.add_producer(lambda: [b"mark"], is_required=True)
+    assert not sender.wait_until_sent()
+    assert stored == [b"mark"]

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
 from forkline.client import Client
-from forkline.errors import ForklineError, LimitExceededError, OverloadedError, UnreachableError
+from forkline.errors import ForklineError, OverloadedError, UnauthenticatedError, UnreachableError
 
 T = TypeVar("T")
 
@@ -17,6 +17,18 @@ RETRY_INTERVAL_SECONDS = 1.0
 _MAX_BATCH_RECORD_COUNT = 1000
 
 logger = logging.getLogger(__name__)
+
+
+def _is_transient(error: Exception) -> bool:
+    """Whether the cluster has failed, and not refused the request for its content or its token."""
+    is_unsent = isinstance(error, OverloadedError | UnreachableError)
+    return is_unsent or (isinstance(error, ForklineError) and error.status >= 500)
+
+
+def _blocks_task(error: Exception) -> bool:
+    """Whether a producer must be repeated, because its task would otherwise leave no mark."""
+    is_from_proxy = isinstance(error, ForklineError) and "http_status" in error.details
+    return is_from_proxy or isinstance(error, UnauthenticatedError) or _is_transient(error)
 
 
 class _Group(NamedTuple):
@@ -36,7 +48,7 @@ class RecordSender:
         self._groups: deque[_Group] = deque()  # of each producer, until acknowledged
         self._refused_groups: list[_Group] = []  # the required ones
         self._condition = threading.Condition()
-        self._is_running = self._is_unavailable = self._has_logged_proxy_reply = False
+        self._is_running = self._is_unavailable = self._has_logged_refusal = False
         self._warnings: set[str] = set()
 
     def add_producer(self, producer: Callable[[], list[bytes]], is_required: bool = False) -> None:
@@ -69,8 +81,8 @@ class RecordSender:
                 self._produce_groups()
                 self._submit_groups()
             except ForklineError as error:  # a transient one
-                if "http_status" in error.details and not self._has_logged_proxy_reply:
-                    self._has_logged_proxy_reply = True
+                if not (_is_transient(error) or self._has_logged_refusal):
+                    self._has_logged_refusal = True
                     logger.warning("Forkline retries run %s after %s", self._run_id, error)
                 with self._condition:
                     self._is_unavailable = True
@@ -81,7 +93,7 @@ class RecordSender:
         record_count = sum(len(group.records) for group in self._groups)
         while self._producers and record_count < _MAX_BATCH_RECORD_COUNT:
             producer, is_required = self._producers[0]
-            if records := self._call_or_warn(producer):
+            if records := self._call_or_warn(producer, _blocks_task):
                 self._groups.append(_Group(records, is_required))
                 record_count += len(records)
             self._producers.popleft()
@@ -99,12 +111,14 @@ class RecordSender:
             if (group := self._groups.popleft()).is_required and is_refused:
                 self._refused_groups.append(group)
 
-    def _call_or_warn(self, function: Callable[[], T]) -> T | None:
+    def _call_or_warn(
+        self, function: Callable[[], T], is_retried: Callable[[Exception], bool] = _is_transient
+    ) -> T | None:
         """Return None after a failure that a repetition would not end."""
         try:
             return function()
         except Exception as error:  # The evaluation must continue whatever fails here.
-            if _is_transient(error):
+            if is_retried(error):
                 raise
             if (message := str(error)) not in self._warnings:
                 self._warnings.add(message)
@@ -115,12 +129,3 @@ class RecordSender:
                     exc_info=not isinstance(error, ForklineError),
                 )
             return None
-
-
-def _is_transient(error: Exception) -> bool:
-    """Whether the cluster has failed, and not refused the request for its content or its token."""
-    if not isinstance(error, ForklineError) or isinstance(error, LimitExceededError):
-        return False
-    is_from_proxy = "http_status" in error.details
-    is_unsent = isinstance(error, OverloadedError | UnreachableError)
-    return is_from_proxy or is_unsent or error.status >= 500
