@@ -6,7 +6,7 @@
 
 **Cause.** A node tells a refusal from an outage by etcd's `/health`, which needs the same certificate.
 
-**Fix.** A handshake that fails on a certificate at every member counts as a refusal, whichever side rejects it.
+**Fix.** A handshake that fails on a certificate at every member that is up counts as a refusal, whichever side rejects it.
 
 **Cost.** The nodes are also unready if etcd's own certificate has expired. A proxy that closes the connection without an alert still looks like an outage.
 

@@ -83,11 +83,11 @@ def test_rejected_certificate_is_a_refusal(monkeypatch, message, is_refusal_expe
     monkeypatch.setattr(member_health, "MIN_REFUSAL_SECONDS", 0)
     monkeypatch.setattr(member_health, "MIN_CHECK_INTERVAL_SECONDS", 0)
 
-    async def reject_request(*arguments):
-        raise ConnectError(message)
+    async def reject_request(url, *arguments):
+        raise ConnectError("Connection refused" if url == "https://down" else message)
 
     async def get_refusal():
-        endpoints = Endpoints(["https://etcd"], None, None, 30)
+        endpoints = Endpoints(["https://a", "https://b", "https://down"], None, None, 30)
         monkeypatch.setattr(endpoints._connections, "send_request", reject_request)
         for _ in range(2):
             with pytest.raises(UnavailableError):

@@ -143,9 +143,9 @@ class Endpoints:
         failure = UnavailableError(f"the metadata store is unavailable ({causes})")
         if is_refused := self._have_all_failed(errors, (MetadataAccessError,)):
             failure = MetadataAccessError(f"the metadata store refuses this node ({causes})")
-        self.health.record_failure(
-            failure, started_at, is_refused or rejecting_urls >= {*self.urls}
-        )
+        down_urls = {url for url, error in errors.items() if isinstance(error, EndpointDownError)}
+        is_refused |= bool(rejecting_urls) and rejecting_urls | down_urls >= {*self.urls}
+        self.health.record_failure(failure, started_at, is_refused)
         raise failure
 
     def _is_store_replaced(self, errors: dict[str, EndpointError]) -> bool:
