@@ -277,3 +277,17 @@ def test_no_write_goes_to_a_deleted_file(tmp_path, is_replaced):
         for operation in table.drop_caches, lambda: table.write({"b": b"2"}):
             with pytest.raises(CorruptDataError, match="deleted or replaced"):
                 operation()
+
+
+@pytest.mark.parametrize("offset", [0, 3, 4, 7, 8], ids=lambda offset: f"byte_{offset}")
+def test_scrub_finds_a_damaged_free_list(tmp_path, offset):
+    with closing(SqliteTable(path := tmp_path / "table")) as table:
+        table.write({f"runs/{index}": bytes(20_000) for index in range(500)})
+        table.write({f"runs/{index}": None for index in range(1, 500)})  # several trunk pages
+        table.drop_caches()
+        content = bytearray(path.read_bytes())
+        page_size, trunk_number = int.from_bytes(content[16:18]), int.from_bytes(content[32:36])
+        content[(trunk_number - 1) * page_size + offset] ^= 1
+        path.write_bytes(content)
+        with pytest.raises(CorruptDataError, match="free pages"):
+            table.drop_caches()

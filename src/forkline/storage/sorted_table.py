@@ -15,6 +15,7 @@ from typing import Any, Protocol
 import xxhash
 
 from forkline.errors import CorruptDataError, StorageFullError
+from forkline.storage.free_list import is_free_list_valid
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
 from forkline.storage.range_digests import END_KEY, KeyRange, RangeDigests
 
@@ -158,6 +159,8 @@ class SqliteTable:
             with self._use_connection():
                 if self._digest != expected_digest:
                     raise CorruptDataError(f"{self._path}: the device has other entries")
+                if not is_free_list_valid(self._descriptor):
+                    raise CorruptDataError(f"{self._path}: the list of free pages is damaged")
 
     def discard(self) -> None:
         with self._lock:
