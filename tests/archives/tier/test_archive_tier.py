@@ -505,6 +505,29 @@ def test_cluster_that_returns_to_an_outdated_copy_of_its_prefix_writes_nothing()
     run_script(steps, archive_cache_bytes=0)
 
 
+def test_objects_that_a_copy_from_the_last_start_lacks_are_uploaded_again():
+    async def steps(script):
+        cluster = script.cluster
+        await wait_until(lambda: cluster.bucket.read_backup())
+        copied_objects = cluster.bucket.objects.copy()
+        await seal_and_upload(script)
+        await wait_until(
+            lambda: cluster.bucket.read_backup()[script.client.run_id].has_stored_objects
+        )
+        await asyncio.sleep(3)
+
+        def use_copy():
+            for key in cluster.bucket.list_archive_keys():
+                cluster.bucket.damage_object(key, is_removal=True)
+            cluster.bucket.objects.clear()
+            cluster.bucket.objects.update(copied_objects)
+
+        await stop_and_start_nodes(script, use_copy)
+        await wait_until(lambda: cluster.bucket.find_intact_keys(get_stream(script)))
+
+    run_script(steps, archive_cache_bytes=LARGE_CACHE_BYTES)
+
+
 @pytest.mark.parametrize("stale_count", [1, 2])
 def test_promotion_is_refused_while_a_node_has_the_originals_endpoint(stale_count):
     async def steps(script):

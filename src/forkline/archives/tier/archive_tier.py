@@ -18,7 +18,7 @@ from forkline.archives.tier.object_holds import ObjectHolds
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import ObjectOwnership
 from forkline.archives.tier.object_reconciler import CheckUploader, ObjectReconciler
-from forkline.archives.tier.object_scrubber import ObjectScrubber
+from forkline.archives.tier.object_scrubber import ObjectScrubber, ScrubObjects
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.cluster_schema import ObjectStoreStatus
@@ -83,6 +83,7 @@ class ArchiveTier:
             Locate: self.locate_stream,
             **SegmentService(self.store, self.monitor, self._copier.prepare_restore).get_handlers(),
             CheckCopier: self._copier.check_copier,
+            ScrubObjects: self.scrubber.begin_scrub,
             CheckUploader: self._reconciler.check_uploader,
         }
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from forkline.archives.tier.backup_segments import SegmentName, list_segments, write_segment
 from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_scrubber import ScrubObjects
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.archives.tier.segment_pruner import SegmentPruner
@@ -23,6 +24,7 @@ from forkline.metadata.model import Run, decode_value, encode_value
 from forkline.metadata.registry import get_revision
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.rpc.node_context import NodeContext
+from forkline.rpc.transport import call_replicas
 
 POSITION_KEY = "forkline/backup_position"
 INTERVAL_SECONDS = 5.0
@@ -31,6 +33,7 @@ WRITER_COUNT = 3  # the first members by name
 # A segment of changes is written again with the next ones until it has this many runs.
 MAX_TAIL_RUN_COUNT = 200
 MAX_SEGMENT_RUN_COUNT = 3750
+SCRUB_REQUEST_TIMEOUT_SECONDS = 1.0
 
 
 class BackupPosition(msgspec.Struct, frozen=True):
@@ -81,6 +84,7 @@ class MetadataBackup:
         self._awaited: tuple[float, ChangeCursor] | None = None  # a later time, and its cursor
         self._is_pass_requested = False
         self._is_position_verified = False  # against the bucket, since another process changed it
+        self._unscrubbed_names: set[str] = set()  # of the nodes that must still begin a scrub
         self._ended_pass_number: int | None = None  # of the last pass that this process ended
         self._series = b""  # of the last step
         self._tail: _Tail | None = None
@@ -104,6 +108,7 @@ class MetadataBackup:
             self.error = f"cannot back up the metadata: {error}"
             raise
         self.error = None
+        await self._request_scrubs()
 
     def _get_rank(self) -> int:
         nodes = self._context.directory.nodes.values()
@@ -150,13 +155,27 @@ class MetadataBackup:
         """Return whether the bucket's segments end where the position does.
 
         Later ones can be from a state from which the cluster was put back, and would outrank the
-        next changes. If the position's last one is absent, the bucket is an outdated copy.
+        next changes. If the position's last one is absent, the bucket is an outdated copy. It
+        can then lack archives too, which only a scrub finds.
         """
         if not self._is_position_verified:
-            self._is_position_verified = (
-                await self._find_newest_name() == self._position.newest_name
-            )
+            newest, expected = await self._find_newest_name(), self._position.newest_name
+            self._is_position_verified = newest == expected
+            if expected and (newest is None or newest.rank < expected.rank):
+                self._unscrubbed_names = set(self._context.directory.nodes)
+                await self._request_scrubs()
         return self._is_position_verified
+
+    async def _request_scrubs(self) -> None:
+        """Ask the nodes in `_unscrubbed_names`. One that does not answer is asked again."""
+        if not self._unscrubbed_names:
+            return
+        names = self._unscrubbed_names.difference(self._context.directory.list_removed_names())
+        requests = dict.fromkeys(sorted(names), ScrubObjects())
+        replies = await call_replicas(
+            self._context.transport, requests, object, SCRUB_REQUEST_TIMEOUT_SECONDS
+        )
+        self._unscrubbed_names = names - replies.keys()
 
     async def _find_newest_name(self) -> SegmentName | None:
         return next((name for name, _ in await list_segments(self._store, self._directory)), None)

@@ -11,10 +11,15 @@ from forkline.errors import ForklineError, StorageFullError
 from forkline.metadata.model import Run
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.node_context import NodeContext
+from forkline.rpc.transport import PeerRequest
 from forkline.utils.concurrency import run_concurrently
 
 PAGE_SIZE = 200
 MAX_CONCURRENT_READS = 4
+
+
+class ScrubObjects(PeerRequest, frozen=True):
+    """Begin a scrub of the node's objects. Reply: None."""
 
 
 class ObjectScrubber:
@@ -48,6 +53,9 @@ class ObjectScrubber:
 
     def request_scrub(self) -> None:
         self._request_count += 1
+
+    async def begin_scrub(self, request: ScrubObjects) -> None:
+        self.request_scrub()
 
     async def scrub_objects(self) -> None:
         """Make one pass, if one was requested since the last one began, or resume one."""
