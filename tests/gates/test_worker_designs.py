@@ -98,3 +98,11 @@ def test_uneven_baseline_shows_omitted_failures(difference):
     assert not list_missing_parts(candidate, baseline, repeats="planned")
     assert forkline.evaluate_gate(omit_failures(candidate), baseline, at_least=0).decision != "pass"
     assert list_missing_parts(omit_failures(candidate), baseline)
+
+
+def test_one_omitted_attempt_does_not_expect_the_workers_of_a_larger_baseline():
+    candidate, baseline = draw_tiered_run(0.7), draw_tiered_run(0.5, 60)
+    for index in range(2):
+        del candidate[0]["scores"][f"shared-{index}"]
+    parts = list_missing_parts(candidate, baseline, allow_different_tests=True)
+    assert sum(part.share for part in parts) < 0.01

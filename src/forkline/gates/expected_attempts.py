@@ -60,7 +60,9 @@ def count_absent_attempts(
     if run.has_planned_repeats:  # No later record can extend a list or a mean.
         return trials
     absent = trials.add(run.count_absent_repeats(other, trials))
-    return absent.add(run.count_further_attempts(other, trials, absent))
+    absent = absent.add(run.count_further_attempts(other, trials, absent))
+    trials = run.count_short_workers(other)
+    return max(absent, trials.add(run.count_absent_repeats(other, trials)), key=lambda x: x.share)
 
 
 class _RunAttempts:
@@ -191,10 +193,7 @@ class _RunAttempts:
         if self._is_declared:
             candidates = [self._count_declared_trials(other)]
         else:
-            candidates = [
-                self._spread_trials(self._count_absent_workers(other)),
-                self._count_short_workers(other),
-            ]
+            candidates = [self._spread_trials(self._count_absent_workers(other))]
             if self._may_have_partial_workers and self._overlap >= _MIN_PENDING_OVERLAP:
                 candidates.append(self._count_lacking_trials(self._max_count))
         if self._is_paired and self.is_open:
@@ -281,13 +280,13 @@ class _RunAttempts:
         is_sampled = self._samples_tests or not self._is_declared
         return bool(self._options.expected_worker_tests) and is_sampled and self._has_tiers
 
-    def _count_short_workers(self, other: "_RunAttempts") -> AbsentAttempts:
+    def count_short_workers(self, other: "_RunAttempts") -> AbsentAttempts:
         """Return the pairs by which uneven workers fall short of the other side's even ones.
 
         Each side may have drawn its own tests, so a lack must show on the common tests and on all.
         """
         sizes, other_sizes = (run._survey.worker_counts_by_size for run in (self, other))
-        if not (self._is_paired and sizes and other_sizes):
+        if self._is_declared or not (self._is_paired and sizes and other_sizes):
             return AbsentAttempts()
         full_size = max(other_sizes)
         mean_size = sum(x * count for x, count in other_sizes.items()) / sum(other_sizes.values())
@@ -302,6 +301,9 @@ class _RunAttempts:
             or other.counts.has_flat_lists
         ):
             return AbsentAttempts()
+        if 2 * sum(count for x, count in sizes.items() if x >= full_size) > sum(sizes.values()):
+            # The small workers beside whole ones are shards or reruns.
+            sizes = {x: count for x, count in sizes.items() if 2 * x > full_size}
         ratio = min(1.0, self._result.worker_count / other._result.worker_count)
         count = min(
             ratio * other._pair_count - self._pair_count,
