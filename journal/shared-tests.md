@@ -4,12 +4,15 @@ Small variations of the main design, in which workers share 90% of their tests, 
 
 - [Private tests decided the weights](bugs/private-tests-decide-the-weights.md)
 - [A re-executed shard counted twice](bugs/reexecuted-shard-counts-twice.md)
+- [A shard of sampled tests counted several times](bugs/sampled-shard-counts-several-times.md)
+- [A re-execution in another fork was a further worker](bugs/reexecution-in-another-fork.md)
+- [Test names changed the interval](bugs/test-names-changed-the-interval.md)
 - [Declared copies and retries of means](bugs/declared-copies-and-retries-of-means.md)
 - [Flat lists hid prompts](bugs/flat-lists-hide-prompts.md)
 - [Observations diluted flat lists](bugs/observations-dilute-flat-lists.md)
 
 This one has the measurements, from `python -m calibration.shared_tests`. *Misses* are the percentage of the worse bound, and widths are medians. *Before* is 0.5.0, with 200 or 300 runs.
-*After* has 400 runs with the seed 7, which no fix had seen, and precedes the rule for interrupted scored executions. `scores_*` have per-test scores, and `flat_*` and `list_*` flat lists.
+*After* has 400 runs with the seed 7, which no fix had seen, and precedes the rules for interrupted scored executions, sampled shards and other forks. `scores_*` have per-test scores, and `flat_*` and `list_*` flat lists.
 
 ## Designs that missed in 6% or more
 

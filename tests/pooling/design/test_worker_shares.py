@@ -86,3 +86,31 @@ def test_interrupted_execution_and_its_shard_are_one_sibling() -> None:
     lower, _, _ = measure_design(draw_design(1037), 100, seed=0).T
 
     assert np.count_nonzero(lower > 0) <= stats.binom.ppf(0.99, 100, MAX_MISS_RATE)
+
+
+def test_reexecution_in_another_fork_is_no_further_worker() -> None:
+    records = [
+        build_worker(shard, effect, 20 + 5 * effect, 180, execution)
+        | {"lineage": ["root", f"fork-{(shard + execution) % 40}"]}
+        for shard, effect in enumerate(draw_effects(400))
+        for execution in range(1 + (effect > 0.7))
+    ]
+
+    assert forkline.pool(records).interval.lower < -0.08
+
+
+def test_names_do_not_decide_which_executions_are_linked() -> None:
+    """Pairs of shards share a test, so the rare tests of a shard have two sets of holders."""
+
+    def compute_upper_bound(prefix: str) -> float:
+        records = []
+        for shard, effect in enumerate(draw_effects(64)):
+            for execution in range(1 + (effect > 0)):
+                record = build_worker(shard, effect, 4 + round(effect) - execution, 20, execution)
+                scores = record["scores"] | {f"pair-{shard // 2}": float(effect)}
+                records.append(record | {"scores": {prefix + k: v for k, v in scores.items()}})
+        return forkline.pool(records).interval.upper
+
+    bounds = [compute_upper_bound(prefix) for prefix in "abcd"]
+
+    assert bounds == pytest.approx([bounds[0]] * 4)

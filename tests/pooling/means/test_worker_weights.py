@@ -129,3 +129,27 @@ def test_reexecutions_are_no_informative_branch_sizes() -> None:
     ]
 
     assert "informative_branch_size" not in forkline.pool(records).warnings
+
+
+@pytest.mark.parametrize("is_flat", [False, True])
+def test_shard_of_sampled_tests_has_one_weight(is_flat: bool) -> None:
+    rng, records = np.random.default_rng(0), []
+    for shard, effect in enumerate(EFFECTS):
+        tests = list_ids("shared", 180) + [f"pool/{n}" for n in rng.choice(200, 20, replace=False)]
+        records += [
+            build_shard(shard, execution=execution) | {"evidence": {"test_case": tests}}
+            for execution in range(4 if effect > 0.7 else 1)
+        ]
+
+    result = forkline.pool(map(add_observations if is_flat else dict, records))
+
+    assert abs(result.estimate) < 0.02
+
+
+def test_workers_that_time_out_at_one_test_are_no_reexecutions() -> None:
+    """The 16 lowest scores have the same prefix of the suite."""
+    counts = np.where(np.argsort(np.argsort(EFFECTS)) < 16, 190, 200)
+
+    result = forkline.pool(build_shard(shard, 0, count) for shard, count in enumerate(counts))
+
+    assert result.estimate == pytest.approx(0, abs=0.01)

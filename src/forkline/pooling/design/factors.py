@@ -167,6 +167,7 @@ class Factor:
     relevance: float = 1.0  # multiplies the factor's margin
     is_flat: bool = False  # the groups are the workers of one snapshot, and not its forks
     is_even: bool = False  # sibling lineages have equal attempts and weights on the whole run
+    fork_counts: Integers | None = None  # of each group of workers; see `_count_shard_forks`
     # The cache of `split_groups`, by the digest of the branches.
     _parts: dict[bytes, "FactorParts"] = field(default_factory=dict, init=False, compare=False)
 
@@ -201,8 +202,9 @@ class Factor:
             branches, groups = (x.astype(np.int32) for x in np.divmod(keys, len(factor.labels)))
             siblings = None
             if factor.kind == "lineages":
+                counts = 1 if factor.fork_counts is None else factor.fork_counts[groups]
                 siblings = SiblingTree.from_nodes(
-                    self.records.columns, self.labels, factor.labels[groups]
+                    self.records.columns, self.labels, factor.labels[groups], counts
                 )
             parts = FactorParts(grouping, record_parts, branches, groups, siblings)
             factor._parts[self.grouping.digest] = parts
@@ -252,7 +254,11 @@ def _find_lineage_factors(
             are_siblings_uneven(parents, nodes[rows], weights)
             for nodes, weights in zip((workers, shards), all_weights, strict=False)
         ):
-            return [replace(records.build_factor("lineages", shards), is_flat=True)]
+            factor = replace(records.build_factor("lineages", shards), is_flat=True)
+            if test_shares is not None:
+                fork_counts = _count_shard_forks(factor, test_shares[1, positions])
+                factor = replace(factor, fork_counts=fork_counts)
+            return [factor]
     branches = records.branches
     # A worker that is a branch is a group of its own. Its node has a larger index than its parent.
     labels = np.maximum(parents[workers], branches.labels[branches.record_groups])
@@ -289,6 +295,21 @@ def _merge_reexecutions(records: RecordSet, keys: Integers | None = None) -> Int
     firsts = find_first_rows(sets[rows], columns.node_parents[workers[rows]])
     nodes[workers[rows]] = workers[rows[firsts]]
     return nodes[workers]
+
+
+def _count_shard_forks(workers: Factor, keys: Integers) -> Integers:
+    """Return for each group of `workers` how many have its shard, after siblings were merged.
+
+    Records with equal, positive `keys` have one shard. A group with several keys has the count 1.
+    """
+    rows = workers.records.distinct_rows
+    rows = rows[list_distinct_rows(workers.record_groups[rows], find_first_rows(keys[rows]))]
+    groups = workers.record_groups[rows]
+    rows = rows[(np.bincount(groups)[groups] == 1) & (keys[rows] > 0)]
+    _, shards, sizes = np.unique(keys[rows], return_inverse=True, return_counts=True)
+    counts = np.ones(len(workers.labels), np.int64)
+    counts[workers.record_groups[rows]] = sizes[shards]
+    return counts
 
 
 def are_siblings_uneven(parents: Integers, leaves: Integers, weights: Floats) -> bool:

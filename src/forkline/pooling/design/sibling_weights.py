@@ -39,13 +39,20 @@ class SiblingTree(NamedTuple):
 
     parents: Integers
     nodes: Integers
-    is_worker: Integers
+    fork_counts: Integers  # of a worker: the forks that executed its shard; 0 for a fork
 
     @classmethod
     def from_nodes(
-        cls, columns: RecordColumns, branch_nodes: Integers, nodes: Integers
+        cls,
+        columns: RecordColumns,
+        branch_nodes: Integers,
+        nodes: Integers,
+        fork_counts: Integers | int = 1,
     ) -> "SiblingTree":
-        """Keep the ancestors of `nodes` up to `branch_nodes`, which count as siblings."""
+        """Keep the ancestors of `nodes` up to `branch_nodes`, which count as siblings.
+
+        A worker among `nodes` counts as the inverse of its `fork_counts`.
+        """
         parents, level = columns.node_parents.clip(min=0), nodes
         parents[branch_nodes] = 0
         is_used, is_worker = np.zeros((2, len(parents)), np.bool_)
@@ -53,7 +60,9 @@ class SiblingTree(NamedTuple):
         while len(level := level[~is_used[level]]):
             is_used[level], level = True, parents[level]
         indexes = np.cumsum(is_used) - 1
-        return cls(indexes[parents[is_used]], indexes[nodes], is_worker[is_used].astype(np.int64))
+        counts = is_worker.astype(np.int64)
+        counts[nodes] *= fork_counts
+        return cls(indexes[parents[is_used]], indexes[nodes], counts[is_used])
 
     def equalize_siblings(self, sums: Floats, branches: Array) -> EqualSiblings | None:
         """Weight `sums` so that siblings are equal, or return None if they are.
@@ -62,13 +71,15 @@ class SiblingTree(NamedTuple):
         `branches`. The forks of a parent keep their total weight, and so do its workers.
         """
         weights, full_weight = sums[0], 1.0
-        if self.is_worker.any():
+        if self.fork_counts.any():
             full_weight = _MIN_FULL_WORKER_SHARE * compute_median(weights[weights > 0])
         table, branch_sums = (
             np.zeros((len(self.parents), 6)),
             np.zeros((len(sums), branches[-1] + 1)),
         )
-        _compute_multipliers(self.parents, self.is_worker, self.nodes, weights, full_weight, table)
+        _compute_multipliers(
+            self.parents, self.fork_counts, self.nodes, weights, full_weight, table
+        )
         deviation, shift, ratio = _apply_multipliers(table, self.nodes, branches, sums, branch_sums)
         if deviation <= MAX_EVEN_DEVIATION:
             return None
@@ -77,24 +88,26 @@ class SiblingTree(NamedTuple):
 
 @compile_kernel
 def _compute_multipliers(
-    parents: Any, is_worker: Any, nodes: Any, weights: Any, full_weight: float, table: Any
+    parents: Any, fork_counts: Any, nodes: Any, weights: Any, full_weight: float, table: Any
 ) -> None:
     """Fill `table`, which starts as zeros. A parent's index is below those of its children."""
     for index, node in enumerate(nodes):
         table[node, _WEIGHT] += weights[index]
     for node in range(len(parents) - 1, 0, -1):
-        weight, parent = table[node, _WEIGHT], parents[node]
+        weight, parent, is_worker = table[node, _WEIGHT], parents[node], min(1, fork_counts[node])
         if weight > 0:
-            table[node, _MULTIPLIER] = min(1.0, weight / full_weight) if is_worker[node] else 1.0
-            table[parent, _CHILD_WEIGHTS + is_worker[node]] += weight
-            table[parent, _CHILD_COUNTS + is_worker[node]] += table[node, _MULTIPLIER]
+            table[node, _MULTIPLIER] = (
+                min(1.0, weight / full_weight) / fork_counts[node] if is_worker else 1.0
+            )
+            table[parent, _CHILD_WEIGHTS + is_worker] += weight
+            table[parent, _CHILD_COUNTS + is_worker] += table[node, _MULTIPLIER]
             table[parent, _WEIGHT] += weight
     table[0, _MULTIPLIER] = 1.0
     for node in range(1, len(parents)):
-        weight, parent = table[node, _WEIGHT], parents[node]
+        weight, parent, is_worker = table[node, _WEIGHT], parents[node], min(1, fork_counts[node])
         if weight > 0:
-            divisor = table[parent, _CHILD_COUNTS + is_worker[node]] * weight
-            ratio = table[parent, _CHILD_WEIGHTS + is_worker[node]] / divisor
+            divisor = table[parent, _CHILD_COUNTS + is_worker] * weight
+            ratio = table[parent, _CHILD_WEIGHTS + is_worker] / divisor
             table[node, _MULTIPLIER] *= table[parent, _MULTIPLIER] * ratio
 
 

@@ -43,8 +43,8 @@ def sum_test_shares(
 def _link_executions(records: RecordSet) -> Rounds[Integers]:
     """Return equal, positive keys for the executions of one shard, and 0 for any other record.
 
-    An interrupted execution has only a part of the shard's tests. The executions' rarely shared
-    tests have the same holders, and at most one execution has further tests of its own.
+    An interrupted execution has only a part of the shard's tests. The executions have the same
+    rarely shared tests, and at most one execution has further tests of its own.
     """
     rows, keys = (
         records.positions[records.distinct_rows],
@@ -56,9 +56,7 @@ def _link_executions(records: RecordSet) -> Rounds[Integers]:
         PlannedEvidenceQuery(HolderRangeQuery(TEST_CASE_MASK, weights, *limits))
         for limits in ((2, math.isqrt(len(rows))), (1, 1))
     ]
-    hashes, remainders = np.divmod(rare[2, rows], np.maximum(1, rare[0, rows]))
+    hashes = rare[2, rows]
     groups = np.unique(hashes, return_inverse=True)[1]
-    keys[rows] = (
-        hashes * (remainders == 0) * (np.bincount(groups, private[0, rows] > 0) < 2)[groups]
-    )
+    keys[rows] = hashes * (np.bincount(groups, private[0, rows] > 0) < 2)[groups]
     return keys

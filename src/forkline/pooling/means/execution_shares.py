@@ -12,12 +12,16 @@ from forkline.pooling.numerics.arrays import Array, Floats, Integers
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
+# Sets that differ by fewer tests on average are one suite with omissions, and are equal by chance.
+_MIN_SAMPLED_DIFFERENCE = 2
+
 
 def find_shards(view: View, test_sets: Integers) -> Rounds[Array]:
     """Return which rows of `view` have a shard as their test set, and share it with other rows.
 
-    A shard is one of several test sets that each have a test that no other set has. The rows of
-    any other set may be separate workers without private tests, such as those of a whole suite.
+    A shard is one of several test sets that each have a test that no other set has, or that are
+    sampled from a pool. The rows of any other set may be separate workers without private tests,
+    such as those of a whole suite, or those that timed out at the same test.
     """
     _, sets, counts = np.unique(test_sets, return_inverse=True, return_counts=True)
     if counts.max() == 1 or len(counts) == 1:
@@ -28,8 +32,29 @@ def find_shards(view: View, test_sets: Integers) -> Rounds[Array]:
     )
     # The private IDs of several flat lists with one test set are observations.
     is_shard = own_counts[firsts] > private_counts[firsts] * (counts > 1)
+    may_be_sampled = ~is_shard & (counts <= math.isqrt(len(sets)))
+    if (may_be_sampled & (counts > 1)).any():
+        differences = yield from _measure_set_differences(view, firsts, private_counts[firsts])
+        is_shard |= may_be_sampled & (differences >= _MIN_SAMPLED_DIFFERENCE * (len(counts) - 1))
     is_repeated: Array = is_shard & (counts > 1) & (np.count_nonzero(is_shard) > 1)
     return is_repeated[sets]
+
+
+def _measure_set_differences(
+    view: View, rows: Integers, private_counts: Integers
+) -> Rounds[Floats]:
+    """For each of `rows`, sum over the others the shared IDs that only the smaller of the two has.
+
+    The sum is 0 for nested sets, such as a suite and its prefixes.
+    """
+    indicators = np.bincount(rows, minlength=len(view.rows)).astype(np.float64)
+    overlaps = np.rint((yield from view.multiply_overlaps(indicators))[rows]) - private_counts
+    sizes = view.sizes[rows] - private_counts
+    sorted_sizes = np.sort(sizes)
+    ranks = np.searchsorted(sorted_sizes, sizes)
+    max_overlaps = np.r_[0, np.cumsum(sorted_sizes)][ranks] + sizes * (len(rows) - ranks)
+    differences: Floats = max_overlaps - overlaps
+    return differences
 
 
 def compute_set_shares(columns: RecordColumns, units: Units) -> Rounds[Floats]:
@@ -40,12 +65,13 @@ def compute_set_shares(columns: RecordColumns, units: Units) -> Rounds[Floats]:
 
 
 def estimate_overlap_shares(
-    columns: RecordColumns, units: Units, holder_counts: Floats
+    columns: RecordColumns, units: Units, holder_counts: Floats, set_shares: Floats
 ) -> Rounds[Floats | None]:
     """Return each unit's mean share of its rare tests, or None if no units share such a test.
 
     Executions of one shard need not have equal test sets: one may be interrupted, and a flat list
     has other IDs too. They share tests that few units hold, compared with the mean `holder_counts`.
+    A unit without rare or private tests keeps its element of `set_shares`.
     """
     max_holder_count = math.isqrt(round(float(np.median(holder_counts))))
     if max_holder_count < 2:
@@ -60,4 +86,4 @@ def estimate_overlap_shares(
     excess_counts = (columns.view_sizes[UNSPECIFIED_KIND_MASK] - columns.sample_counts)[units.rows]
     private_counts = private.id_counts * (excess_counts < MIN_SAMPLE_ID_COUNT)
     counts = rare.id_counts + private_counts
-    return np.where(counts > 0, (rare.shares + private_counts) / np.maximum(counts, 1), 1.0)
+    return np.where(counts > 0, (rare.shares + private_counts) / np.maximum(counts, 1), set_shares)

@@ -205,7 +205,7 @@ def _fit_units(
         discounts = initial_discounts  # The search would follow IDs that may be no tests.
     even_discounts = []
     if options.branch_depth != 0:
-        overlap_shares = yield from estimate_overlap_shares(columns, units, loads)
+        overlap_shares = yield from estimate_overlap_shares(columns, units, loads, shares)
         even_discounts = yield from list_even_discounts(views[0], discounts, shares, overlap_shares)
     score_variances = estimate_score_variances(
         columns, units, scale, discounts * units.sample_counts
