@@ -18,7 +18,7 @@ from forkline.schema import RunConfig
 from forkline.service import cluster_service
 from forkline.service.background.run_mover import RunMover
 from forkline.service.cluster_service import ClusterService
-from tests.reconciliation.test_catch_up import assert_readiness, delay_copies
+from tests.reconciliation.test_catch_up import COPY_REPLIES, assert_readiness, delay_copies
 from tests.reconciliation.test_redundancy_check import grow_cluster
 from tests.simulator import progress
 from tests.simulator.checker import PromiseViolationError
@@ -360,3 +360,40 @@ def test_lagging_node_is_unready_while_the_only_holder_is_silent(is_sealed):
             await assert_readiness(cluster, [lagging], False, 3)
 
     run_script(steps, 4, 3)
+
+
+@pytest.mark.parametrize("fault", [Machine.kill_node, Machine.lose_power])
+@pytest.mark.parametrize("request_kind", ["ListRecentStreams", "ReportCopies"])
+@pytest.mark.parametrize("is_lagging", [False, True])
+def test_peer_that_fails_after_its_report_counts_as_silent(fault, request_kind, is_lagging):
+    """The probe passes only if the node can obtain the record that it has missed."""
+
+    async def steps(script: Script) -> None:
+        cluster, (probed, holder, failing) = script.cluster, script.list_replicas()
+        await wait_until_ready(cluster, cluster.machines)
+        client = RunClient(cluster, "new", RunConfig())
+        assert await client.create_run(holder) == "ok"
+        await asyncio.sleep(1)
+        drop_messages(cluster, probed, "Append")
+        copies = [script.block(kind, targets=[probed], is_holding=True) for kind in COPY_REPLIES]
+        assert await client.submit(holder, [create_record("new", 0)]) == "ok"
+        if request_kind == "ListRecentStreams":
+            disconnect_store(cluster, [probed])
+        else:  # a probe inspects each final stream that the node lacks
+            assert await client.seal(holder) == "ok"
+        requests = script.block(request_kind, sources=[probed], targets=[failing], is_holding=True)
+        probe = asyncio.ensure_future(is_node_ready(cluster, probed))
+        async with asyncio.timeout(progress.PROGRESS_TIMEOUT_SECONDS):
+            while not requests.held:
+                await asyncio.sleep(0.01)
+        await asyncio.sleep(0.1)  # the first request can be that of a periodic inspection
+        assert not probe.done()
+        fault(failing)
+        if not is_lagging:
+            script.unblock(*copies)
+        assert await probe == (not is_lagging)
+        script.unblock(*cluster.network.blockages)
+        failing.start()
+        await progress.finish_run(cluster, client)
+
+    run_script(steps)

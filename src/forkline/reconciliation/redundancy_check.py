@@ -16,6 +16,7 @@ import asyncio
 from collections.abc import Callable
 
 from forkline.archives.archive_placement import get_membership
+from forkline.errors import UnavailableError
 from forkline.reconciliation.catch_up import INSPECTION_TIMEOUT_SECONDS, CatchUp
 from forkline.reconciliation.copy_comparison import CopyComparison, PeerStates
 from forkline.reconciliation.deficit_reporter import DeficitReporter
@@ -91,6 +92,20 @@ class RedundancyCheck:
         )
 
     async def _run_check(self, _: None) -> None:
+        try:
+            reports, refused_names = await self._compare_copies()
+        except UnavailableError as error:
+            if error.details.get("is_catching_up"):
+                raise
+            # A peer may have failed after its report. The second comparison reuses no reply of the
+            # first, and classifies that peer as silent.
+            reports, refused_names = await self._compare_copies()
+        if not self._awaits_start(reports, refused_names):
+            await self._reporter.require_no_deficit(self._deficits.find_deficit(), reports)
+        self._reporter.record_pass(reports)
+
+    async def _compare_copies(self) -> tuple[dict[str, RedundancyReport], set[str]]:
+        """Return the result of `_collect_reports`, if `require_two_holders` passes with it."""
         started_at = self._loop.time()
         (reports, refused_names), has_polled = await asyncio.gather(
             self._collect_reports(), self._poll_store(started_at)
@@ -102,9 +117,7 @@ class RedundancyCheck:
         await self._comparison.require_two_holders(
             peers, self._deficits.list_logged_groups(), has_polled, started_at + MAX_CHECK_SECONDS
         )
-        if not self._awaits_start(reports, refused_names):
-            await self._reporter.require_no_deficit(self._deficits.find_deficit(), reports)
-        self._reporter.record_pass(reports)
+        return reports, refused_names
 
     def _awaits_start(self, reports: dict[str, RedundancyReport], refused_names: set[str]) -> bool:
         """Whether a deficit may last until a start for which the operator awaits this probe.
