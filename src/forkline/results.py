@@ -162,6 +162,9 @@ class AttemptCounts(msgspec.Struct, frozen=True, kw_only=True):
     has_flat_lists: bool = False  # some means do not say which of their IDs are tests
     attempt_mean: float | None = None  # of means: with equal weights for all attempts
 
+    def __hash__(self) -> int:
+        return hash(tuple(map(tuple, self.trial_counts)))  # A design can be a key.
+
 
 class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     """How a run's attempts, null or not, are spread. A gate weighs absent scores by it."""
