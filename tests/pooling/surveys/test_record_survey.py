@@ -106,6 +106,8 @@ def test_delayed_execution_of_a_shard_never_lowers_a_complete_count(seed):
     ]
     rng.shuffle(records)
     counts = [count_reported_workers(records[:end], 1 + end % 2) for end in range(1, 25)]
+    for end, count in enumerate(counts, 1):
+        assert count <= len({(item["trial"], *item["scores"]) for item in records[:end]})
     assert max(counts) == 8
     assert set(counts[counts.index(8) :]) == {8}
 
