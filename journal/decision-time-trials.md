@@ -105,3 +105,15 @@ The slowest decision of `realistic` is no better than the 2.02 to 2.41 s of c60c
 
 Release 0.4.0 ran without verification, and its incomplete runs were not sealed after the load. In all six trials, every decision exceeded the 30 s timeout and the median read the 20 s timeout.
 It served 5,300 to 7,100 of the 9,300 records a second, and 2,218 to 2,572 of 4,411 to 5,020 reads failed.
+
+## Cost of the fixes of 0.6.0
+
+`python -m benchmarks.main_job --shape realistic --reads-per-second 100 --gates --node-down --metadata etcd --seconds 30 --decision-timeout 30`, on an idle 32-core AMD EPYC
+virtual machine. The trials alternated, and are in their order. Each had five decisions, and no read failed.
+
+| Commit | Slowest decision, s | Read p99, s | Reads refused | Acknowledgement p99, ms | CPU time a record, µs |
+|---|--:|--:|--:|--:|--:|
+| 9973fe29 (0.5.0) | 2.16, 1.53, 2.08 | 2.5, 1.7, 2.8 | 7, 4, 27 | 102, 64, 75 | 937, 885, 938 |
+| f42d18be | 2.25, 2.44, 2.30 | 2.4, 3.9, 3.1 | 13, 86, 42 | 69, 108, 83 | 893, 964, 940 |
+
+The slowest decision was slower in all three trials, by 0.2 s at the median, and more reads were refused. The cause was not profiled.
