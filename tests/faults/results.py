@@ -126,16 +126,24 @@ def _list_attempts(records: list[SentRecord]) -> Iterator[tuple[str, list[float 
 def count_nulls(records: list[SentRecord]) -> int:
     """Records of one worker and lineage are averaged, so their nulls count as a fraction.
 
-    A list that is shorter than the run's longest lacks its last scores.
+    A list that is shorter than the run's longest lacks its last scores. If over half of the tests
+    have the largest number of slots, no test lacks more than its difference from that number.
     """
     max_length = max(len(attempts) for _, attempts in _list_attempts(records))
-    flags_by_attempt = defaultdict(list)
+    lists_by_cell = defaultdict(list)
     for sent in records:
         worker = sent.fields["worker_id"], *sent.fields["lineage"]
         for test_case, attempts in _list_attempts([sent]):
-            for index, score in enumerate(attempts + [None] * (max_length - len(attempts))):
-                flags_by_attempt[worker, test_case, index].append(score is None)
-    return math.ceil(sum(Fraction(sum(flags), len(flags)) for flags in flags_by_attempt.values()))
+            lists_by_cell[worker, test_case].append(attempts)
+    null_count, slot_counts, absent_counts = Fraction(), Counter(), Counter()
+    for (_, test_case), lists in lists_by_cell.items():
+        null_count += Fraction(sum(item.count(None) for item in lists), len(lists))
+        slot_counts[test_case] += (length := Fraction(sum(map(len, lists)), len(lists)))
+        absent_counts[test_case] += max_length - length
+    max_count = max(slot_counts.values())
+    if 2 * list(slot_counts.values()).count(max_count) > len(slot_counts):
+        absent_counts &= Counter({name: max_count - count for name, count in slot_counts.items()})
+    return math.ceil(null_count + absent_counts.total())
 
 
 def _find_scored_evidence_errors(
