@@ -11,5 +11,6 @@ def test_slot_counts_as_missing_once(has_trigger):
         {"worker_id": "w", "scores": {f"t{index}": value for index in range(60)}}
         for value in executions
     ]
+    records += [{"worker_id": name, "scores": {"t60": [1, 1]}} for name in "abc"]  # more slots
     count = forkline.pool(records).missing_scores.count
     assert_correct(count == 60, count)
