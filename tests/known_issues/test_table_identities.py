@@ -1,44 +1,10 @@
 """Score tables whose tests are mistaken for others, and tables that cannot be read."""
 
-import pandas as pd
 import pytest
 
-import forkline
 from tests.importers.table_files import write_table
 from tests.known_issues.commands import PASSED, REFUSED
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-
-
-def write_numbered_table(name, data_set, score):
-    return write_table(name, "id dataset score", [(n, data_set, score) for n in range(20)])
-
-
-@xfail_with_trigger("the identities of numbered tests are checked only among one command's files")
-@pytest.mark.parametrize("baseline_kind", ["run", "file"])
-def test_run_of_numbered_tests_is_not_compared_with_another_data_set(
-    try_on_cluster, run_id, baseline_kind, has_trigger
-):
-    for name, data_set, score in ("a", "easy", 1), ("b", "hard" if has_trigger else "easy", 0):
-        path = write_numbered_table(f"{name}.csv", data_set, score)
-        assert try_on_cluster("runs", "submit", run_id + name, path, "--create", "--seal")[0] == 0
-    expected = try_on_cluster("compare", "a.csv", "b.csv", "--at-least=0").exit_code
-    assert expected == (REFUSED if has_trigger else PASSED)
-    baseline = f"{run_id}b" if baseline_kind == "run" else "b.csv"
-    outcome = try_on_cluster("compare", f"{run_id}a", baseline, "--at-least=0")
-    assert_correct(outcome.exit_code == expected, outcome)
-
-
-@xfail_with_trigger("the identities of numbered tests are checked only among one command's files")
-def test_data_frames_of_numbered_tests_of_two_data_sets_are_not_compared(has_trigger):
-    frames = [
-        pd.DataFrame({"id": range(20), "dataset": data_set, "score": score})
-        for data_set, score in [("easy", 1), ("hard" if has_trigger else "easy", 0)]
-    ]
-    try:
-        decision = forkline.evaluate_gate(*frames, at_least=0).decision
-    except forkline.ConflictError:
-        decision = "refused"
-    assert_correct(decision == ("refused" if has_trigger else "pass"), decision)
 
 
 @xfail_with_trigger("any JSON with the text `doc_id` is taken for lm-evaluation-harness's samples")

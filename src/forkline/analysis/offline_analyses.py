@@ -25,7 +25,6 @@ from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.gates.completeness import check_complete
 from forkline.gates.gate_schema import GateReport
 from forkline.importers import FileSet, ImportOptions
-from forkline.importers.checks.consistency import check_consistency
 from forkline.importers.checks.definition_checks import check_compared_scores
 from forkline.importers.model.imported_log import DiagnosticHandler
 from forkline.pooling.comparison import IndexedRecords, evaluate_gate
@@ -121,7 +120,7 @@ def read_runs(
             [f"{group.name}: {group.gap}"] if group.gap else [], options.allow_incomplete
         )
     runs, records = [AnalyzedRun(group.name, group.step) for group in groups.values()], {}
-    logs, defined_scores = [], []
+    defined_scores = []
     for name in (run.name for run in (sort_by_step(runs, order_by) if order_by else runs)):
         with FileSet((), options, on_notice, contents=groups[name].contents) as files:
             check_complete(files.gaps, options.allow_incomplete)
@@ -129,12 +128,10 @@ def read_runs(
                 on_notice(f"{name} declares clusters; pool it with {cluster_by=}")
             for text in sorted(files.run_options):
                 on_notice(f"{name} is the export of a run with options; pool it with {text}")
-            logs += files.logs
             defined_scores += files.list_defined_scores()
             files.remove_other_metrics()
             records[name] = list(files.iterate_records())
-    # The records do not say all that the files do, such as the questions of numbered tests.
-    check_consistency(logs, options)
+    # The records have only a sample of the files' identities.
     check_compared_scores(defined_scores, options)
     return records
 

@@ -14,7 +14,6 @@ from forkline.errors import ConflictError, InvalidRecordError
 from forkline.gates.exports import format_run_options
 from forkline.importers.absent_logs import TASK_LOG_KINDS, add_absent_logs
 from forkline.importers.checks.archived_runs import read_archived_runs
-from forkline.importers.checks.consistency import check_consistency
 from forkline.importers.checks.definition_checks import check_pooled_scores
 from forkline.importers.checks.sample_counts import add_missing_samples, impute_missing_scores
 from forkline.importers.checks.score_definition import (
@@ -376,7 +375,6 @@ class FileSet:
             for diagnostic in log.diagnostics:
                 self._on_notice(f"{log.file_name}: {diagnostic}")
         check_pooled_scores(self.list_defined_scores(), self._options)
-        check_consistency(self.logs, self._options)
         if not self._options.has_planned_repeats:
             remove_possible_reruns(self.logs, self._on_notice)
         self._report_retries()

@@ -171,7 +171,6 @@ def open_sources(
         if len(runs) == len(sides) and not has_file_options:
             yield list(runs.values())  # Their cluster checks their definitions.
             return
-        from forkline.importers.checks.consistency import check_consistency
         from forkline.importers.model.run_labels import apply_run_labels
 
         declared = resolve_arguments(arguments, list(runs.values()))
@@ -207,7 +206,6 @@ def open_sources(
         (dataclasses.replace(options, test_id=None) if is_used else options).check_options_used(
             kinds
         )
-        check_consistency(list_logs(sources), options)
         _align_metrics(sources, arguments.get("metric"))
         yield sources
         _check_definitions(sources, options)

@@ -1,77 +1,137 @@
-"""The checks that the samples of logs and the rows of tables with one test ID are one test."""
+"""The check that files and imported records agree on what each test and attempt is.
 
-from collections.abc import Hashable, Sequence
+A file has all of its identities, and a record has the digests that `Identities` selects.
+"""
+
+from collections.abc import Hashable, Iterator, Sequence
+from typing import assert_never
 
 from forkline.errors import ConflictError
-from forkline.importers.model.import_options import ImportOptions, format_options
-from forkline.importers.model.imported_log import ImportedLog, TableIdentities
+from forkline.importers.checks.score_definition import DefinedScores
+from forkline.importers.model.identities import (
+    Identities,
+    IdentityKind,
+    IdentityScope,
+    SampleOrigin,
+    are_contradictory,
+    parse_scope,
+)
+from forkline.importers.model.import_options import ImportOptions, format_names, format_options
 
 
-def _check_sample_keys(logs: Sequence[ImportedLog]) -> None:
-    tests_by_key: dict[Hashable, tuple[str, ImportedLog]] = {}
-    for log in logs:
-        for key, test_id in log.test_ids_by_key.items():
-            first_id, first = tests_by_key.setdefault(key, (test_id, log))
-            if first_id != test_id:
-                raise ConflictError(
-                    f"sample {log.test_names.get(test_id, test_id)!r} has different content in "
-                    f"{first.file_name} and {log.file_name}. Pass --test-id name if it is one "
-                    "test, or --test-id content if they are two"
-                )
+def _is_checked(kind: IdentityKind, options: ImportOptions, is_pooled: bool) -> bool:
+    match kind:
+        case IdentityKind.SAMPLE | IdentityKind.ORIGIN:
+            return options.test_id is None or options.is_run_test_id
+        case IdentityKind.ATTEMPT:
+            return is_pooled or not options.allow_mixed_scoring
+        case IdentityKind.VERSION:
+            return not options.allow_mixed_scoring
+        case IdentityKind.CONTENT:
+            return is_pooled and options.test_id != "name"
+        case IdentityKind.SPELLING:
+            return is_pooled
+        case IdentityKind.ALIAS | IdentityKind.TEST_SET:
+            return True
+    assert_never(kind)
 
 
-def _check_origins(logs: Sequence[ImportedLog]) -> None:
-    first_logs: dict[str, ImportedLog] = {}
-    for log in logs:
-        for test_id, origin in log.origins.items():
-            first = first_logs.setdefault(test_id, log)
-            if origin.may_be_distinct(first.origins[test_id]):
-                raise ConflictError(
-                    f"sample {first.test_names[test_id]!r} of {first.file_name} and sample "
-                    f"{log.test_names[test_id]!r} of {log.file_name} have the same input and "
-                    "target, but another ID or metadata. Pass --test-id content if they are one "
-                    "test, or --test-id name if the task and sample ID identify a test"
-                )
+def _describe_conflict(
+    scope: IdentityScope, column_names: Sequence[str], is_pooled: bool
+) -> tuple[str, str]:
+    """Return the problem and its remedy. `column_names` identify the tests of a table."""
+    name, id_names = scope.field_name, column_names or ["ID_COLUMN"]
+    match scope.kind:
+        case IdentityKind.SAMPLE:
+            return "a sample has different content", (
+                "Import each log with --test-id name if it is one test, or with --test-id content "
+                "if they are two"
+            )
+        case IdentityKind.ORIGIN:
+            return "two samples have the same input and target, but another ID or metadata", (
+                "Import each log with --test-id content if they are one test, or with --test-id "
+                "name if the task and sample ID identify a test"
+            )
+        case IdentityKind.ATTEMPT:
+            return "the same attempts are graded twice, as by a job and its regrade", (
+                "Use only one" if is_pooled else "To compare them, pass --allow-mixed-scoring"
+            )
+        case IdentityKind.VERSION:
+            return f"a test differs in its {name}, as in two versions of a benchmark", (
+                "Use one version, or pass --allow-mixed-scoring if you know that the difference "
+                "changes no score"
+            )
+        case IdentityKind.CONTENT:
+            return "one task has two test IDs, and would count twice", (
+                "Use only one of its domains, or import each file with --test-id name if they are "
+                "two tests"
+            )
+        case IdentityKind.ALIAS:
+            return f"columns {id_names[0]!r} and {name!r} both may name the test, but disagree", (
+                "Import each table with the --test-column that does"
+            )
+        case IdentityKind.TEST_SET:
+            return f"a numbered test differs in its {name}", (
+                "If these are two tests, import each table with "
+                f"{format_options('--test-column', [name, *id_names])}; if they are one, with "
+                f"{format_options('--repeat-column', [name])}"
+            )
+        case IdentityKind.SPELLING:
+            return "a test ID has two spellings", (
+                "If they are one test, spell them alike. If each file has its own tests, import "
+                f"the files with {format_options('--test-column', [':file', *id_names])}"
+            )
+    assert_never(scope.kind)
 
 
-def _check_aliases(tables: Sequence[TableIdentities]) -> None:
-    """Raise `ConflictError` unless the candidates for the test column agree in all `tables`."""
-    first_rows: dict[Hashable, tuple[TableIdentities, Hashable]] = {}
-    for table in tables:
-        for name, cells in table.aliases.items():
-            for pair in cells.items():
-                for key in enumerate(pair):
-                    first, first_pair = first_rows.setdefault((name, key), (table, pair))
-                    if pair != first_pair:
-                        raise ConflictError(
-                            f"columns {table.test_column_names[0]!r} and {name!r} both may name "
-                            f"the test, but {first.file_name} has {first_pair!r:.200} and "
-                            f"{table.file_name} has {pair!r:.200}; choose with --test-column"
-                        )
+def _describe_identity(kind: IdentityKind, key: Hashable, value: object, file: Identities) -> str:
+    if isinstance(value, SampleOrigin):
+        return f"sample {file.test_names.get(str(key), value.sample_id)!r:.200}"
+    if kind is IdentityKind.SAMPLE:
+        return f"sample {file.test_names.get(str(value), key)!r:.200}"
+    if kind is IdentityKind.VERSION:
+        return f"test {key!r:.200}"
+    if kind is IdentityKind.TEST_SET:
+        return f"test {key!r:.100} with {value!r:.100}"
+    return f"{value!a:.200}"
 
 
-def _check_test_sets(tables: Sequence[TableIdentities]) -> None:
-    """Raise `ConflictError` if two tables give one number to tests of different sets."""
-    first_cells: dict[tuple[str, str], tuple[TableIdentities, str | None]] = {}
-    for table in tables:
-        for name, cells in table.test_sets.items():
-            for test_id, cell in cells.items():
-                first, first_cell = first_cells.setdefault((name, test_id), (table, cell))
-                if cell != first_cell:
-                    raise ConflictError(
-                        f"test {test_id!r:.100} has the {name} {first_cell!r:.100} in "
-                        f"{first.file_name} and {cell!r:.100} in {table.file_name}. If these are "
-                        "two tests, pass "
-                        f"{format_options('--test-column', [name, *table.test_column_names])}; if "
-                        f"they are one, pass {format_options('--repeat-column', [name])}"
-                    )
+def _iterate_examples(
+    kind: IdentityKind, digest_key: str, parts: Sequence[DefinedScores]
+) -> Iterator[str]:
+    """Yield what each file among `parts` has under `digest_key`. Records have only its hash."""
+    for part in parts:
+        if part.identities and (identity := part.identities.find_identity(digest_key)):
+            yield f"{part.name} has {_describe_identity(kind, *identity, part.identities)}"
 
 
-def check_consistency(logs: Sequence[ImportedLog], options: ImportOptions) -> None:
-    """Raise `ConflictError` if `logs`, pooled or compared, identify a test differently."""
-    if options.test_id is None and len(logs) > 1:
-        _check_origins(logs)
-        _check_sample_keys(logs)
-    if len(readers := [log.read_identities for log in logs if log.read_identities]) > 1:
-        _check_aliases(tables := [read_identities() for read_identities in readers])
-        _check_test_sets(tables)
+def _build_error(
+    scope: IdentityScope, digest_key: str, parts: Sequence[DefinedScores], is_pooled: bool
+) -> ConflictError:
+    files = [part.identities for part in parts if part.identities]
+    column_names = files[-1].test_column_names if files else ()
+    problem, remedy = _describe_conflict(scope, column_names, is_pooled)
+    examples = ", and ".join(_iterate_examples(scope.kind, digest_key, parts))
+    names = format_names(dict.fromkeys(part.name for part in parts))
+    return ConflictError(f"{names}: {problem}{examples and f' ({examples})'}. {remedy}")
+
+
+def check_consistency(
+    parts: Sequence[DefinedScores], options: ImportOptions, is_pooled: bool
+) -> None:
+    """Raise `ConflictError` if `parts`, pooled or compared, identify a test differently."""
+    # The workers of a table share its identities, and one file cannot contradict itself.
+    files = {part.identities: part for part in reversed(parts) if part.identities}
+    has_other_source = len(files) > 1 or any(part.sample_digests for part in parts)
+    holders: dict[str, dict[str, DefinedScores]] = {}  # by key and digest
+    for part in parts if has_other_source else ():
+        identities = part.identities if part.identities and files[part.identities] is part else None
+        for key, digest in identities.iterate_digests() if identities else part.sample_digests:
+            if digest in (others := holders.setdefault(key, {})):
+                continue
+            scope = parse_scope(key) if others else None
+            if scope and _is_checked(scope.kind, options, is_pooled):
+                for other_digest, other in others.items():
+                    if are_contradictory(scope.kind, digest, other_digest):
+                        raise _build_error(scope, key, [other, part], is_pooled)
+            others[digest] = part

@@ -4,9 +4,10 @@ import re
 from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 
 from forkline.errors import ConflictError
+from forkline.importers.checks.consistency import check_consistency
 from forkline.importers.checks.score_definition import DefinedScores, ImportSummary
 from forkline.importers.checks.trial_counts import build_rerun_error
-from forkline.importers.model.import_description import ATTEMPT_KEY_PREFIX
+from forkline.importers.model.import_description import NAMES_ADDED_IN_VERSION_3, ScoreDefinition
 from forkline.importers.model.import_options import ImportOptions, format_names, format_options
 from forkline.importers.model.imported_log import ImportedLog
 from forkline.records.record_layout import DEFAULT_METRIC
@@ -112,11 +113,19 @@ def _list_differences(first: Mapping[str, str], second: Mapping[str, str]) -> li
     return sorted({name for name, _ in first.items() ^ second.items()}) if first and second else []
 
 
+def _select_recorded_names(names: list[str], a: ScoreDefinition, b: ScoreDefinition) -> list[str]:
+    """Return the `names` that the importers of both definitions record if the file has them."""
+    older, newer = sorted((a.settings_version, b.settings_version))
+    added_names = NAMES_ADDED_IN_VERSION_3.get(a.kind) if older < 3 <= newer else None
+    return [name for name in names if not (added_names and added_names.fullmatch(name))]
+
+
 def _check_scoring(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
     a, b = first.definition, second.definition
     names = _list_differences(a.scoring, b.scoring)
     if a.scoring and b.scoring:  # It is empty if the import waived it, or was by 0.4.0.
         names += filter(_JUDGE_SETTING.fullmatch, _list_differences(a.settings, b.settings))
+    names = _select_recorded_names(names, a, b)
     hashes = {
         part.definition.scorer_options.get(part.source_metric or "") for part in (first, second)
     }
@@ -132,8 +141,8 @@ def _check_scoring(first: DefinedScores, second: DefinedScores, options: ImportO
 
 def _check_settings(first: DefinedScores, second: DefinedScores, has_shared_tests: bool) -> None:
     a, b = first.definition, second.definition
-    names = _list_differences(a.settings, b.settings)
-    if a.settings_version != b.settings_version:
+    names = _select_recorded_names(_list_differences(a.settings, b.settings), a, b)
+    if (a.settings_version == 1) != (b.settings_version == 1):
         names = [name for name in names if name in a.settings and name in b.settings]
     if not has_shared_tests:
         has_other_arguments = any(name.startswith("task_args.") for name in names)
@@ -163,7 +172,6 @@ def _check_same_task(first: DefinedScores, second: DefinedScores, options: Impor
 def _check_test_identities(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
     """Raise `ConflictError` if one sample may have several test IDs."""
     first_by_task: dict[str, DefinedScores] = {}
-    first_by_key: dict[str, tuple[DefinedScores, str]] = {}
     for part in parts:
         if task := (b := part.definition).task:
             first = first_by_task.setdefault(task.rpartition("/")[2].casefold(), part)
@@ -176,33 +184,6 @@ def _check_test_identities(parts: Sequence[DefinedScores], options: ImportOption
                 raise ConflictError(
                     f"{subject} of task {task!r} as different tools do, so a sample of both would "
                     "count twice; pass --test-id content if they have no sample in common"
-                )
-        for key, digest in part.sample_digests if options.test_id is None else ():
-            first, first_digest = first_by_key.setdefault(key, (part, digest))
-            if digest != first_digest and not key.startswith(ATTEMPT_KEY_PREFIX):
-                names = format_names(dict.fromkeys((first.name, part.name)))
-                raise ConflictError(
-                    f"a sample has different content in the logs of {names}. Import each log with "
-                    "--test-id name if it is one test, or with --test-id content if they are two"
-                )
-
-
-def _check_regrades(parts: Sequence[DefinedScores], is_pooled: bool) -> None:
-    """Raise `ConflictError` if two results grade one attempt of an agent."""
-    first_by_key: dict[str, tuple[DefinedScores, str]] = {}
-    for part in parts:
-        for key, digest in part.sample_digests:
-            if not key.startswith(ATTEMPT_KEY_PREFIX):
-                continue
-            first, first_digest = first_by_key.setdefault(key, (part, digest))
-            if digest != first_digest:
-                names = format_names(dict.fromkeys((first.name, part.name)))
-                remedy = (
-                    "use only one" if is_pooled else "to compare them, pass --allow-mixed-scoring"
-                )
-                raise ConflictError(
-                    f"{names}: the same attempts are graded twice, as by a job and its regrade; "
-                    + remedy
                 )
 
 
@@ -233,8 +214,7 @@ def _check_pairs(parts: Sequence[DefinedScores], options: ImportOptions, is_pool
             if has_shared_tests and not options.has_planned_repeats:
                 _check_models_known(first, second)
     _check_test_identities(parts, options)
-    if is_pooled or not options.allow_mixed_scoring:
-        _check_regrades(parts, is_pooled)
+    check_consistency(parts, options, is_pooled)
 
 
 def check_compared_scores(parts: Sequence[DefinedScores], options: ImportOptions) -> None:

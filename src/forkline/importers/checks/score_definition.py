@@ -14,8 +14,13 @@ import msgspec
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.checks.submitted_workers import SubmittedWorkers
+from forkline.importers.model.identities import (
+    Identities,
+    IdentityKind,
+    IdentityScope,
+    parse_scope,
+)
 from forkline.importers.model.import_description import (
-    ATTEMPT_KEY_PREFIX,
     SETTINGS_VERSION,
     AbsentLog,
     ImportDescription,
@@ -35,9 +40,8 @@ from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import SURPLUS_EXPORT_FIELD
 from forkline.results import Result
 
-# These limits keep a record's metadata within its own.
+# It keeps a record's metadata within its limit.
 _MAX_NAME_COUNT = 100
-_MAX_SAMPLE_DIGEST_COUNT = 64
 
 
 @dataclass(eq=False)
@@ -47,10 +51,11 @@ class DefinedScores:
     name: str  # for messages
     definition: ScoreDefinition
     test_ids: Collection[str]
-    sample_digests: Collection[tuple[str, str]]
+    sample_digests: Collection[tuple[str, str]]  # of records, also in a table export
     metric: str  # the stored name of the one that is pooled
     # Of records: the range of their tests' trial counts, if some trials may be reruns of failures.
     unequal_trial_counts: tuple[int, int] | None = None
+    identities: Identities | None = None  # of a file, in place of `sample_digests`
 
     @property
     def source_metric(self) -> str | None:
@@ -78,11 +83,29 @@ def _hash_replicates(log: ImportedLog) -> list[str]:
     return heapq.nsmallest(_MAX_NAME_COUNT, hashes)
 
 
-def _hash_results(log: ImportedLog) -> list[tuple[str, str]]:
-    return [
-        (ATTEMPT_KEY_PREFIX + hash_content(attempt_id)[:16], hash_content(result_id)[:8])
-        for attempt_id, result_id in log.result_ids.items()
-    ]
+def _list_waived_kinds(options: ImportOptions) -> set[IdentityKind]:
+    """Return the identities that `options` declare not to matter, so that gates skip them too."""
+    is_waived = {
+        IdentityKind.ORIGIN: bool(options.test_id) and not options.is_run_test_id,
+        IdentityKind.CONTENT: options.test_id == "name",
+        IdentityKind.VERSION: options.allow_mixed_scoring,
+    }
+    return set(filter(is_waived.__getitem__, is_waived))
+
+
+def _collect_identities(log: ImportedLog, options: ImportOptions) -> Identities:
+    if log.read_identities:
+        return log.read_identities()
+    values = log.identities | {
+        IdentityScope(IdentityKind.SAMPLE): (
+            log.content_hashes if options.test_id else log.test_ids_by_key
+        ),
+        IdentityScope(IdentityKind.ORIGIN): log.origins,
+        IdentityScope(IdentityKind.ATTEMPT): log.result_ids,
+    }
+    waived_kinds = _list_waived_kinds(options)
+    values = {scope: item for scope, item in values.items() if scope.kind not in waived_kinds}
+    return Identities(values, log.test_names)
 
 
 def _remove_waived_fields(definition: ScoreDefinition, options: ImportOptions) -> ScoreDefinition:
@@ -104,13 +127,17 @@ def _restore_description(
     names = names | {alias: name and names.get(name, name) for alias, name in aliases.items()}
     definition = msgspec.structs.replace(exported.definition, source_metrics=names)
     definition = _remove_waived_fields(definition, options)
-    return ImportDescription(
-        version=1, definition=definition, sample_digests=exported.sample_digests
-    )
+    waived_kinds = _list_waived_kinds(options)
+    digests = {
+        key: digest
+        for key, digest in exported.sample_digests.items()
+        if not ((scope := parse_scope(key)) and scope.kind in waived_kinds)
+    }
+    return ImportDescription(version=1, definition=definition, sample_digests=digests)
 
 
-def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescription:
-    """Return what the records of `log` say about their scores."""
+def _describe_scores(log: ImportedLog, options: ImportOptions) -> ImportDescription:
+    """Return `describe_import`, without the digests of a file that is no export."""
     source_metrics: dict[str, str | None] = dict(log.source_metrics)
     if options.declares_one_metric or not log.has_score:
         source_metrics |= dict.fromkeys((log.metric, DEFAULT_METRIC))
@@ -124,7 +151,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         job_hash=log.job_hash,
         is_model_required=bool(log.job_hash and not log.model),
         settings=_hash_values(log.settings),
-        settings_version=SETTINGS_VERSION if log.settings else 1,
+        settings_version=SETTINGS_VERSION if log.settings or log.scoring else 1,
         scoring=_hash_values(log.scoring),
         reducer=log.reducer,
         epoch_count=log.epoch_count,
@@ -139,16 +166,11 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         cluster_by=log.cluster_by,
         test_id=options.test_id,
     )
-    identities = log.content_hashes.items() if options.test_id else log.test_ids_by_key.items()
-    digests = ((hash_content(key)[:16], hash_content(value)[:8]) for key, value in identities)
     trial_hashes = [] if log.is_worker_named else _hash_replicates(log)
     shard = [] if log.is_worker_named else [sorted(log.selected_scores), trial_hashes]
     return ImportDescription(
         version=1,
         definition=_remove_waived_fields(definition, options),
-        sample_digests=dict(
-            heapq.nsmallest(_MAX_SAMPLE_DIGEST_COUNT, [*digests, *_hash_results(log)])
-        ),
         shard_hash=None if log.is_worker_named else hash_content(shard)[:16],
         trial_hashes=trial_hashes,
         has_planned_repeats=options.has_planned_repeats or log.has_planned_repeats,
@@ -156,12 +178,26 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
     )
 
 
+def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescription:
+    """Return what the records of `log` say about their scores."""
+    description = _describe_scores(log, options)
+    if log.exported_description:
+        return description
+    digests = _collect_identities(log, options).select_digests(log.max_digest_count)
+    return msgspec.structs.replace(description, sample_digests=digests)
+
+
 def define_log_scores(log: ImportedLog, options: ImportOptions) -> DefinedScores:
     """Return the selected metric of `log`, as its records would define it."""
-    description = describe_import(log, options)
-    test_ids = log.selected_scores
-    digests = [*description.sample_digests.items(), *_hash_results(log)]
-    return DefinedScores(log.file_name, description.definition, test_ids, digests, log.metric)
+    description = _describe_scores(log, options)
+    return DefinedScores(
+        log.file_name,
+        description.definition,
+        log.selected_scores,
+        description.sample_digests.items(),
+        log.metric,
+        identities=None if log.exported_description else _collect_identities(log, options),
+    )
 
 
 def _define_legacy_metric(scorer: object, scores: Mapping[str, object]) -> dict[str, object]:

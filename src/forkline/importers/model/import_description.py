@@ -1,5 +1,6 @@
 """The stored description that each imported record has in its metadata."""
 
+import re
 from typing import Literal, TypeAlias
 
 import msgspec
@@ -8,15 +9,14 @@ from forkline.importers.model.import_options import InputKind
 from forkline.records.record_limits import MAX_RETRY
 
 # Raise it when the importers record further settings, which earlier records then lack.
-SETTINGS_VERSION = 2
+SETTINGS_VERSION = 3
+# The names in `settings` and `scoring` that version 2, which release 0.5.0 wrote, did not record.
+NAMES_ADDED_IN_VERSION_3: dict[InputKind, re.Pattern[str]] = {}
 # An imported record with at least this retry stands for scores that its finished log will have.
 # It is above the creation time of any log, in milliseconds.
 PROVISIONAL_RETRY = MAX_RETRY // 2
 # "percentages": mostly cells such as 48%, none above 100%. "points": plain numbers such as 52.
 ScoreScale: TypeAlias = Literal["percentages", "points"]
-# A key of `sample_digests` with this prefix is the hash of an attempt's ID, and its digest is that
-# of the result which grades the attempt.
-ATTEMPT_KEY_PREFIX = "attempt/"
 _MAX_TASK_NAME_LENGTH = 64
 
 
@@ -66,8 +66,7 @@ class ImportDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults
 
     version: Literal[1]
     definition: ScoreDefinition
-    # The hash of a sample's test ID, by the hash of its key. The lowest keys are a sample that
-    # overlapping files have in common.
+    # The digests of the file's identities: see `Identities.select_digests`.
     sample_digests: dict[str, str] = {}
     shard_hash: str | None = None  # equal for reruns of a job whose worker ID is derived
     # One for each of its trials, with its lineage. A rerun shares one. Empty if unknown.

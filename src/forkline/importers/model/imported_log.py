@@ -1,14 +1,15 @@
 """What an importer extracts from one file, and the conversions that the importers share."""
 
-import hashlib
-import json
 import math
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
-from typing import NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers.model.identities import Identities, IdentityScope
+from forkline.importers.model.identities import SampleOrigin as SampleOrigin
+from forkline.importers.model.identities import hash_content as hash_content
 from forkline.importers.model.import_description import AbsentLog, ImportDescription, ScoreScale
 from forkline.importers.model.import_options import ImportOptions, InputKind, format_names
 from forkline.records import record_limits
@@ -28,16 +29,6 @@ class Execution(NamedTuple):
 
     trial: str | None
     retry: int = 0
-
-
-@dataclass(eq=False)
-class TableIdentities:
-    """The other columns that say which test an ID of one table is, as cells by name and test ID."""
-
-    file_name: str
-    test_column_names: list[str]
-    aliases: dict[str, dict[str, str | None]]  # columns that could have been chosen as the test
-    test_sets: dict[str, dict[str, str | None]]  # such as `subject`, if the IDs are counters
 
 
 @dataclass(eq=False)
@@ -97,7 +88,8 @@ class ImportedLog:
     zeroed_metrics: Collection[str] = ()  # by name in the file: those with an error that became 0
     scorer_options: dict[str, object] = field(default_factory=dict)  # by metric
     epoch_count: int | None = None  # if the expected score under `reducer` depends on it
-    read_identities: Callable[[], TableIdentities] | None = None  # of the whole table
+    read_identities: Callable[[], Identities] | None = None  # of the whole table
+    max_digest_count: int | None = None  # of each scope, in one record of a table
     reducer: str | None = None  # or the harness's filter: it defines the score of a test
     cluster_by: str | None = None
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
@@ -113,7 +105,9 @@ class ImportedLog:
     test_ids_by_key: dict[Hashable, str] = field(default_factory=dict)
     # By test ID, if the tests are identified by name although the caller has not chosen that.
     content_hashes: dict[str, str] = field(default_factory=dict)
-    origins: dict[str, "SampleOrigin"] = field(default_factory=dict)  # by test ID
+    origins: dict[str, SampleOrigin] = field(default_factory=dict)  # by test ID
+    # Those other than `result_ids`, `test_ids_by_key`, `content_hashes` and `origins`.
+    identities: dict[IdentityScope, Mapping[Any, object]] = field(default_factory=dict)
     attempt: "Attempt | None" = None
     manifest_keys: list[str] = field(default_factory=list)  # by which a manifest may list it
     absent_logs: list[AbsentLog] = field(default_factory=list)
@@ -135,24 +129,6 @@ class ImportedLog:
     def source_metric(self) -> str:
         """The name of `metric` in the file."""
         return self.source_metrics.get(self.metric, self.metric)
-
-
-@dataclass(frozen=True)
-class SampleOrigin:
-    """What may tell two Inspect AI samples with equal content apart."""
-
-    sample_id: str
-    environment_hash: str  # of the metadata and sandbox files; a solver may change the metadata
-    has_own_content: bool  # whether its log has other samples, all with other content
-
-    def may_be_distinct(self, other: "SampleOrigin") -> bool:
-        """Return whether the two may be different tests, and not one that was renumbered."""
-        differences = (
-            self.sample_id != other.sample_id,
-            self.environment_hash != other.environment_hash,
-        )
-        is_identified = self.has_own_content and other.has_own_content
-        return all(differences) if is_identified else any(differences)
 
 
 @dataclass(frozen=True)
@@ -185,11 +161,6 @@ class ManifestEntry:
     has_file: bool
     # Of a task of an eval set: its logs, which may be unfinished. None for any other entry.
     planned_log_paths: tuple[str, ...] | None = None
-
-
-def hash_content(content: object) -> str:
-    """Return the SHA-256 of a JSON value, whatever the order of its keys."""
-    return hashlib.sha256(json.dumps(content, sort_keys=True, default=str).encode()).hexdigest()
 
 
 def describe_samples(sample_names: Collection[object], total_count: int, predicate: str) -> str:

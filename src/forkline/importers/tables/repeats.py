@@ -5,7 +5,6 @@ differ. A column of the evaluation's design, such as a run or a subject, may not
 """
 
 import shlex
-import unicodedata
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -180,23 +179,6 @@ def _build_attempt_error(tables: Sequence[TableRows], first: _Row, second: _Row)
     return ConflictError(message)
 
 
-def _check_spellings(tables: Sequence[TableRows]) -> None:
-    """Refuse IDs that two files spell differently, such as 007 and 7."""
-    first_tables: dict[str, tuple[TableRows, set[str], str]] = {}
-    for rows in tables:
-        for test_id in (test_ids := set(rows.test_ids.iterate_values())):
-            key = unicodedata.normalize("NFKC", test_id).casefold().lstrip("0")
-            first, first_ids, first_id = first_tables.setdefault(key, (rows, test_ids, test_id))
-            if first_id not in test_ids and test_id not in first_ids:
-                test_names = [FILE_COLUMN, *first.get_column_names(first.columns.tests)]
-                raise ConflictError(
-                    f"{first.table.file_name} has the test {first_id!a:.100} and "
-                    f"{rows.table.file_name} has {test_id!a:.100}; spell them alike if they are "
-                    f"one test, or pass {format_options('--test-column', test_names)} if each "
-                    "file has its own tests"
-                )
-
-
 def check_repeats(tables: Sequence[TableRows]) -> None:
     """Raise an error unless the rows of each test and metric are repeats or retries."""
     test_ids = join_columns(tables, lambda rows: rows.test_ids)
@@ -208,5 +190,3 @@ def check_repeats(tables: Sequence[TableRows]) -> None:
             pair = _find_difference(tables, name)
             if pair and (name in tag_names or is_design_column(tables, name)):
                 raise _build_column_error(name, *pair)
-    if len(tables) > 1:
-        _check_spellings(tables)

@@ -1,7 +1,7 @@
 """The logs of imported tables. One stands for all workers whose records have equal metadata."""
 
 import functools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator, Sequence
 from typing import Any, TypeAlias
 
@@ -26,6 +26,8 @@ from forkline.importers.tables.table_scores import TableMetric, TableScores
 from forkline.importers.tables.tags import read_identities, read_tag_fields
 
 ExportedFields: TypeAlias = tuple[str | None, ImportDescription | None]  # late run ID, description
+
+_MAX_DIGESTS_PER_TABLE = 4096  # of one scope, summed over the table's workers
 
 
 def _list_unscored_tests(attempts: TableAttempts) -> list[str]:
@@ -113,6 +115,18 @@ def _group_workers(
     return list(logs.values())
 
 
+def _add_identities(scores: TableScores) -> None:
+    """Give each log the identities of its table, because an amendment may exclude any worker."""
+    tables = [worker.table for worker in scores.attempts.worker_keys]
+    worker_counts = Counter(tables)
+    readers = {
+        x: functools.cache(functools.partial(read_identities, x.rows)) for x in worker_counts
+    }
+    for table, log in zip(tables, scores.logs, strict=True):
+        log.read_identities = readers[table]
+        log.max_digest_count = max(1, _MAX_DIGESTS_PER_TABLE // worker_counts[table])
+
+
 def build_logs(scores: TableScores, exported: Sequence[ExportedFields] = ()) -> list[ImportedLog]:
     """Return the logs of `scores`. `exported` has an element for each worker of an export."""
     attempts, examples = scores.attempts, scores.list_examples()
@@ -138,6 +152,7 @@ def build_logs(scores: TableScores, exported: Sequence[ExportedFields] = ()) -> 
         item: Any = TableMetric(code, functools.partial(list_tests, group, code), [])
         item = logs[group].scores.setdefault(scores.metric_names[code], item)
         item.examples.append(None if kinds[0][row] else numbers.item(row))
+    _add_identities(scores)
     first_logs = {
         x.table: log for x, log in zip(attempts.worker_keys[::-1], scores.logs[::-1], strict=True)
     }
@@ -148,7 +163,7 @@ def build_logs(scores: TableScores, exported: Sequence[ExportedFields] = ()) -> 
             key = table.rows.workers[0]
             worker_id = key.worker_id or f"table/{hash_content([key.lineage, key.model, {}])[:16]}"
             logs.append(log := _build_log(TableWorker(key, table), worker_id, tag_fields))
-        log.read_identities = functools.partial(read_identities, table.rows)
+            log.read_identities = functools.partial(read_identities, table.rows)
         if positions := table.unscored_positions.get(table.metric):
             log.diagnostics.append(f"rows have no score and count as missing: {positions}")
     return logs

@@ -1,12 +1,14 @@
 """What the other columns of tables say about their tests: tags, and further identities."""
 
+import unicodedata
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 
-from forkline.importers.model.imported_log import TableIdentities, TagFields
+from forkline.importers.model.identities import Identities, IdentityKind, IdentityScope
+from forkline.importers.model.imported_log import TagFields
 from forkline.importers.tables.cells import normalize_cell, normalize_column_name
 from forkline.importers.tables.coded_columns import (
     Array,
@@ -102,16 +104,28 @@ def _list_pairs(test_ids: Column, texts: Column, rows: Array) -> dict[str, str |
     return dict(zip(test_ids.list_cells(first_rows), texts.list_cells(first_rows), strict=True))
 
 
-def read_identities(rows: TableRows) -> TableIdentities:
-    """Return the cells by which two tables can show that one ID names two tests."""
-    aliases, test_sets = {}, {}
-    for name, index in () if rows.header.is_export else rows.free_columns.items():
+def _list_spellings(rows: TableRows) -> dict[str, str]:
+    """Return each test ID by its normal form. IDs of one table with one form are distinct tests."""
+    spellings: dict[str, str | None] = {}
+    for test_id in rows.test_ids.iterate_values():
+        key = unicodedata.normalize("NFKC", test_id).casefold().lstrip("0")
+        spellings[key] = None if key in spellings else test_id
+    return {key: test_id for key, test_id in spellings.items() if test_id is not None}
+
+
+def read_identities(rows: TableRows) -> Identities:
+    """Return the cells by which two tables can show that they identify a test differently."""
+    if rows.header.is_export:
+        return Identities({})
+    values: dict[IdentityScope, Mapping[Any, object]] = {}
+    for name, index in rows.free_columns.items():
         if index in rows.columns.aliases:
-            aliases[name] = _list_pairs(
-                rows.test_ids, rows.read_texts(index), np.arange(len(rows.table))
-            )
+            cells = _list_pairs(rows.test_ids, rows.read_texts(index), np.arange(len(rows.table)))
+            pairs: dict[Hashable, object] = {k: x for x in cells.items() for k in enumerate(x)}
+            values[IdentityScope(IdentityKind.ALIAS, name)] = pairs
         if TEST_SET_NAME.fullmatch(name) and rows.counter_prefix is not None:
             texts = rows.read_texts(index)
-            test_sets[name] = _list_pairs(rows.test_ids, texts, np.flatnonzero(texts.codes))
-    names = rows.get_column_names(rows.columns.tests)
-    return TableIdentities(rows.table.file_name, names, aliases, test_sets)
+            cells = _list_pairs(rows.test_ids, texts, np.flatnonzero(texts.codes))
+            values[IdentityScope(IdentityKind.TEST_SET, name)] = cells
+    values[IdentityScope(IdentityKind.SPELLING)] = _list_spellings(rows)
+    return Identities(values, test_column_names=rows.get_column_names(rows.columns.tests))

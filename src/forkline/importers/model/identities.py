@@ -1,0 +1,148 @@
+"""What a file says about its tests and attempts, as pairs that other files must not contradict.
+
+An identity is a key, such as a test ID, and a value, such as the test's checksum. Imported records
+hold hashes of both, so `checks/consistency.py` applies one check to files, runs and exports.
+"""
+
+import hashlib
+import heapq
+import json
+from collections import Counter
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from enum import StrEnum
+from functools import cached_property
+from typing import Any, NamedTuple
+
+_MAX_COLUMN_NAME_LENGTH = 32
+
+
+class IdentityKind(StrEnum):
+    """What the keys and values are. Each value of this enumeration is stored in records."""
+
+    SAMPLE = ""  # a key of a sample, and its test ID or content
+    ORIGIN = "origin"  # the test ID of a sample, and its `SampleOrigin`
+    ATTEMPT = "attempt"  # the ID of an agent's attempt, and that of the result which grades it
+    VERSION = "version"  # a test ID, and the test's content, checksum or version
+    CONTENT = "content"  # a test's content, and its test ID
+    ALIAS = "alias"  # a test ID and another column that names the test, in both directions
+    TEST_SET = "set"  # a numbered test ID, and its cell in a column such as `dataset`
+    SPELLING = "spelling"  # a normalized test ID, and its spelling
+
+
+# The digests that one record stores. The kinds of one importer fit into the limit on metadata.
+_MAX_DIGEST_COUNTS = dict.fromkeys(IdentityKind, 64) | {
+    IdentityKind.VERSION: 1000,
+    IdentityKind.SPELLING: 16,
+}
+
+
+class IdentityScope(NamedTuple):
+    """Keys are compared only within one scope."""
+
+    kind: IdentityKind
+    field_name: str = ""  # the column or field that has the values
+
+    @property
+    def prefix(self) -> str:
+        """The start of each digest's key."""
+        names = self.kind.value, self.field_name[:_MAX_COLUMN_NAME_LENGTH]
+        return "".join(f"{name}/" for name in names if name)
+
+
+def parse_scope(digest_key: str) -> IdentityScope | None:
+    """Return the scope of a digest, or None if a later release has defined its kind."""
+    kind, _, field_name = digest_key.rpartition("/")[0].partition("/")
+    return IdentityScope(_KINDS[kind], field_name) if kind in _KINDS else None
+
+
+_KINDS = {kind.value: kind for kind in IdentityKind}
+_ENCODER = json.JSONEncoder(sort_keys=True, default=str)
+
+
+def hash_content(content: object) -> str:
+    """Return the SHA-256 of a JSON value, whatever the order of its keys."""
+    return hashlib.sha256(_ENCODER.encode(content).encode()).hexdigest()
+
+
+@dataclass(frozen=True)
+class SampleOrigin:
+    """What may tell two Inspect AI samples with equal content apart."""
+
+    sample_id: str
+    environment_hash: str  # of the metadata and sandbox files; a solver may change the metadata
+    has_own_content: bool  # whether its log has other samples, all with other content
+
+
+def _hash_value(value: object) -> str:
+    if not isinstance(value, SampleOrigin):
+        return hash_content(value)[:8]
+    hashes = map(_hash_value, (value.sample_id, value.environment_hash))
+    return ".".join([*hashes, str(int(value.has_own_content))])
+
+
+def are_contradictory(kind: IdentityKind, first: str, second: str) -> bool:
+    """Return whether two digests of one key show that it has two meanings."""
+    if kind is not IdentityKind.ORIGIN:
+        return first != second
+    # A sample that has its own content stays one test if it is renumbered or its metadata changes.
+    a, b = first.split("."), second.split(".")
+    differences = a[:1] != b[:1], a[1:2] != b[1:2]
+    return all(differences) if a[-1] == b[-1] == "1" else any(differences)
+
+
+@dataclass(eq=False)
+class Identities:
+    """The identities of one file."""
+
+    values: Mapping[IdentityScope, Mapping[Any, object]]
+    test_names: Mapping[str, str] = field(default_factory=dict)  # for messages, by test ID
+    test_column_names: Sequence[str] = ()  # of a table, for messages
+
+    @cached_property
+    def _digests(self) -> dict[IdentityScope, dict[str, str]]:
+        return {
+            scope: {
+                scope.prefix + hash_content(key)[:16]: _hash_value(value)
+                for key, value in values.items()
+            }
+            for scope, values in self.values.items()
+        }
+
+    @cached_property
+    def _total_digests(self) -> dict[str, str]:
+        """One digest of each scope. Files with the same keys differ in it if any value differs."""
+        return {
+            scope.prefix + hash_content(sorted(digests))[:16]: _hash_value(digests)
+            for scope, digests in self._digests.items()
+            if len(digests) > 1 and scope.kind is not IdentityKind.ORIGIN
+        }
+
+    @cached_property
+    def _lowest_digests(self) -> list[list[tuple[str, str]]]:
+        scope_counts = Counter(scope.kind for scope in self._digests)
+        return [
+            heapq.nsmallest(_MAX_DIGEST_COUNTS[kind] // scope_counts[kind], digests.items())
+            for (kind, _), digests in self._digests.items()
+        ]
+
+    def iterate_digests(self) -> Iterator[tuple[str, str]]:
+        """Yield the digests of all identities."""
+        for digests in (*self._digests.values(), self._total_digests):
+            yield from digests.items()
+
+    def select_digests(self, max_count: int | None = None) -> dict[str, str]:
+        """Return the digests that a record stores, with at most `max_count` keys of each scope.
+
+        The keys with the lowest hashes are a sample that overlapping files have in common.
+        """
+        pairs = [pair for digests in self._lowest_digests for pair in digests[:max_count]]
+        return dict(sorted([*pairs, *self._total_digests.items()]))
+
+    def find_identity(self, digest_key: str) -> tuple[Hashable, object] | None:
+        """Return the key and value that have `digest_key`."""
+        for scope, values in self.values.items():
+            for key, value in values.items() if digest_key in self._digests[scope] else ():
+                if digest_key.endswith(hash_content(key)[:16]):
+                    return key, value
+        return None
