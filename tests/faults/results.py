@@ -126,8 +126,8 @@ def _list_attempts(records: list[SentRecord]) -> Iterator[tuple[str, list[float 
 def count_nulls(records: list[SentRecord]) -> int:
     """Records of one worker and lineage are averaged, so their nulls count as a fraction.
 
-    A list that is shorter than the run's longest lacks its last scores. If over half of the tests
-    have the largest number of slots, no test lacks more than its difference from that number.
+    A worker whose lists for a test are all shorter than the run's longest lacks the last scores. If
+    over half of the tests have the most slots, no test lacks more than its difference from those.
     """
     max_length = max(len(attempts) for _, attempts in _list_attempts(records))
     lists_by_cell = defaultdict(list)
@@ -137,8 +137,11 @@ def count_nulls(records: list[SentRecord]) -> int:
             lists_by_cell[worker, test_case].append(attempts)
     null_count, slot_counts, absent_counts = Fraction(), Counter(), Counter()
     for (_, test_case), lists in lists_by_cell.items():
-        null_count += Fraction(sum(item.count(None) for item in lists), len(lists))
-        slot_counts[test_case] += (length := Fraction(sum(map(len, lists)), len(lists)))
+        length = max(map(len, lists))
+        for index in range(length):
+            flags = [item[index] is None for item in lists if index < len(item)]
+            null_count += Fraction(sum(flags), len(flags))
+        slot_counts[test_case] += length
         absent_counts[test_case] += max_length - length
     max_count = max(slot_counts.values())
     if 2 * list(slot_counts.values()).count(max_count) > len(slot_counts):

@@ -191,3 +191,15 @@ def test_memory_does_not_grow_with_tests_times_repeats():
     assert result.missing_scores.count == 1999 * 3999
     assert result.filled_estimates[0].estimate == pytest.approx(3000 / (2000 * 4000))
     assert peak_bytes < result.missing_scores.count
+
+
+@pytest.mark.parametrize(("last_score", "expected_count"), [(None, 60), (1, 0)])
+def test_repeat_that_another_execution_has_is_not_also_omitted(last_score, expected_count):
+    records = [
+        {"worker_id": "w", "scores": {f"t{index}": value for index in range(60)}}
+        for value in (1, [0, last_score])
+    ]
+    # A test with more slots, so that the largest number does not limit the omitted ones.
+    records += [{"worker_id": name, "scores": {"t60": [1, 1]}} for name in "abc"]
+    missing = pool(records).missing_scores
+    assert (missing.count if missing else 0) == expected_count

@@ -305,7 +305,9 @@ def identify_entries(selection: ScoreSelection) -> Hashable:
 
 
 def _limit_omitted_counts(counts: Array, column: int, selection: ScoreSelection) -> Array:
-    limits = (selection.max_attempt_count - counts[:, SLOT_COUNT]).clip(0)
+    """A repeat that one execution omits is not missing if another of the same trial has it."""
+    max_counts = np.minimum(counts[:, entry_sums.FULL_SLOT_COUNT], selection.max_attempt_count)
+    limits = (max_counts - counts[:, SLOT_COUNT]).clip(0)
     omitted_counts: Array = np.minimum(counts[:, column], limits)
     return omitted_counts
 

@@ -22,8 +22,9 @@ from forkline.pooling.numerics.arrays import Array, GrowingArray, allocate_empty
 
 # Rows of `KeySums.sums`, after the sums of the first four columns of an entry.
 LOWEST_SCORE, HIGHEST_SCORE = 4, 5
-# Columns of `RepeatTable.convert_counts`. The third counts only in lists that have a score.
-SLOT_COUNT, OMITTED_COUNT, SCORED_OMITTED_COUNT, SHORTEST_LIST = range(4)
+# Columns of `RepeatTable.convert_counts`. The third counts only in lists that have a score, and the
+# fourth has the slots if all lists were complete.
+SLOT_COUNT, OMITTED_COUNT, SCORED_OMITTED_COUNT, FULL_SLOT_COUNT, SHORTEST_LIST = range(5)
 # Columns of a `KeySumTable`, after the terms. A worker is a trial in one group.
 _ATTEMPT_COUNT, _SCORED_WORKER_COUNT, _WORKER_COUNT, _LOWEST = range(TERM_COUNT, TERM_COUNT + 4)
 _NEGATED_HIGHEST = _LOWEST + 2
@@ -253,6 +254,7 @@ def _count_repeats(reader: Any, rows: Any, one: float, sign: int, sums: Any) -> 
             for attempt in range(start, start + count):
                 slot_count += access.get_attempt_weight(reader, row, attempt)
             counts[SLOT_COUNT] += int(sign * one * slot_count)
+            counts[FULL_SLOT_COUNT] += int(sign * one * weight * max_length)
             counts[OMITTED_COUNT] += omitted
             counts[SCORED_OMITTED_COUNT] += omitted * access.has_any_score(
                 reader, row, start, count
