@@ -6,6 +6,7 @@ a state that holds both before and after a probe that passes.
 
 import asyncio
 from collections.abc import Iterator
+from pathlib import PurePosixPath
 from typing import NamedTuple, NoReturn
 
 from forkline.errors import CorruptDataError, ForklineError
@@ -13,6 +14,8 @@ from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run, Stream, decode_value
 from forkline.metadata.registry import LAYOUT_KEY, NODES_PREFIX, RUNS_PREFIX
 from forkline.replication.replica_messages import CheckRedundancy
+from forkline.storage.batch_sets import STAGING_PREFIX
+from forkline.storage.segment import scan_segment
 from tests.simulator.checker import require
 from tests.simulator.client import start_request
 from tests.simulator.cluster import Cluster, Ingress, Machine
@@ -139,7 +142,7 @@ async def are_members_ready(cluster: Cluster) -> bool:
         replication_factor = min(machines[n].settings.replication_factor for n in member_names)
         if replication_factor >= 2:
             for copy in _find_lasting_single_copies(before, after):
-                require(False, f"all members are ready, and {_describe_copy(copy)}")
+                require(_is_only_staged(copy), f"all members are ready, and {_describe_copy(copy)}")
         if replication_factor >= 3:
             groups = after.find_groups_without_spare() & before.find_groups_without_spare()
             require(not groups, f"all members are ready, and {min(groups, default='')}")
@@ -171,7 +174,8 @@ async def _probe_node(cluster: Cluster, machine: Machine, before: ClusterImage) 
             require(
                 copy.holder is machine
                 or machine.node_name not in copy.replica_names
-                or not unanswered_names.isdisjoint(copy.replica_names),  # a cold start
+                or not unanswered_names.isdisjoint(copy.replica_names)  # a cold start
+                or _is_only_staged(copy),
                 f"{machine.host} is ready, and {_describe_copy(copy)}",
             )
     return True
@@ -180,6 +184,25 @@ async def _probe_node(cluster: Cluster, machine: Machine, before: ClusterImage) 
 def _find_lasting_single_copies(before: ClusterImage, after: ClusterImage) -> list[SingleCopy]:
     copies = after.find_single_copies()
     return sorted(copies and copies & before.find_single_copies(), key=lambda copy: copy.record)
+
+
+def _is_only_staged(copy: SingleCopy) -> bool:
+    """Whether the holder has the record only in a staged part, which no reader can select.
+
+    The record is then lost already, as after a rollback of the disk to before its commit.
+    """
+    staged_count = total_count = 0
+    for path, file in copy.holder.file_system.files.items():
+        if path.endswith((".segment", ".archive")):
+            total_count += file.cached.count(copy.record)
+        if path.endswith(".segment"):
+            salt = bytes.fromhex(PurePosixPath(path).stem.partition("-")[2])
+            staged_count += sum(
+                file.cached.count(copy.record, entry.offset, entry.offset + entry.size)
+                for entry in scan_segment(salt, bytes(file.cached))[0]
+                if entry.origin.startswith(STAGING_PREFIX)
+            )
+    return staged_count == total_count
 
 
 def _list_unanswered_peers(cluster: Cluster, machine: Machine) -> set[str]:

@@ -7,6 +7,7 @@ import pytest
 
 from forkline.records.formats.summary_format import SUMMARY_SUFFIX
 from tests.simulator.checker import PromiseViolationError
+from tests.simulator.readiness_checks import SingleCopy, _is_only_staged
 from tests.simulator.script import RECORD, Script, run_script
 
 
@@ -31,6 +32,21 @@ def test_only_a_summary_with_equal_bytes_may_be_written_twice(suffix, second_con
 
     with expect_violation(message):
         run_script(steps)
+
+
+def test_record_counts_as_a_single_copy_only_once_its_part_is_committed():
+    async def steps(script: Script) -> None:
+        machine, part_ids = script.cluster.machines[0], []
+        copy = SingleCopy(script.client.run_id, RECORD, machine, frozenset())
+        assert await script.client.stage_part(machine, [RECORD], part_ids) == "ok"
+        await asyncio.sleep(1)
+        assert any(RECORD in file.cached for file in machine.file_system.files.values())
+        assert _is_only_staged(copy)
+        assert await script.client.commit_parts(machine, [RECORD], part_ids) == "ok"
+        await asyncio.sleep(1)
+        assert not _is_only_staged(copy)
+
+    run_script(steps)
 
 
 @pytest.mark.parametrize("has_remaining_stream", [True, False])
