@@ -93,6 +93,8 @@ missing data is, and on how the node found out:
 | No peer | Ready. `cluster status` names the run | Ready |
 | No peer that answers, and some are down | Ready on an intact disk. A new or old disk waits until those peers start or are removed | Ready |
 
+If no answering peer has an archive, [the batches in their logs](bugs/ready-beside-remains-of-a-lost-archive.md) count in its place.
+
 The table decides whether a node has caught up. Each `/readyz` then polls etcd and asks the peers, which takes up to 0.8 s, and fails in these cases:
 
 | Case | Exception |

@@ -120,6 +120,8 @@ class ArchiveManager:
                     await self.producer.obtain_archive(run, stream)
                 except (UnavailableError, StorageFullError):
                     await self._report_loss(run, stream)
+                    if stream.state == "archived":
+                        await self._replicate_remaining_batches(run, stream)
                     raise
             await self._report_loss(run, stream)
             if stream.state == "closed":
@@ -129,6 +131,12 @@ class ArchiveManager:
                 await self.producer.salvage_lost_batches(run, stream)
                 self._drop_batches(stream)
                 await self.mover.move_stream(run, stream)
+
+    async def _replicate_remaining_batches(self, run: Run, stream: Stream) -> None:
+        """Keep a second copy of what the logs have of an archived stream without an archive."""
+        await self.producer.copy_mismatched_batches(stream)
+        if self.describe_copy(stream.stream_id, is_archived=True).mismatched_batches:
+            await self.mover.add_second_member(run, stream)
 
     async def _reconcile_uploaded_stream(
         self, run: Run, stream: Stream, stored: StoredObject
@@ -162,9 +170,10 @@ class ArchiveManager:
     def describe_copy(self, stream_id: str, is_archived: bool) -> CopyState:
         has_archive = self._archives.has_intact_archive(stream_id)
         is_unverified = self.verifier.has_unverified_file(stream_id)
-        is_mismatched = is_archived and stream_id in self.producer.mismatched_ids
-        batches = {} if is_mismatched else self._replica.store.list_batches(stream_id)
-        return CopyState(has_archive, has_archive or is_unverified, batches)
+        batches = self._replica.store.list_batches(stream_id)
+        if is_archived and not self.producer.may_build_from_log(stream_id):
+            return CopyState(has_archive, has_archive or is_unverified, {}, batches)
+        return CopyState(has_archive, has_archive or is_unverified, batches, {})
 
     async def _report_loss(self, run: Run, stream: Stream) -> None:
         """Publish whether every replica has lost the records of the final `stream`.

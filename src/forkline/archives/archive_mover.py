@@ -90,6 +90,14 @@ class ArchiveMover:
             return
         await self._commit_replicas(run, stream, replicas)
 
+    async def add_second_member(self, run: Run, stream: Stream) -> None:
+        """Add a replica to a stream without an archive, if fewer than two of them are members."""
+        membership = get_membership(self._context)
+        if len(membership.list_members(stream.replicas)) < 2:
+            replicas = await self._plan_move(run, stream, membership)
+            if len(replicas) > len(stream.replicas):
+                await self._commit_replicas(run, stream, replicas)
+
     async def _commit_replicas(self, run: Run, stream: Stream, replicas: tuple[str, ...]) -> None:
         await commit_stream_change(
             self._context, self._runs, run.replace_stream(stream.stream_id, replicas=replicas), run

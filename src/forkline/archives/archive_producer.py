@@ -17,12 +17,13 @@ from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Run, Stream
 from forkline.records.formats.archive_description import ArchiveDescription
 from forkline.records.formats.archive_format import HEADER_WITHOUT_DESCRIPTION
+from forkline.replication.lost_streams import inspect_copies
 from forkline.replication.quorum_reader import select_final
 from forkline.replication.reducers import Reducers
 from forkline.replication.replica import Replica
 from forkline.replication.result_reader import ResultReader
 from forkline.replication.witness.confirmation import ConfirmedRuns
-from forkline.storage.batch_sets import omit_unfinished_transactions
+from forkline.storage.batch_sets import omit_unfinished_transactions, unite_batches
 
 MAX_CONCURRENT_BUILDS = 1  # they share the disk with the log's commits
 
@@ -55,6 +56,35 @@ class ArchiveProducer:
     def forget_stream(self, stream_id: str) -> None:
         self.mismatched_ids.discard(stream_id)
         self._attempted_ids.discard(stream_id)
+
+    def may_build_from_log(self, stream_id: str) -> bool:
+        """Whether the log has batches of an archived stream that may give its digest."""
+        batches = self._replica.store.list_batches(stream_id)
+        return stream_id not in self.mismatched_ids and bool(omit_unfinished_transactions(batches))
+
+    async def copy_mismatched_batches(self, archived: Stream) -> None:
+        """Pull the batches from which the peers have failed to build the stream's archive.
+
+        If every archive is lost, those hold the remaining records, and the union of several logs
+        can be the whole stream. A further batch changes the digest, so a log that may give the
+        right one is left as it is.
+        """
+        stream_id, store = archived.stream_id, self._replica.store
+        replies = await inspect_copies(self._context, archived)
+        copies = {name: copy for name, copy in replies.items() if copy}
+        if any(copy.has_archive for copy in copies.values()):
+            return
+        listings = {name: copy.mismatched_batches for name, copy in copies.items()}
+        missing = store.find_missing(stream_id, unite_batches(listings.values()))
+        try:
+            if missing and not self.may_build_from_log(stream_id):
+                sources = [name for name, batches in listings.items() if batches]
+                await self._replica.pull_batches(archived, missing, sources)
+        finally:
+            if store.find_missing(stream_id, missing) != missing:
+                self.mismatched_ids.discard(stream_id)
+            if (batches := store.list_batches(stream_id)) and batches in listings.values():
+                self.mismatched_ids.add(stream_id)
 
     async def obtain_archive(self, run: Run, stream: Stream) -> None:
         # No peer has the archive before the first attempt of the replica that has the first rank.
@@ -158,9 +188,9 @@ class ArchiveProducer:
         replacement disks. An archive that is built from them is installed only if its digest
         matches.
         """
-        batches = omit_unfinished_transactions(self._replica.store.list_batches(stream.stream_id))
-        if not batches or stream.stream_id in self.mismatched_ids:
+        if not self.may_build_from_log(stream.stream_id):
             raise UnavailableError(f"no reachable replica has the archive of {stream.stream_id!r}")
+        batches = omit_unfinished_transactions(self._replica.store.list_batches(stream.stream_id))
         return replace(stream, state="closed", manifest=batches)
 
     async def _write_archive(self, run: Run, stream: Stream, path: str) -> str:

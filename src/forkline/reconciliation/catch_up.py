@@ -13,6 +13,8 @@ Each stream that it finds incomplete is *required*. Whether a stream then *block
     none, and all have answered     no          no: waiting cannot bring it back
     none, and some are down         see below   no
 
+If no such peer has the archive of an archived stream, the batches in their logs count in its place.
+
 On a disk that has kept its data, a required stream does not wait for peers that are down: a
 majority without this node has stored it, and a stopped cluster must be able to start one node at a
 time. A replaced disk does wait, because the peer that is down may have the only remaining copy.
@@ -82,19 +84,10 @@ class MissingCopy(msgspec.Struct, gc=False):
     is_required: bool
     run_version: int = 0
     due_at: float = 0.0  # event loop time before which the stream does not block
-    # Of an archived stream: the peers whose last reports had its archive, and those without it.
+    # Of an archived stream: the peers whose last reports had its archive, and those whose last
+    # reports had neither that nor a batch that this disk lacked.
     holder_names: Names = ()
     lacking_names: Names = ()
-
-    def record_holders(self, states: Mapping[str, CopyState]) -> None:
-        """Replace what is known of the peers in `states`, by node name."""
-        if self.state == "archived":
-            known = dict.fromkeys(self.holder_names, True) | dict.fromkeys(
-                self.lacking_names, False
-            )
-            known |= {name: state.has_archive for name, state in states.items()}
-            self.holder_names = _intern_names(tuple(name for name in known if known[name]))
-            self.lacking_names = _intern_names(tuple(name for name in known if not known[name]))
 
 
 class CatchUp:
@@ -169,12 +162,32 @@ class CatchUp:
             copy.lacking_names = known.lacking_names
         return copy
 
-    def count_holders(self, stream_id: str, copy: MissingCopy, states: list[CopyState]) -> int:
-        """Return how many of the peers' `states` have what the disk lacks of `copy`."""
+    def record_holders(
+        self, stream_id: str, copy: MissingCopy, states: Mapping[str, CopyState]
+    ) -> None:
+        """Replace what `copy` has on the peers in `states`, by node name."""
         if copy.state == "archived":
-            return sum(state.has_archive for state in states)
-        missing = self._replica.store.find_missing(stream_id, copy.batches or {})
-        return _count_batch_holders(states, missing)
+            holder_names = [name for name in copy.holder_names if name not in states]
+            lacking_names = [name for name in copy.lacking_names if name not in states]
+            for name, state in states.items():
+                if state.has_archive:
+                    holder_names.append(name)
+                elif not self._replica.store.find_missing(stream_id, state.logged_batches):
+                    lacking_names.append(name)
+            copy.holder_names = _intern_names(tuple(sorted(holder_names)))
+            copy.lacking_names = _intern_names(tuple(sorted(lacking_names)))
+
+    def count_holders(self, stream_id: str, copy: MissingCopy, states: list[CopyState]) -> int:
+        """Return how many of the peers' `states` have what the disk lacks of `copy`.
+
+        If none has the archive of an archived stream, their logs hold its remaining records.
+        """
+        batches = copy.batches or {}
+        if copy.state == "archived":
+            if archive_count := sum(state.has_archive for state in states):
+                return archive_count
+            batches = unite_batches(state.logged_batches for state in states)
+        return _count_batch_holders(states, self._replica.store.find_missing(stream_id, batches))
 
     def begin_comparison(self) -> None:
         """Begin a catch-up, because the replica may lack streams that it does not know of."""
@@ -352,7 +365,7 @@ class CatchUp:
         """Apply the module's table. The verdict stays if a silent peer is not known to be down."""
         peers, majority = self.list_peers(copy.replicas), len(copy.replicas) // 2 + 1
         found = {name: reports[name].copies[stream_id] for name in peers if name in reports}
-        copy.record_holders(found)
+        self.record_holders(stream_id, copy, found)
         states = list(found.values())
         silent_names = [name for name in peers if name not in reports]
         is_conclusive = self._are_nodes_down(silent_names)
@@ -441,14 +454,14 @@ def build_report_requests(page: Mapping[str, MissingCopy]) -> dict[str, ReportCo
 
 def _may_build_archive(state: CopyState) -> bool:
     """Whether a peer has a file or batches that it has yet to compare with the stream's digest."""
-    return state.may_have_archive or bool(omit_unfinished_transactions(state.batches))
+    return state.may_have_archive or bool(state.batches)
 
 
 def _count_batch_holders(states: Collection[CopyState], missing: BatchSet) -> int:
     """Return the fewest holders, up to 2, among those of `missing` that have any; else 0."""
     without_holder = without_two_holders = missing
     for state in states:
-        held = missing if state.has_archive else state.batches
+        held = missing if state.has_archive else state.logged_batches
         without_two_holders = unite_batches(
             [without_holder, subtract_batches(without_two_holders, held)]
         )

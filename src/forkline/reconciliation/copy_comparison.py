@@ -93,10 +93,12 @@ class CopyComparison:
                 copies[stream.stream_id] = self._catch_up.build_missing_copy(stream)
         items = iter(copies.items())
         recent_ids = {stream.stream_id for stream in recent}
+        needs_flush = bool(peers.failed)
         while page := dict(itertools.islice(items, INSPECTION_PAGE_SIZE)):
             states = await self._inspect_page(page, peers)
+            needs_flush |= any(s.mismatched_batches for s in itertools.chain(*states.values()))
             await self._obtain_last_copies(page, states, recent_ids, deadline)
-        if peers.failed:
+        if needs_flush:
             await self._require_durable_log()
 
     async def _require_durable_log(self) -> None:
@@ -146,7 +148,7 @@ class CopyComparison:
         for stream_id, copy in page.items():
             found = {n: r.copies[stream_id] for n, r in reports.items() if stream_id in r.copies}
             states[stream_id] = list(found.values())
-            copy.record_holders(found)
+            self._catch_up.record_holders(stream_id, copy, found)
             if copy.state == "open":
                 copy.batches = unite_batches(state.batches for state in found.values())
                 # A peer drops its batches once the stream is archived, as it may be by now.
@@ -155,10 +157,16 @@ class CopyComparison:
             elif (
                 peers.silent.intersection(copy.replicas).difference(copy.lacking_names)
                 and not self._catch_up.has_records(stream_id, copy)
-                and not self._catch_up.count_holders(stream_id, copy, states[stream_id])
+                and not self._has_holder(stream_id, copy, states[stream_id])
             ):
                 raise _build_silence_error()
         return states
+
+    def _has_holder(self, stream_id: str, copy: MissingCopy, states: list[CopyState]) -> bool:
+        """The batches of an archived stream may be only a part of it."""
+        if copy.state == "archived":
+            return any(state.has_archive for state in states)
+        return self._catch_up.count_holders(stream_id, copy, states) > 0
 
     async def _obtain_last_copies(
         self,

@@ -6,8 +6,9 @@ from collections.abc import Iterable
 from forkline.archives.archive_placement import get_membership
 from forkline.metadata.model import Stream
 from forkline.replication.replica import Replica
-from forkline.replication.replica_messages import CopyReport, ReportCopies
+from forkline.replication.replica_messages import CopyReport, CopyState, ReportCopies
 from forkline.rpc.transport import call_replicas
+from forkline.storage.batch_sets import subtract_batches
 
 PAGE_SIZE = 500
 REPORT_TIMEOUT_SECONDS = 1.0
@@ -55,7 +56,7 @@ class LastCopies:
                     self.run_ids.add(run_id)
 
     def _is_at_risk(self, stream: Stream, removed_names: set[str]) -> bool:
-        """Return whether this node may have the only archive of `stream`, although it needs more.
+        """Return whether this node may have the only copy of `stream`, although it needs more.
 
         A removed node stays in `stream.replicas` until its successors have the archive, unless an
         operator has accepted its loss. The stream is then archived on its other replicas alone.
@@ -69,11 +70,21 @@ class LastCopies:
         return (
             replication_factor > 1
             and removed_count >= min(original_count, replication_factor) - 1
-            and self._replica.archives.has_intact_archive(stream.stream_id)
+            and (
+                self._replica.archives.has_intact_archive(stream.stream_id)
+                or (stream.state == "archived" and stream.stream_id in self._replica.store.streams)
+            )
+        )
+
+    def _is_second_copy(self, stream_id: str, copy: CopyState) -> bool:
+        """Without an archive here, a peer's log can also have all that this node has."""
+        return copy.has_archive or not (
+            self._replica.archives.has_intact_archive(stream_id)
+            or subtract_batches(self._replica.store.list_batches(stream_id), copy.logged_batches)
         )
 
     async def _find_held_streams(self, streams: Iterable[Stream]) -> set[str]:
-        """Return the IDs of those of `streams` whose archive is on a peer that is not removed."""
+        """Return the IDs of those of `streams` that have a copy on a peer that is not removed."""
         context = self._replica.context
         excluded_names = {self._replica.name, *context.directory.list_removed_names()}
         requests: dict[str, ReportCopies] = {}
@@ -88,5 +99,5 @@ class LastCopies:
             stream_id
             for report in reports.values()
             for stream_id, copy in report.copies.items()
-            if copy.has_archive
+            if self._is_second_copy(stream_id, copy)
         }

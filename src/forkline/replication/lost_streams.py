@@ -24,16 +24,22 @@ def get_acceptance_epoch(node: Node) -> int:
     return node.epoch + (node.membership == "removed")
 
 
+async def inspect_copies(context: NodeContext, stream: Stream) -> dict[str, CopyState | None]:
+    """Return the reply of each replica that is not removed, or None if it does not answer."""
+    removed_names = context.directory.list_removed_names()
+    requests = {name: InspectCopy(stream) for name in stream.replicas if name not in removed_names}
+    copies = await call_replicas(context.transport, requests, CopyState, INSPECTION_TIMEOUT_SECONDS)
+    return {name: copies.get(name) for name in requests}
+
+
 async def is_stream_lost(context: NodeContext, stream: Stream) -> bool:
     """Whether every replica of the final `stream` is removed, or reports that it lacks it."""
     if stream.stored_object:
         return False
-    removed_names = context.directory.list_removed_names()
-    requests = {name: InspectCopy(stream) for name in stream.replicas if name not in removed_names}
-    copies = await call_replicas(context.transport, requests, CopyState, INSPECTION_TIMEOUT_SECONDS)
-    if len(copies) < len(requests) or any(copy.may_have_archive for copy in copies.values()):
+    copies = (await inspect_copies(context, stream)).values()
+    if any(copy is None or copy.may_have_archive for copy in copies):
         return False
-    batches = unite_batches(copy.batches for copy in copies.values())
+    batches = unite_batches(copy.batches for copy in copies if copy)
     if stream.manifest is None or not copies:
         return not omit_unfinished_transactions(batches)
     return bool(subtract_batches(stream.manifest, batches))

@@ -284,7 +284,9 @@ class Replica:
                 request = FetchBatches(stream.stream_id, missing)
                 async with self._backlog_slots if is_backlog else nullcontext():
                     fetched = await self._fetch_from(source, request)
-                if not fetched or self.streams.observe(stream) is None:
+                # An archived stream has no state. Only its run's job pulls it, and also drops it.
+                is_retired = stream.state != "archived" and self.streams.observe(stream) is None
+                if not fetched or is_retired:
                     return
                 self._add_batches(fetched)
                 await self.store.log.flush()

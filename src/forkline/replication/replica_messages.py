@@ -177,6 +177,11 @@ class CopyState(msgspec.Struct, frozen=True):
     has_archive: bool
     may_have_archive: bool  # also true for a file that is marked as damaged, until its second check
     batches: BatchSet  # empty if they are known to give another digest than an archived stream's
+    mismatched_batches: BatchSet  # those that `batches` omits for that reason
+
+    @property
+    def logged_batches(self) -> BatchSet:
+        return self.batches or self.mismatched_batches
 
 
 class ReportCopies(PeerRequest, frozen=True):
