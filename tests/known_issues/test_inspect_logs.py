@@ -32,7 +32,7 @@ def test_logs_of_models_that_grade_themselves_are_not_compared(write_log, try_co
     assert_correct(outcome.exit_code == (REFUSED if has_trigger else PASSED), outcome)
 
 
-@xfail_with_trigger("a sample's metadata overwrites the tag that names its task")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_metadata_field_named_task_keeps_the_strata_of_tasks(write_log, try_command, has_trigger):
     field = "task" if has_trigger else "kind"
     passes = [make_sample([1], f"easy {n}", **{field: f"kind-{n % 3}"}) for n in range(12)]
@@ -42,7 +42,7 @@ def test_metadata_field_named_task_keeps_the_strata_of_tasks(write_log, try_comm
     assert_correct(estimate == pytest.approx(0.5), estimate)
 
 
-@xfail_with_trigger("one excluded epoch clears the trials of all samples")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_excluded_epoch_leaves_the_other_samples_whole(write_log, try_command, has_trigger):
     log = write_log(make_samples(*[[1, 0]] * 10), epochs=2)
     exclude_samples(

@@ -12,7 +12,7 @@ from inspect_ai.log import EvalLog, EvalSample, read_eval_log
 from inspect_ai.model import ChatMessage
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
-from forkline.importers.inspect.log_scores import LogScores, list_declared_metrics
+from forkline.importers.inspect.log_scores import LogScores, get_tag_name, list_declared_metrics
 from forkline.importers.inspect.log_settings import get_scoring, get_seeds, get_settings
 from forkline.importers.inspect.manifests import build_manifest_keys
 from forkline.importers.inspect.trials import LogTrials, get_task_id
@@ -234,7 +234,8 @@ def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) ->
     imported.tag_fields = TagFields(
         {name: {"task": log.eval.task} for name in planned_names.values()}
         | {
-            test_ids[name]: {"task": log.eval.task} | item.metadata
+            test_ids[name]: {get_tag_name(key): value for key, value in item.metadata.items()}
+            | {"task": log.eval.task}
             for name, item in samples.items()
         },
         {"task", imported.cluster_by, *options.required_tags},

@@ -128,8 +128,9 @@ class LogScores:
     def compute_scores(self, source: ScoreSource) -> RepeatsByTest:
         """Return the scores by sample ID, after checking them against the reported score."""
         epochs: RepeatsByTest = defaultdict(list)
+        excluded = set(map(id, self.list_excluded_epochs(source)))
         for sample in self._samples:
-            if self._is_missing(sample, source):
+            if self._is_missing(sample, source) or id(sample) in excluded:
                 epochs[str(sample.id)].append(None)
             else:
                 epochs[str(sample.id)] += self._convert_value(self._get_value(sample, source))
@@ -214,6 +215,9 @@ class LogScores:
                 cause = "errored" if sample.error else "have no score"
                 cause = "were invalidated" if sample.invalidation else cause
                 names_by_cause[f"{cause} and count as missing"].append(_format_sample(sample))
+        for sample in self.list_excluded_epochs(self.selected):
+            cause = "were excluded in some epochs, which count as missing without --repeats planned"
+            names_by_cause[cause].append(_format_sample(sample))
         return names_by_cause
 
     def find_partly_reduced_samples(self, source: ScoreSource, scores: RepeatsByTest) -> list[str]:
@@ -247,6 +251,17 @@ class LogScores:
         items = value if isinstance(value, list) and value else [value]
         is_declared = all(is_skipped(item, score_values) for item in items)
         return is_declared or (score.reason == "excluded" and not self._convert_value(value))
+
+    def list_excluded_epochs(self, source: ScoreSource) -> list[EvalSample]:
+        """Return the excluded trials of the samples to which `source` applies in another epoch.
+
+        Their scores may have decided the exclusion, so they are nulls. A null also keeps the
+        position of each other epoch in its sample's list.
+        """
+        if self.reducer != "mean" or self._options.has_planned_repeats:
+            return []
+        included = {item.id for item in self._samples if not self.is_excluded(item, source)}
+        return [x for x in self._samples if x.id in included and self.is_excluded(x, source)]
 
     def _is_missing(self, sample: EvalSample, source: ScoreSource) -> bool:
         """Return whether `sample` errored, was invalidated or has no number for `source`."""
@@ -437,11 +452,16 @@ def _get_function_name(metric: EvalMetric) -> str:
     return str(inner or metric.group or metric.name)
 
 
+def get_tag_name(field: str) -> str:
+    """Return the tag of a field of a sample's metadata. The tag `task` names the log's task."""
+    return "metadata.task" if field == "task" else field
+
+
 def find_cluster_keys(value: object) -> Iterator[str]:
-    """Yield each `cluster` argument in nested metric definitions or parameters."""
+    """Yield the tag of each `cluster` argument in nested metric definitions or parameters."""
     if isinstance(value, Mapping):
         if isinstance(key := value.get("cluster"), str):
-            yield key
+            yield get_tag_name(key)
         value = list(value.values())
     for item in value if isinstance(value, list) else ():
         yield from find_cluster_keys(item)
