@@ -320,6 +320,19 @@ class RunEdit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     labels: Annotated[dict[str, str | None], Meta(max_length=1000)] = {}
 
 
+class SubmissionOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """What an importer must know of a run to write its records. A submit token may read it."""
+
+    metric: str | None
+    cluster_by: str | None
+    stratify_by: str | None
+    weight_by: str | None
+    has_planned_repeats: bool
+    auto_seal: bool
+    model_hash: str | None  # of the label `imported_model`
+    has_named_tests: bool  # whether the label `imported_test_id` is "name"
+
+
 class RequestId(msgspec.Struct, frozen=True):
     """The value of the header Forkline-Request-Id for all copies of one change."""
 

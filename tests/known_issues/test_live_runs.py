@@ -115,7 +115,7 @@ def test_sharded_run_keeps_a_field_that_repeats_across_shards(
     assert_run_equals_logs(may_refuse=has_trigger)
 
 
-@xfail_with_trigger("a live run takes the first of several reducers, where its log is refused")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_run_with_several_reducers_is_refused_like_its_log(
     write_log, report_live, assert_run_equals_logs, has_trigger
 ):
@@ -195,7 +195,7 @@ def test_retry_replaces_invalidated_scores(
     assert_run_equals_logs(may_refuse=has_trigger)
 
 
-@xfail_with_trigger("the hook names tests in a run whose tests are identified by their content")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_live_report_to_an_imported_run_counts_each_test_once(
     write_log, report_live, try_on_cluster, client, run_id, has_trigger
 ):
@@ -208,7 +208,7 @@ def test_live_report_to_an_imported_run_counts_each_test_once(
     assert_correct(test_count == 10, test_count)
 
 
-@xfail_with_trigger("the hook reads the run's model and then sets it, without a precondition")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_two_models_that_start_at_once_do_not_share_a_run(
     write_log, cluster, client, run_id, monkeypatch, has_trigger
 ):
@@ -239,7 +239,7 @@ def test_two_models_that_start_at_once_do_not_share_a_run(
     assert_correct(models == {"mockllm/b"}, models)
 
 
-@xfail_with_trigger("a submit token cannot read the run's options, so the hook checks none")
+@pytest.mark.parametrize("has_trigger", [False, True])
 @pytest.mark.parametrize(
     "options", [{"expected_workers": 1, "auto_seal": True}, {"metric": "score"}]
 )
@@ -260,7 +260,7 @@ def test_submit_token_reports_like_an_operate_token(
     assert_correct(is_complete or result.record_count == 0, (result.record_count, result.estimate))
 
 
-@xfail_with_trigger("the hook warns through `logging`, which Inspect AI then silences")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_outage_is_reported_under_every_display(refusing_url, tmp_path, has_trigger):
     (tmp_path / "quiz.py").write_text(TASK_SOURCE)
     variables = {"FORKLINE_URL": refusing_url, "FORKLINE_RUN": "run", "SCORE": "1"}

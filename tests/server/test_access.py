@@ -37,7 +37,7 @@ READ = READ_RUN | {
     "get_openapi",
     "issue_cluster_request_id",
 }
-SUBMIT = {"submit_records", "stage_part", "commit_parts"}
+SUBMIT = {"submit_records", "stage_part", "commit_parts", "get_submission_options"}
 OPERATE_RUN = READ_RUN | SUBMIT | {"create_run", "edit_run", "seal_run", "pin_run"}
 
 

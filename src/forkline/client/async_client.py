@@ -74,6 +74,7 @@ from forkline.schema import (
     CommitRequest,
     MissingWorkers,
     OptionArguments,
+    RequestId,
     Roster,
     RunEdit,
     RunInfo,
@@ -82,6 +83,7 @@ from forkline.schema import (
     RunRequest,
     RunState,
     StagedPart,
+    SubmissionOptions,
 )
 
 if TYPE_CHECKING:
@@ -197,6 +199,11 @@ class AsyncClient:
         """Return a run's configuration and progress. This is cheap enough to poll."""
         return await self._fetch_run(ApiRequest("GET", build_run_path(run_id), run_id=run_id))
 
+    async def get_submission_options(self, run_id: str) -> SubmissionOptions:
+        """Return the options that decide which records an importer writes. Any submitter may."""
+        request = ApiRequest("GET", build_run_path(run_id, "/submission_options"), run_id=run_id)
+        return await self._fetch_document(request, SubmissionOptions)
+
     async def get_roster(self, run_id: str) -> list[Any]:
         """Return a run's roster: the sorted IDs of the workers without tests, then the objects.
 
@@ -260,11 +267,25 @@ class AsyncClient:
             if (cursor := page.next_cursor) is None:
                 return
 
-    async def edit_labels(self, run_id: str, labels: Mapping[str, str | None]) -> RunInfo:
-        """Set `labels` on a run, which may be sealed. None removes a label; the others stay."""
+    async def issue_request_id(self, run_id: str) -> str:
+        """Return a `request_id` for `edit_labels`, which any later edit of labels supersedes."""
+        request = ApiRequest("GET", build_run_path(run_id, "/request_id"), run_id=run_id)
+        return (await self._fetch_document(request, RequestId)).request_id
+
+    async def edit_labels(
+        self, run_id: str, labels: Mapping[str, str | None], *, request_id: str | None = None
+    ) -> RunInfo:
+        """Set `labels` on a run, which may be sealed. None removes a label; the others stay.
+
+        Raises:
+            RequestSupersededError: The labels were edited after `request_id` was issued.
+        """
         body = msgspec.json.encode(convert_document({"labels": labels}, RunEdit))
         request = ApiRequest("PATCH", build_run_path(run_id), body, run_id=run_id)
-        return await self._fetch_change(request, RunInfo)
+        if request_id is None:
+            return await self._fetch_change(request, RunInfo)
+        request = dataclasses.replace(request, request_id=request_id)
+        return await self._fetch_document(request, RunInfo)
 
     async def delete_run(self, run_id: str) -> None:
         """Delete a run and its records permanently. Its ID cannot be used again."""

@@ -156,10 +156,12 @@ class Client:
 
     create_run = _wrap_method(AsyncClient.create_run)
     get_run = _wrap_method(AsyncClient.get_run)
+    get_submission_options = _wrap_method(AsyncClient.get_submission_options)
     get_roster = _wrap_method(AsyncClient.get_roster)
     export_roster = _wrap_method(AsyncClient.export_roster)
     get_missing_workers = _wrap_method(AsyncClient.get_missing_workers)
     list_runs = _wrap_generator(AsyncClient.list_runs)
+    issue_request_id = _wrap_method(AsyncClient.issue_request_id)
     edit_labels = _wrap_method(AsyncClient.edit_labels)
     delete_run = _wrap_method(AsyncClient.delete_run)
     pin_run = _wrap_method(AsyncClient.pin_run)

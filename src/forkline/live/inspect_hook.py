@@ -1,8 +1,7 @@
 """The entry point that Inspect AI loads. It does nothing without `FORKLINE_RUN`."""
 
-import logging
 import os
-import shlex
+import sys
 from typing import TYPE_CHECKING
 
 import anyio.to_thread
@@ -11,8 +10,6 @@ from inspect_ai.log import EvalLog
 
 if TYPE_CHECKING:
     from forkline.live.inspect_reporter import InspectReporter
-
-logger = logging.getLogger(__name__)
 
 
 @hooks(name="report", description="Reports each sample to the run FORKLINE_RUN")
@@ -48,9 +45,7 @@ class ForklineHooks(Hooks):
             self._get_reporter().add_log(data.eval_id, data.log.location)
 
     async def on_run_end(self, data: RunEnd) -> None:
-        if not await anyio.to_thread.run_sync(self._get_reporter().wait_until_sent):
-            logger.warning(
-                "Forkline has not stored all scores; complete the run with "
-                "`forkline runs submit %s LOG_DIRECTORY --create --test-id name`",
-                shlex.quote(os.environ["FORKLINE_RUN"]),
-            )
+        reporter = self._get_reporter()
+        if not await anyio.to_thread.run_sync(reporter.wait_until_sent):
+            # Inspect AI discards log messages under `--display none`.
+            print(reporter.describe_failure(), file=sys.stderr, flush=True)

@@ -1,7 +1,7 @@
 """Reports the tasks of one `inspect eval` to one run."""
 
 import contextlib
-import dataclasses
+import shlex
 from functools import partial
 
 import fsspec  # type: ignore[import-untyped]  # Inspect AI writes its logs through it.
@@ -14,10 +14,10 @@ from forkline.importers.inspect.running_task import RunningTask
 from forkline.importers.log_records import encode_absent_logs, encode_logs
 from forkline.importers.model.import_description import AbsentLog
 from forkline.importers.model.imported_log import ImportedLog
-from forkline.importers.model.run_labels import MODEL_LABEL, TEST_ID_LABEL
+from forkline.importers.model.run_labels import build_import_labels, hash_model_label
+from forkline.live.import_labels import set_import_labels
 from forkline.live.record_sender import RecordSender
 from forkline.results import NO_CLUSTERS
-from forkline.schema import MAX_LABEL_LENGTH
 
 # Also the longest delay that an outage adds to the end of an evaluation.
 REQUEST_TIMEOUT_SECONDS = 5.0
@@ -34,6 +34,7 @@ class InspectReporter:
         # A mark needs a test that the run has. A task may plan none, and then uses another task's.
         self._unsent_marks: list[AbsentLog] = []
         self._last_log: tuple[ImportedLog, ImportOptions] | None = None
+        self._has_named_tests = True
 
     def start_task(self, header: EvalLog) -> None:
         """Create the run unless it exists, and report which samples the task plans."""
@@ -56,12 +57,20 @@ class InspectReporter:
         """Return whether the run has everything that was reported."""
         return self._sender.wait_until_sent()
 
+    def describe_failure(self) -> str:
+        """Return what to tell the user after `wait_until_sent` has returned False."""
+        command = f"forkline runs submit {shlex.quote(self._run_id)} LOG_DIRECTORY --create"
+        command += " --test-id name" if self._has_named_tests else ""
+        summary = f"Forkline has not stored all scores; complete the run with `{command}`"
+        # The full-screen display repeats the lines with this word when it closes.
+        return "\n".join(f"WARNING: {line}" for line in (*self._sender.list_warnings(), summary))
+
     def _encode_plan(self, task: RunningTask) -> list[bytes]:
-        options = ImportOptions(allow_unscored=True)
-        with contextlib.suppress(ForbiddenError):  # The token may only submit.
-            options = self._prepare_run(task)
+        options = self._prepare_run(task)
         self._tasks[task.header.eval.eval_id] = task, options
         self._unsent_marks.append(task.absent_log)
+        if not options.test_id:  # A plan has only the names of its samples.
+            return []
         return self._encode_provisional_log(
             task.convert_plan(options), task.select_options(options)
         )
@@ -80,33 +89,40 @@ class InspectReporter:
 
     def _prepare_run(self, task: RunningTask) -> ImportOptions:
         """Create or label the run, and return how its options read a log."""
-        labels = {MODEL_LABEL: task.header.eval.model[:MAX_LABEL_LENGTH], TEST_ID_LABEL: "name"}
+        client, run_id, model = self._client, self._run_id, task.header.eval.model
+        labels = build_import_labels(model, has_named_tests=True)
         try:
-            run = self._client.get_run(self._run_id)
+            run = client.get_submission_options(run_id)
         except RunNotFoundError:
-            with contextlib.suppress(RunExistsError):  # Another process was first.
-                self._client.create_run(self._run_id, labels=labels, cluster_by=task.cluster_by)
-            run = self._client.get_run(self._run_id)
-        if run.labels.get(MODEL_LABEL) not in (None, labels[MODEL_LABEL]):
-            raise ConflictError(
-                f"it holds the model {run.labels[MODEL_LABEL]!r}, so {labels[MODEL_LABEL]!r} is "
-                "not reported; give each model its own FORKLINE_RUN"
-            )
+            # Another process may be first. With a submit token, the task waits for one.
+            with contextlib.suppress(RunExistsError, ForbiddenError):
+                client.create_run(run_id, labels=labels, cluster_by=task.cluster_by)
+            run = client.get_submission_options(run_id)
         if run.auto_seal:
             raise ConflictError(
                 "it has auto_seal, so the nulls of a task's plan would seal it; submit the logs "
                 "when the evaluation has ended"
             )
-        if not labels.items() <= run.labels.items() and run.state == "open":
-            with contextlib.suppress(ForbiddenError):
-                self._client.edit_labels(self._run_id, labels)
+        if run.model_hash is None:
+            with contextlib.suppress(ForbiddenError):  # The token may only submit.
+                set_import_labels(client, run_id, labels)
+                run = client.get_submission_options(run_id)
+        if run.model_hash not in (None, hash_model_label(labels)):
+            raise ConflictError(
+                f"it holds another model, so {model!r} is not reported; give each model its own "
+                "FORKLINE_RUN"
+            )
+        # Only `runs submit` names a model without naming the tests.
+        self._has_named_tests = run.has_named_tests or run.model_hash is None
         return ImportOptions(
             metric=run.metric,
             is_run_metric=True,
+            test_id="name" if self._has_named_tests else None,
+            is_run_test_id=self._has_named_tests,
             cluster_by=None if run.cluster_by == NO_CLUSTERS else run.cluster_by,
             stratify_by=run.stratify_by,
             weight_by=run.weight_by,
-            has_planned_repeats=run.repeats == "planned",
+            has_planned_repeats=run.has_planned_repeats,
             allow_unscored=True,
         )
 
@@ -114,15 +130,18 @@ class InspectReporter:
         if eval_id not in self._tasks:
             return []
         task, options = self._tasks[eval_id]
-        log = task.convert_sample(sample, options)
-        return self._encode_provisional_log(log, task.select_options(options)) if log else []
+        if (log := task.convert_sample(sample, options)) is None:
+            return []
+        records = self._encode_provisional_log(log, task.select_options(options))
+        # A content ID may depend on the other samples, so only the task's mark risks one.
+        return records if options.test_id else []
 
     def _encode_log(self, eval_id: str, location: str) -> list[bytes]:
         if eval_id not in self._tasks:
             return []
         task, options = self._tasks.pop(eval_id)
         path = fsspec.open_local(f"simplecache::{location}") if "://" in location else location
-        options = dataclasses.replace(task.select_options(options), expects_later_logs=True)
+        options = task.select_log_options(options)
         with FileSet([path], options, lambda notice: None) as files:
             records = list(files.iterate_records())
         if records:

@@ -9,12 +9,19 @@ from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
 from forkline.client import Client
-from forkline.errors import ForklineError, OverloadedError, UnauthenticatedError, UnreachableError
+from forkline.errors import (
+    ForklineError,
+    OverloadedError,
+    RunNotFoundError,
+    UnauthenticatedError,
+    UnreachableError,
+)
 
 T = TypeVar("T")
 
 RETRY_INTERVAL_SECONDS = 1.0
 _MAX_BATCH_RECORD_COUNT = 1000
+_MAX_LISTED_WARNING_COUNT = 10
 
 logger = logging.getLogger(__name__)
 
@@ -28,7 +35,8 @@ def _is_transient(error: Exception) -> bool:
 def _blocks_task(error: Exception) -> bool:
     """Whether a producer must be repeated, because its task would otherwise leave no mark."""
     is_from_proxy = isinstance(error, ForklineError) and "http_status" in error.details
-    return is_from_proxy or isinstance(error, UnauthenticatedError) or _is_transient(error)
+    may_end = isinstance(error, UnauthenticatedError | RunNotFoundError)
+    return is_from_proxy or may_end or _is_transient(error)
 
 
 class _Group(NamedTuple):
@@ -49,7 +57,8 @@ class RecordSender:
         self._refused_groups: list[_Group] = []  # the required ones
         self._condition = threading.Condition()
         self._is_running = self._is_unavailable = self._has_logged_refusal = False
-        self._warnings: set[str] = set()
+        self._last_error = ""  # of an attempt that is repeated
+        self._warnings: dict[str, None] = {}  # in the order of their first occurrence
 
     def add_producer(self, producer: Callable[[], list[bytes]], is_required: bool = False) -> None:
         """Queue `producer`, and return at once.
@@ -70,6 +79,12 @@ class RecordSender:
             self._condition.wait_for(lambda: self._is_unavailable or not self._is_running)
             return not (self._is_running or self._warnings)
 
+    def list_warnings(self) -> list[str]:
+        """Return the first reasons for which records were dropped, and why others still wait."""
+        delay = f"Forkline run {self._run_id} lacks scores: {self._last_error}"
+        warnings = list(self._warnings)[:_MAX_LISTED_WARNING_COUNT]
+        return [*warnings, delay] if self._is_running else warnings
+
     def _send_all(self) -> None:
         while True:
             with self._condition:
@@ -81,6 +96,7 @@ class RecordSender:
                 self._produce_groups()
                 self._submit_groups()
             except ForklineError as error:  # a transient one
+                self._last_error = str(error)
                 if not (_is_transient(error) or self._has_logged_refusal):
                     self._has_logged_refusal = True
                     logger.warning("Forkline retries run %s after %s", self._run_id, error)
@@ -120,12 +136,8 @@ class RecordSender:
         except Exception as error:  # The evaluation must continue whatever fails here.
             if is_retried(error):
                 raise
-            if (message := str(error)) not in self._warnings:
-                self._warnings.add(message)
-                logger.warning(
-                    "Forkline run %s lacks scores: %s",
-                    self._run_id,
-                    message,
-                    exc_info=not isinstance(error, ForklineError),
-                )
+            message = f"Forkline run {self._run_id} lacks scores: {error}"
+            if message not in self._warnings:
+                self._warnings[message] = None
+                logger.warning("%s", message, exc_info=not isinstance(error, ForklineError))
             return None

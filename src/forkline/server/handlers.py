@@ -22,6 +22,7 @@ from forkline.backup_schema import (
 from forkline.cluster_schema import LossAcceptance
 from forkline.errors import ForklineError, OverloadedError, RunSealedError
 from forkline.gates.exports import build_export_marks
+from forkline.importers.model.run_labels import build_submission_options
 from forkline.records.export_ids import format_export_id
 from forkline.records.ingest import parse_body
 from forkline.records.record_limits import ID_EXPORT_FIELD
@@ -146,6 +147,12 @@ async def create_run(backend: Backend, request: HttpRequest, body: bytes) -> Res
 async def get_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get a run's configuration and progress, without a reduce."""
     return build_json_response(await backend.runs.get_run(request.resource_id))
+
+
+async def get_submission_options(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Get the options of a run that decide which records an importer writes."""
+    run = await backend.runs.get_run(request.resource_id)
+    return build_json_response(build_submission_options(run))
 
 
 async def get_roster(backend: Backend, request: HttpRequest, body: bytes) -> Response:

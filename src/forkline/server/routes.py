@@ -30,6 +30,7 @@ from forkline.schema import (
     RunPage,
     RunRequest,
     StagedPart,
+    SubmissionOptions,
 )
 from forkline.server import analysis_handlers, handlers
 from forkline.server.metrics import METRICS_TYPE
@@ -81,6 +82,8 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
           body_type=CommitRequest, max_body_size=_MAX_COMMIT_BYTES, statuses=(204,),
           errors=(*_MISSING_RUN, errors.PartsMissingError, errors.RunSealedError,
                   errors.StorageFullError)),
+    Route("GET", f"{_RUN}/submission_options", handlers.get_submission_options, "submit",
+          response_type=SubmissionOptions, errors=_MISSING_RUN),
     Route("PUT", _RUN, handlers.create_run, "operate",
           body_type=RunRequest, max_body_size=MAX_BODY_SIZE, statuses=(201, 200),
           response_type=RunInfo, errors=(errors.RunExistsError, errors.RunDeletedError)),

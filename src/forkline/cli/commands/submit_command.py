@@ -104,7 +104,8 @@ def submit_files(
             expects_later_logs=not seal,
             omits_other_tasks=True,
         )
-        options = apply_run_labels(options, run.labels if run else {})
+        labels_of_run = run.labels if run else _read_test_id_label(client, run_id)
+        options = apply_run_labels(options, labels_of_run)
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
         _check_worker_id(source, worker_id, run)
@@ -138,7 +139,7 @@ def submit_files(
             _create_run(client, run_id, arguments, run_labels, run_roster)
         if run is not None and source.files.logs:
             _check_against_records(client, run, source, options)
-        _label_run(client, run_id, source, run)
+        _label_run(client, run_id, source, run, options)
         with show_progress("Submitting", record_count) as set_progress:
             try:
                 record_ids = client.submit_batches(run_id, batches, on_progress=set_progress)
@@ -160,6 +161,16 @@ def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | 
     with contextlib.suppress(ForbiddenError, *missing_errors):
         return client.get_run(run_id)
     return None
+
+
+def _read_test_id_label(client: "Client", run_id: str) -> dict[str, str]:
+    """Return the one label that a submit token can learn. A run that does not exist has none."""
+    from forkline.importers.model.run_labels import TEST_ID_LABEL
+
+    with contextlib.suppress(RunNotFoundError):
+        if client.get_submission_options(run_id).has_named_tests:
+            return {TEST_ID_LABEL: "name"}
+    return {}
 
 
 def _check_worker_id(source: "FileSource", worker_id: str | None, run: "RunInfo | None") -> None:
@@ -191,19 +202,28 @@ def _check_against_records(
         check_worker_jobs(summary, source.files.logs)
 
 
-def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInfo | None") -> None:
+def _label_run(
+    client: "Client",
+    run_id: str,
+    source: "FileSource",
+    run: "RunInfo | None",
+    options: "ImportOptions",
+) -> None:
     """Record the files' model and gaps in the run's labels, for later submissions and gates."""
-    from forkline.importers.model.run_labels import MODEL_LABEL
+    from forkline.importers.model.run_labels import MODEL_LABEL, build_import_labels
+    from forkline.live.import_labels import set_import_labels
     from forkline.schema import GAP_LABEL, MAX_LABEL_LENGTH
 
-    logs, gaps = source.files.logs, source.gaps
-    models = {log.model for log in logs if log.model}
-    labels = {MODEL_LABEL: min(models)[:MAX_LABEL_LENGTH]} if len(models) == 1 else {}
-    labels |= {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
-    labels = {name: value for name, value in labels.items() if not (run and name in run.labels)}
+    if run is not None and run.state != "open":
+        return
+    models, gaps = {log.model for log in source.files.logs if log.model}, source.gaps
+    labels = run.labels if run else {}
     try:
-        if labels and (run is None or run.state == "open"):
-            client.edit_labels(run_id, labels)
+        if len(models) == 1 and MODEL_LABEL not in labels:
+            import_labels = build_import_labels(min(models), options.test_id == "name")
+            _check_run_model(source, set_import_labels(client, run_id, import_labels), options)
+        if gaps and GAP_LABEL not in labels:
+            client.edit_labels(run_id, {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]})
     except ForbiddenError:
         if gaps:
             raise ForbiddenError(
@@ -253,8 +273,6 @@ def _adapt_to_run(
 ) -> None:
     """Make the run use the logs' selected metric, and refuse what it would pool wrongly."""
     from forkline.gates.exports import get_run_arguments
-    from forkline.importers.model.run_labels import MODEL_LABEL
-    from forkline.schema import MAX_LABEL_LENGTH
 
     logs, required = source.files.logs, dict(arguments)
     run_arguments = get_run_arguments(run) if run else {}
@@ -282,8 +300,18 @@ def _adapt_to_run(
                 f"{run_arguments.get(name)!r}; create a run with that option, or pass --create "
                 "and a new run ID"
             )
-    models = {log.model[:MAX_LABEL_LENGTH] for log in logs if log.model}
-    run_model = run.labels.get(MODEL_LABEL) if run else None
+    _check_run_model(source, run.labels if run else {}, options)
+
+
+def _check_run_model(
+    source: "FileSource", labels: dict[str, str], options: "ImportOptions"
+) -> None:
+    """Refuse files of another model than the run's `labels` name."""
+    from forkline.importers.model.run_labels import MODEL_LABEL
+    from forkline.schema import MAX_LABEL_LENGTH
+
+    models = {log.model[:MAX_LABEL_LENGTH] for log in source.files.logs if log.model}
+    run_model = labels.get(MODEL_LABEL)
     if run_model and models - {run_model} and not options.allow_mixed_models:
         raise ConflictError(
             f"the run holds scores of the model {run_model!r}, and these files of "

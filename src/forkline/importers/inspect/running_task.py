@@ -31,7 +31,9 @@ class RunningTask:
     def __init__(self, header: EvalLog) -> None:
         self.header = header
         headline, reducers = header.eval.headline_metric, header.eval.config.epochs_reducer
-        self._reducer = (headline and headline.reducer) or (reducers or ["mean"])[0]
+        default = "mean" if not reducers or "mean" in reducers else reducers[0]
+        self._reducer = (headline and headline.reducer) or default
+        self._is_reducer_ambiguous = len(reducers or ()) > 1 and not (headline and headline.reducer)
         self._selected_score: tuple[str | None, str | None] = None, None  # scorer and key
         self._pending_epochs: dict[str, list[EvalSample]] = defaultdict(list)  # by sample ID
 
@@ -55,7 +57,12 @@ class RunningTask:
         Every metric is stored, so the choice of a scorer selects no headline for the run.
         """
         scorer, key = (None, None) if options.metric else self._selected_score
-        return replace(options, test_id="name", reducer=self._reducer, scorer=scorer, score_key=key)
+        return replace(options, reducer=self._reducer, scorer=scorer, score_key=key)
+
+    def select_log_options(self, options: ImportOptions) -> ImportOptions:
+        """Return the options for the finished log. It is refused if it offers several reducers."""
+        reducer = None if self._is_reducer_ambiguous else self._reducer
+        return replace(self.select_options(options), reducer=reducer, expects_later_logs=True)
 
     def convert_plan(self, options: ImportOptions) -> ImportedLog:
         """Return a null for each planned epoch.
