@@ -150,6 +150,8 @@ class ArchiveManager:
         if self._has_unusable_copy(run, stream):
             if self.tier is None:
                 raise UnavailableError(NO_OBJECT_STORE_MESSAGE)
+            served = self._context.directory.reassign_stream(run, stream)
+            await self.tier.cache.hand_over_archive(served)
             await self.tier.cache.evict_archive(stream.stream_id, stored)
 
     def _has_unusable_copy(self, run: Run, uploaded: Stream) -> bool:

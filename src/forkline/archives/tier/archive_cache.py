@@ -7,12 +7,17 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from forkline.archives.archive_transfer import CHECK_TIMEOUT_SECONDS, MAX_CONCURRENT_COPIES
 from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.object_reconciler import ObjectReconciler
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.errors import CorruptDataError, ForklineError, ObjectStoreError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
+from forkline.replication.blockers import format_nodes
 from forkline.replication.replica import Replica
+from forkline.rpc.transport import PeerRequest, call_replicas
 from forkline.utils.concurrency import Jobs, run_concurrently
 
 MAX_CONCURRENT_FETCHES = 4
@@ -23,6 +28,13 @@ FETCH_WAIT_SECONDS = 0.05
 FETCH_ERROR_SECONDS = 0.5  # until the next attempt, so that every reader's poll gets the error
 MIN_RESIDENCE_SECONDS = 10.0  # after a reader got a file's path. One that opens it later retries
 MIN_FREE_RESERVE_MULTIPLE = 2  # a node refuses records below its reserve
+
+
+class CacheArchive(PeerRequest, frozen=True):
+    """Start to copy an uploaded archive from `holder`. Reply: whether the replica has it."""
+
+    stream: Stream
+    holder: str
 
 
 class _CacheEntry(NamedTuple):
@@ -62,6 +74,7 @@ class ArchiveCache:
         self._fetches: dict[str, asyncio.Future[ForklineError | None]] = {}  # by stream ID
         self._fetch_slots = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
         self._eviction_slots = asyncio.Semaphore(MAX_CONCURRENT_EVICTIONS)
+        self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
 
     def track_run(self, run: Run) -> None:
         """Note which files of `run` can be evicted. `run` can be outdated."""
@@ -113,6 +126,36 @@ class ArchiveCache:
         self._entries.pop(stream_id, None)
         await self._archives.remove(stream_id)
         self._report_change(get_run_id(stream_id))
+
+    async def hand_over_archive(self, served: Stream) -> None:
+        """Raise unless the nodes that now serve the stream have this node's archive, or need none.
+
+        They need it if this node may only read the bucket, whose owner can delete the object.
+        """
+        stream_id, context = served.stream_id, self._replica.context
+        if self._monitor.write_refusal and self._archives.has_intact_archive(stream_id):
+            requests = dict.fromkeys(served.replicas, CacheArchive(served, self._replica.name))
+            replies = await call_replicas(context.transport, requests, bool, CHECK_TIMEOUT_SECONDS)
+            if names := [name for name in requests if not replies.get(name)]:
+                raise UnavailableError(
+                    f"the archive of {stream_id!r} has yet to reach {format_nodes(names)}"
+                )
+
+    async def cache_archive(self, request: CacheArchive) -> bool:
+        stream_id = request.stream.stream_id
+
+        async def copy_archive() -> None:
+            async with self._copy_slots:
+                self._replica.require_disk_space(MIN_FREE_RESERVE_MULTIPLE)  # nothing is evicted
+                await self._objects.copy_from_peer(
+                    replace(request.stream, replicas=(request.holder,))
+                )
+            self._report_change(get_run_id(stream_id))
+
+        has_archive = self._archives.has_intact_archive(stream_id)
+        if not has_archive:
+            self._jobs.start(f"copy of {stream_id}", copy_archive)
+        return has_archive
 
     async def _try_eviction(self, stream_id: str, stored: StoredObject) -> None:
         with suppress(ForklineError):

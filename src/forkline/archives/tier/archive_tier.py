@@ -9,7 +9,7 @@ from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.archives.archive_verifier import ArchiveVerifier
 from forkline.archives.descriptions import read_description
 from forkline.archives.tier import metadata_backup
-from forkline.archives.tier.archive_cache import ArchiveCache
+from forkline.archives.tier.archive_cache import ArchiveCache, CacheArchive
 from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.backup_segments import SegmentService
 from forkline.archives.tier.foreign_objects import CheckCopier, ForeignObjectCopier
@@ -78,6 +78,7 @@ class ArchiveTier:
     def get_handlers(self) -> Handlers:
         """`Locate` replaces the handler of `Replica`."""
         return {
+            CacheArchive: self.cache.cache_archive,
             ClaimObjects: self.monitor.take_ownership,
             CheckLocation: self.monitor.check_location,
             Locate: self.locate_stream,
