@@ -183,6 +183,8 @@ class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     critical_value: float  # Student's t for `group_count`, or else for `test_count`
     attempts: AttemptCounts | None = None  # None only in the results of earlier methods
     cluster_margins: ClusterMargins | None = None  # of means, if some records have tagged scores
+    # Of means, if some records have scores: their mean over tests, less that over attempts.
+    per_test_shift: float | None = None
 
 
 class WorkerLayout(msgspec.Struct, frozen=True, kw_only=True):

@@ -241,3 +241,15 @@ def test_gate_on_a_run_names_the_cause_of_an_absent_estimate(client, run_id, opt
     create_run(client, run_id, records, **options)
     with pytest.raises(InvalidRequestError, match=message):
         client.evaluate_gate(run_id, at_least=0.5)
+
+
+def test_refusal_of_a_pass_rate_with_late_records_names_an_amendment(client, run_id):
+    records = [
+        {"worker_id": f"w{x}", "scores": {f"t{20 * x + n}": [1, 1] for n in range(20)}}
+        for x in range(3)
+    ]
+    create_run(client, run_id, records[:2], expected_workers=2)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit(run_id, records[2])
+    with pytest.raises(forkline.RunIncompleteError, match="runs amend --add-late"):
+        client.evaluate_gate(run_id, at_least=0.5, pass_at_k=2)

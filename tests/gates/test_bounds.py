@@ -5,7 +5,9 @@ import random
 import pytest
 
 import forkline
+from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.builders import RANGE, gate_difference, gate_records, pool_incomplete_run
+from tests.gates.worker_designs import draw_scores
 
 SEEDS = range(40)
 FORK_SIZES = ([1] * 4, [1] * 30, [6] * 8, [10, 10], [20, 20, 2, 2, 2, 2], [30, 8, 4, 2], [2] * 20)
@@ -232,3 +234,32 @@ def test_nulls_that_hide_a_size_trend_raise_no_lower_bound():
     report = forkline.evaluate_gate(records, at_least=0.5, cluster_by="repo")
     assert report.result.filled_estimates[0].interval.lower > 0.5 > report.result.interval.lower
     assert report.decision == "inconclusive"
+
+
+def draw_shared_and_private_tests(seed, shared_rate, private_rate):
+    rng = random.Random(seed)
+    return [
+        {
+            "worker_id": f"w{worker}",
+            "scores": draw_scores(rng, "shared", 180, shared_rate)
+            | draw_scores(rng, worker, 20, private_rate),
+        }
+        for worker in range(100)
+    ]
+
+
+@pytest.mark.parametrize("rates", [(0.3, 0.9), (0.9, 0.3)])
+@pytest.mark.parametrize("mean_count", [1, 60])
+def test_record_with_only_a_mean_reverses_no_decision(rates, mean_count):
+    records = draw_shared_and_private_tests(0, *rates)
+    options = {"at_least": 0.6, "branch_depth": 0, "score_range": (0, 1)}
+    assert forkline.evaluate_gate(records, **options).decision != "inconclusive"
+    mixed = [*map(convert_to_mean, records[:mean_count]), *records[mean_count:]]
+    assert forkline.evaluate_gate(mixed, **options).decision == "inconclusive"
+
+
+def test_equal_shifts_to_the_estimates_by_test_cancel():
+    sides = [draw_shared_and_private_tests(seed, 0.3, 0.9) for seed in (0, 1)]
+    for records in sides:
+        records[0] = convert_to_mean(records[0])
+    assert forkline.evaluate_gate(*sides, at_least=-0.2, branch_depth=0).decision == "pass"

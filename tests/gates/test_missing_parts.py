@@ -5,6 +5,7 @@ import pytest
 import forkline
 from forkline.gates.missing_parts import list_missing_parts
 from tests.cli.commands.test_gate_missing_records import build_replicates, build_seeds
+from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.builders import build_gate, gate_difference, gate_records
 
 
@@ -184,3 +185,31 @@ def test_null_without_its_stratum_is_not_random(score):
     records = [{"worker_id": "w", "scores": dict.fromkeys(tags, score) | {"u": None}, "tags": tags}]
     with pytest.raises(forkline.RunIncompleteError, match="under --stratify-by is unknown"):
         forkline.evaluate_gate(records, stratify_by="kind", missing_score="random", at_least=0.5)
+
+
+def test_means_without_a_common_test_are_compared_under_a_roster():
+    records = [{"worker_id": x, "scores": {f"{x}{n}": n % 2 for n in range(50)}} for x in "ab"]
+    roster = [{"worker_id": item["worker_id"], "tests": [*item["scores"]]} for item in records]
+    sides = ([convert_to_mean(record)] for record in records)
+    report = forkline.evaluate_gate(*sides, at_least=0, allow_different_tests=True, roster=roster)
+    assert report.decision == "inconclusive"
+
+
+@pytest.mark.parametrize("allow_incomplete", [False, True])
+def test_null_without_its_stratum_in_a_copy_is_treated_as_in_the_original(allow_incomplete):
+    def build_side(period):
+        scores = [{f"t{50 * x + n}": n % period > 0 for n in range(50)} for x in range(8)]
+        return [
+            {"worker_id": f"w{n}", "scores": x, "tags": {t: {"domain": t[-1]} for t in x}}
+            for n, x in enumerate(scores)
+        ]
+
+    candidate, baseline = build_side(4), build_side(3)
+    scores = candidate[0]["scores"] | {"crashed": None}
+    candidate.append(candidate[0] | {"worker_id": "copy", "scores": scores})
+    options = {"stratify_by": "domain", "allow_incomplete": allow_incomplete, "at_least": -0.3}
+    if allow_incomplete:
+        assert forkline.evaluate_gate(candidate, baseline, **options).decision == "pass"
+        return
+    with pytest.raises(forkline.RunIncompleteError, match="weight under --stratify-by"):
+        forkline.evaluate_gate(candidate, baseline, **options)

@@ -45,3 +45,22 @@ def test_named_number_of_tests_decides():
 def test_estimate_at_the_bound_has_no_factor():
     step = forkline.evaluate_gate(build_log(200), at_least=0.75).next_step
     assert (step.factor, step.expected_decision) == (None, "inconclusive")
+
+
+def build_attempts(test_count):
+    return [{"worker_id": "w", "scores": {f"t{n}": [n % 2] * 2 for n in range(test_count)}}]
+
+
+def test_named_number_of_tests_decides_on_a_pass_rate():
+    options = {"at_least": 0.45, "pass_hat_k": 2}
+    step = forkline.evaluate_gate(build_attempts(100), **options).next_step
+    assert (step.action, step.expected_decision) == ("add_tests", "pass")
+    larger = build_attempts(2 * math.ceil(50 * step.factor))
+    assert forkline.evaluate_gate(larger, **options).decision == "pass"
+
+
+def test_nulls_of_a_pass_rate_come_before_a_larger_run():
+    [record] = build_attempts(100)
+    record["scores"]["t0"] = [0, None]
+    step = forkline.evaluate_gate([record], at_least=0.45, pass_at_k=2).next_step
+    assert step.action == "rerun_missing"

@@ -1,11 +1,7 @@
-"""A gate on an open run passes, and a later record of a new form makes the sealed run fail."""
-
-import random
+"""A gate on an open run passes, and a later trial makes the sealed run fail."""
 
 import forkline
-from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.test_open_runs import gate_open_run
-from tests.gates.worker_designs import draw_scores
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
 
@@ -14,23 +10,6 @@ def decide_early(records, **options):
         return gate_open_run(records, branch_depth=0, **options).decision
     except forkline.ConflictError:
         return None
-
-
-@xfail_with_trigger("a later record with only a mean changes the weights of all tests")
-def test_early_decision_holds_after_a_record_of_means(has_trigger):
-    rng = random.Random(0)
-    records = [
-        {
-            "worker_id": f"w{worker}",
-            "scores": draw_scores(rng, "shared", 180, 0.3) | draw_scores(rng, worker, 20, 0.9),
-        }
-        for worker in range(100)
-    ]
-    records[-has_trigger] = convert_to_mean(records[-has_trigger])
-    options = {"at_least": 0.7, "expected_worker_tests": 200, "score_range": (0, 1)}
-    assert forkline.evaluate_gate(records, branch_depth=0, **options).decision == "fail"
-    decision = decide_early(records[:-1], worker_count=100, **options)
-    assert_correct(decision != "pass", decision)
 
 
 @xfail_with_trigger("without a roster, no option bounds the number of trials")

@@ -1,7 +1,6 @@
 """Gates and comparisons refuse sound input."""
 
 import numpy as np
-import pytest
 
 import forkline
 from tests.cli.gate_inputs import BETTER, build_records, create_run
@@ -51,18 +50,6 @@ def test_small_costs_pass_a_generous_limit(has_trigger):
     costs = np.random.default_rng(0).uniform(0.06, 0.1, 50) * (1 if has_trigger else 20)
     decision = get_decision([build_record(0, name_scores(costs.tolist()))], at_most=5)
     assert_correct(decision == "pass", decision)
-
-
-@xfail_with_trigger("every refusal of a gate on pass@k advises a roster")
-def test_refusal_of_a_pass_rate_with_late_records_names_an_amendment(client, run_id, has_trigger):
-    records = [build_record(n, name_scores([[1, 1]] * 20, 20 * n)) for n in range(3)]
-    create_run(client, run_id, records[:2], expected_workers=2 if has_trigger else 3)
-    if has_trigger:
-        with pytest.raises(forkline.RunSealedError):
-            client.submit(run_id, records[2])
-    with pytest.raises(forkline.RunIncompleteError) as raised:
-        client.evaluate_gate(run_id, at_least=0.5, pass_at_k=2)
-    assert_correct(("amend" if has_trigger else "--roster") in str(raised.value), raised.value)
 
 
 @xfail_with_trigger("a run keeps one copy of a record, so one export's count falls short")

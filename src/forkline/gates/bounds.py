@@ -150,20 +150,21 @@ def _count_missing_tests(
 
 
 def _cover_per_test_estimates(gated: GateInterval, evidence: GateEvidence) -> GateInterval:
-    """Scores that face means are pooled as means, which weighs shared tests more than private."""
+    """Scores beside or against means are pooled as means, which weighs shared tests the most."""
     lowest, highest = evidence.value_range or (-math.inf, math.inf)
     document = evidence.document
     estimates = document.per_test_estimates if isinstance(document, Comparison) else []
-    sides = zip(evidence.inputs, evidence.results, estimates, (1, -1), strict=False)
-    for run, result, estimate, sign in sides:
-        if estimate is None or result.estimate is None:
-            continue
-        interval, shift = gated.interval, sign * (estimate - result.estimate)
-        if abs(shift) > 1e-6 * (interval.upper - interval.lower):
-            note = f"{run.name} is compared as means, and by test it differs by {abs(shift):.2g}"
-            lower, upper = max(lowest, interval.lower + shift), min(highest, interval.upper + shift)
-            gated = _include_bounds(gated, lower, upper, [note])
-    return gated
+    shifts = [get_design(result).per_test_shift or 0.0 for result in evidence.results]
+    for side, (result, estimate) in enumerate(zip(evidence.results, estimates, strict=False)):
+        if estimate is not None and result.estimate is not None:  # It also resolves retries.
+            shifts[side] = estimate - result.estimate
+    interval, shift = gated.interval, shifts[0] - math.fsum(shifts[1:])
+    if abs(shift) <= 1e-6 * (interval.upper - interval.lower):
+        return gated
+    name = evidence.inputs[shifts.index(max(shifts, key=abs))].name
+    note = f"{name} is pooled as means, and by test the estimate differs by {abs(shift):.2g}"
+    lower, upper = max(lowest, interval.lower + shift), min(highest, interval.upper + shift)
+    return _include_bounds(gated, lower, upper, [note])
 
 
 def measure_null_share(result: Result) -> float:

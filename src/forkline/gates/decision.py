@@ -6,7 +6,7 @@ from forkline.errors import ConflictError
 from forkline.gates.bounds import compute_gate_interval, get_metric
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import Decision, GateOptions, GateReport, MissingSummary
-from forkline.gates.next_step import find_next_step
+from forkline.gates.next_step import find_next_step, find_pass_rate_step
 from forkline.gates.open_runs import check_pending_records
 from forkline.gates.refusals import (
     check_bounds,
@@ -58,8 +58,14 @@ def evaluate_gate(evidence: GateEvidence, options: GateOptions) -> GateReport:
         check_pending_records(evidence, options)
     if rate:
         name = f"pass{'@' if options.pass_at_k else '^'}{options.attempt_count}"
+        is_decided = decision != "inconclusive"
         return msgspec.structs.replace(
-            report, decision=decision, gate_interval=interval, pass_rate=rate, notes=[name]
+            report,
+            decision=decision,
+            gate_interval=interval,
+            pass_rate=rate,
+            next_step=None if is_decided else find_pass_rate_step(evidence, options, gated, rate),
+            notes=[name],
         )
     new_values_decision: Decision | None = None
     if document.new_values_interval:

@@ -119,7 +119,8 @@ class _RunCounts:
             self._other_mean = own.other_mean
         own_count = other.count if (other := omitted[1 - side]) else 0
         if not self._is_scored:  # the design of means counts IDs of every kind
-            self._test_count = counts.common + own_count
+            # Without a common test, all count, also those that the other side's roster plans.
+            self._test_count = counts.common + own_count or (counts.only_a, counts.only_b)[side]
         self.named_test_count = self._test_count + self._omitted_count
         self._gated_test_count = self._test_count - (own_count if counts.common else 0)
         self._has_own_tests, self._is_paired = own_count > 0, counts.common > 0

@@ -14,6 +14,7 @@ from forkline.gates.gate_schema import GateOptions, NextStep
 from forkline.gates.missing_parts import list_missing_parts
 from forkline.gates.open_runs import check_pending_records
 from forkline.gates.refusals import check_evidence
+from forkline.results import Interval, ScoreSummary
 
 # A field of `GateOptions`, its value, and the condition under which the caller may set that.
 _DECLARATIONS = (
@@ -21,6 +22,7 @@ _DECLARATIONS = (
     ("allow_different_tests", True, "the sides differ in their tests by design"),
     ("distribution_free", False, "no fork or shared ID can fail whole"),
 )
+_WAIT_MESSAGE = "Wait for the remaining workers, or for the seal."
 _MAX_REPORTED_FACTOR = 100.0
 # The margin toward the nearer end of the range shrinks more slowly than the square root.
 _SIZE_HEADROOM_FACTOR = 1.1
@@ -43,16 +45,11 @@ def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInte
             return NextStep(
                 action="declare", message=message, expected_decision=decision, option=option
             )
-    is_pending = any(
-        evidence.is_pending(side) or (gated.parts and evidence.get_completeness(side).is_open)
-        for side in range(len(evidence.inputs))
-    )
     decision = options.decide_interval(gated.present_interval)
-    if is_pending:
-        message = "Wait for the remaining workers, or for the seal."
-        return NextStep(action="wait", message=message, expected_decision=decision)
+    if _expects_records(evidence, gated):
+        return NextStep(action="wait", message=_WAIT_MESSAGE, expected_decision=decision)
     if decision == "inconclusive":
-        return _plan_larger_run(evidence, options, gated)
+        return _plan_larger_run(evidence, options, evidence.estimate, gated.present_interval)
     if not gated.parts:
         message = (
             "Seal a copy with the late records (`forkline runs amend --add-late`), and gate that."
@@ -72,9 +69,32 @@ def find_next_step(evidence: GateEvidence, options: GateOptions, gated: GateInte
     return NextStep(action="rerun_missing", message=message, expected_decision=decision)
 
 
-def _plan_larger_run(evidence: GateEvidence, options: GateOptions, gated: GateInterval) -> NextStep:
-    """Assume that the estimate stays, and that margins fall as the square root of the size."""
-    estimate, interval = evidence.estimate, gated.present_interval
+def find_pass_rate_step(
+    evidence: GateEvidence, options: GateOptions, gated: GateInterval, rate: ScoreSummary
+) -> NextStep:
+    """Return the next step of a gate that is inconclusive on `rate`. `gated` is that of the mean.
+
+    The interval of a rate already allows for nulls, so it does not show what their scores decide.
+    """
+    if _expects_records(evidence, gated):
+        return NextStep(action="wait", message=_WAIT_MESSAGE, expected_decision="inconclusive")
+    if gated.parts:
+        message = "Obtain the missing scores in a complete run, because they widen the interval."
+        return NextStep(action="rerun_missing", message=message, expected_decision="inconclusive")
+    return _plan_larger_run(evidence, options, rate.estimate, rate.interval)
+
+
+def _expects_records(evidence: GateEvidence, gated: GateInterval) -> bool:
+    return any(
+        evidence.is_pending(side) or (gated.parts and evidence.get_completeness(side).is_open)
+        for side in range(len(evidence.inputs))
+    )
+
+
+def _plan_larger_run(
+    evidence: GateEvidence, options: GateOptions, estimate: float, interval: Interval
+) -> NextStep:
+    """Assume that `estimate` stays, and that margins fall as the square root of the size."""
     decision = options.decide_interval(
         msgspec.structs.replace(interval, lower=estimate, upper=estimate)
     )

@@ -36,16 +36,23 @@ def compute_pass_rate(
     """
     document = evidence.document
     counts = document.test_counts if isinstance(document, Comparison) else None
-    causes = [part.description for part in gated.parts if gated.has_counted_parts]
-    causes += ["a run has late records"] * bool(evidence.amended)
-    causes += ["a run is open"] * gated.is_sequential
-    causes += ["the runs have different tests"] * bool(
-        counts and options.allow_different_tests and counts.only_a + counts.only_b
-    )
+    causes = []  # with the step that resolves each
+    if evidence.amended:
+        causes.append(
+            ("a run has late records", "gate a copy from `forkline runs amend --add-late`")
+        )
+    if gated.is_sequential:
+        causes.append(("a run is open", "seal it"))
+    if counts and options.allow_different_tests and counts.only_a + counts.only_b:
+        causes.append(("the runs have different tests", "select their common tests with --where"))
+    if gated.has_counted_parts:
+        causes += [
+            (x.description, "list the tests of each trial in a --roster") for x in gated.parts
+        ]
     if causes:
+        cause, step = causes[0]
         raise RunIncompleteError(
-            f"{causes[0]}, for which a gate on pass@k or pass^k has no bound; list the tests of "
-            "each trial in a --roster"
+            f"{cause}, for which a gate on pass@k or pass^k has no bound; {step}"
         )
     for side, (run, result) in enumerate(zip(evidence.inputs, evidence.results, strict=True)):
         # The bounds of a rate omit random missing scores, even if the gate does not accept them.

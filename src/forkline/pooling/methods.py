@@ -10,7 +10,7 @@ import numpy as np
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.gates.refusals import check_metric
-from forkline.pooling.design.mean_clusters import add_cluster_margins
+from forkline.pooling.design.mean_clusters import add_cluster_margins, add_per_test_shift
 from forkline.pooling.design.score_scale import choose_scale
 from forkline.pooling.design.strata import find_weight_error
 from forkline.pooling.means.explanation import explain_means
@@ -341,6 +341,7 @@ def _pool_as_means(columns: RecordColumns, options: PoolingOptions, metric: str)
     design = msgspec.structs.replace(result.design, attempts=attempts)
     result = msgspec.structs.replace(result, design=design)
     result = yield from add_cluster_margins(result, columns, options, metric)
+    result = yield from add_per_test_shift(result, columns, metric)
     if not (run.has_known_weights or isinstance(score := options.get_missing_score(metric), str)):
         error = (
             f"missing_score needs the weight of each missing score, got {score:g} for means that "

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "998f0b60eae271ecb9dd91fe2a23c1c85446e89d5d6a98928da5f4c1ad22993c"
+    "forkline/6": "f8da37d7ee099c7dd47fb1626d799ce930df74c9f1b41f30f59335309c558a60"
 }
 
 

@@ -1,7 +1,8 @@
-"""Measures the clusters of the scored records in a run that is pooled as means.
+"""Measures the clusters and the test weights of the scored records in a run of means.
 
-The method for means reads no tags. Without these margins, one record with only a mean, or a
-baseline of means, would let a gate take the tests of a repository for independent.
+The method for means reads no tags, and weighs attempts. Without these measures, one record with
+only a mean, or a baseline of means, would let a gate take the tests of a repository for independent
+and decide on the shared tests alone.
 """
 
 import math
@@ -11,9 +12,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from forkline.pooling.design.tag_clusters import TaggedTests, find_cluster_tags
+from forkline.pooling.index.score_index import MEAN_SUM
 from forkline.pooling.numerics.arithmetic import compute_critical_value
 from forkline.pooling.numerics.arrays import hash_array
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
+from forkline.pooling.queries.moment_queries import TotalsQuery
 from forkline.pooling.queries.score_queries import Executions, Grouping, Sample, ScoreSelection
 from forkline.results import ClusterMargins, Result
 from forkline.schema import PoolingOptions
@@ -55,6 +58,17 @@ def add_cluster_margins(
         sizes = replace(sizes, min_further_test_count=sizes.min_further_test_count - untagged_count)
     design = replace(result.design, cluster_margins=margins)
     return replace(result, design=design, fixed_tag_sizes=sizes)
+
+
+def add_per_test_shift(result: Result, columns: RecordColumns, metric: str) -> Rounds[Result]:
+    """Return the `result` of `columns` with `design.per_test_shift`."""
+    column = columns.metrics.by_name.get(metric)
+    if not (column and result.design):
+        return result
+    [totals] = yield [TotalsQuery(_select_scored_records(columns, metric, None))]
+    attempt_mean = math.fsum(column.get_field(MEAN_SUM).tolist()) / int(column.test_counts.sum())
+    design = replace(result.design, per_test_shift=totals.compute_mean() - attempt_mean)
+    return replace(result, design=design)
 
 
 def _select_scored_records(columns: RecordColumns, metric: str, cluster_by: str | None) -> Sample:

@@ -107,9 +107,11 @@ def cover_samples(
             rows[index].append(HypothesisFits.from_fits(tags, own, (-below, above), [hypothesis]))
         return list(fitted)
 
-    for hypothesis in design.hypotheses:
+    for position, hypothesis in enumerate(design.hypotheses):
         branches = hypothesis.records.branches
-        for index in (yield from add_fits(hypothesis, range(len(samples)))):
+        # A later hypothesis may omit the record for which the first, with all of them, has no fit.
+        indexes = [index for index, row in enumerate(rows) if row or not position]
+        for index in (yield from add_fits(hypothesis, indexes)):
             branch = find_dominant_branch(rows[index][-1].by_tag[None].totals.cell_counts)
             if branch is not None and np.count_nonzero(branches.record_groups == branch) > 1:
                 shares = yield from sum_record_shares(samples[index], branches)

@@ -1,0 +1,19 @@
+# One record with only a mean reversed a decision
+
+**Found by** an independent tester (a model).
+
+**Symptom.** 100 workers have 180 shared tests that score 0.3, and 20 private ones that score 0.9. `--stop-early` passed 0.7 on the first 99.
+The last worker reported only a mean, and the sealed run failed on 0.297 to 0.427. With the rates exchanged, that one record turns a fail into a pass.
+
+**Cause.** One mean changes the method, and with it the weights: means count attempts, and scores count tests. Only a comparison
+with one wholly scored side covered both estimates.
+
+**Fix.** A result of means records by how much its scored records' mean over tests differs from that over attempts. A gate also covers its interval
+moved by that shift. In a comparison, the two sides' shifts are subtracted, so equal ones cancel. The sealed run is now inconclusive.
+
+**Rejected.** Covering the estimate as means in every early decision would delay those of sound runs, and leave the sealed gate's wrong pass.
+
+**Cost.** One more round for runs that mix both forms. Their gate is wider on one side if their tests have unequal numbers of attempts: by the shift, which is
+at most about the standard error of the shared tests if shared and private tests are alike.
+
+**Tests.** `test_record_with_only_a_mean_reverses_no_decision`, `test_equal_shifts_to_the_estimates_by_test_cancel`.
