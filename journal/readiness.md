@@ -104,6 +104,6 @@ The table decides whether a node has caught up. Each `/readyz` then polls etcd a
 | It lacks an archive that no answering peer holds, and a silent peer may | That peer has reported that it lacks the archive |
 | Silent, removed and recovering nodes are a majority of one of its unarchived streams, and one is silent | |
 | It cannot read etcd, a peer has failed, and too few of the others remember the changes since its last poll | |
-| It or a peer has a deficit | It is an endpoint; or a member refuses connections, and has not answered since this node's start; or a member has yet to be restarted with a higher replication factor than 1 or 2 |
+| It or a peer has a deficit | It is an endpoint; or a member refuses connections, and has not answered since this node's start; or a member has yet to be restarted with a higher replication factor than 1 or 2; or it is the only member |
 
 A peer that has been down since the node's start does not count as silent. A node on a new disk also waits while any stream is on only one node.

@@ -59,7 +59,7 @@ Only archives were checked after a removal, and nothing after growth. A failed p
 | Automatic replacement, placement | They use votes, recoveries and pings, and not readiness. A replacement removes a node only once no group names it. Unchanged |
 
 **Cost.** Every probe reads etcd, and takes at least 20 ms; during an outage of etcd, 0.2 s. During a deficit, about half of the nodes are unready. A node is also
-unready beside two failed replicas of one of its open runs. A cluster whose replication factor has risen to 3 is not ready before it has three members.
+unready beside two failed replicas of one of its open runs.
 Each replica keeps the streams of its last 4,096 changed runs in memory. The peer protocol has three more requests.
 
 **Limits.** A probe reads no archive, so damage stays unknown until a read or a scrub. A peer that has been down since a node's start is presumed to have its data.

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from forkline.archives.archive_mover import ArchiveMover
 from forkline.reconciliation import recent_changes
@@ -222,6 +223,52 @@ def test_replication_factor_rises_by_restarts_in_any_order(old_factor):
         await wipe_once_ready(script, cluster.machines[0])
 
     run_script(steps, 3, old_factor)
+
+
+def add_node(cluster: Cluster) -> Machine:
+    machine = cluster.add_machine(f"n{len(cluster.machines)}")
+    machine.settings = replace(cluster.machines[0].settings, name=machine.node_name)
+    machine.start()
+    return machine
+
+
+@pytest.mark.parametrize(("old_count", "new_count"), [(1, 3), (2, 3), (1, 5)])
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_cluster_grows_if_each_start_awaits_readiness(old_count, new_count, is_sealed):
+    """After each start, the oldest node loses its disk as soon as all members are ready."""
+
+    async def steps(script: Script) -> None:
+        cluster, first = script.cluster, script.cluster.machines[0]
+        if is_sealed:
+            assert await script.client.seal(first) == "ok"
+        for machine in cluster.machines:
+            await restart_with_settings([machine], replication_factor=new_count)
+            await wait_until_ready(cluster, [machine])
+        while len(cluster.machines) < new_count:
+            await wait_until_ready(cluster, [add_node(cluster)])
+            async with asyncio.timeout(progress.PROGRESS_TIMEOUT_SECONDS):
+                while not await are_members_ready(cluster):
+                    await asyncio.sleep(0.01)
+            wipe_disk(cluster, first)
+            await wait_until_ready(cluster, [first])
+            assert await script.client.get_result(first) == "ok"
+        await progress.wait_for_status(cluster)
+
+    run_script(steps, old_count, old_count)
+
+
+@pytest.mark.parametrize("suspend_move", [suspend_evacuations, suspend_handoffs])
+def test_second_of_three_nodes_is_ready_only_once_no_group_has_one_node(suspend_move):
+    async def steps(script: Script) -> None:
+        cluster = script.cluster
+        await restart_with_settings(cluster.machines, replication_factor=3)
+        await wait_until_ready(cluster, cluster.machines)
+        with suspend_move():
+            await assert_readiness(cluster, [add_node(cluster)], False, 15)
+        await wait_until_ready(cluster, cluster.machines)
+        add_node(cluster)
+
+    run_script(steps, 1, 1)
 
 
 def test_another_node_becomes_the_endpoint_if_the_first_dies():

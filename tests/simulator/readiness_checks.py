@@ -140,6 +140,7 @@ async def are_members_ready(cluster: Cluster) -> bool:
     if before.listening_loops == after.listening_loops:
         cluster.event_counts["all_members_ready"] += 1
         replication_factor = min(machines[n].settings.replication_factor for n in member_names)
+        replication_factor = min(replication_factor, len(member_names))  # the cluster is growing
         if replication_factor >= 2:
             for copy in _find_lasting_single_copies(before, after):
                 require(_is_only_staged(copy), f"all members are ready, and {_describe_copy(copy)}")

@@ -7,7 +7,7 @@ metadata of the ID, its absence included. journal/home-groups.md has the argumen
 import functools
 import itertools
 import random
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple, TypeAlias
 
 import msgspec
@@ -20,6 +20,7 @@ Names: TypeAlias = tuple[str, ...]
 
 SLOT_COUNT = 1024  # part of the stored format, like the two hash functions
 MAX_LINEAGE_LENGTH = 32
+MIN_FAULT_TOLERANT_FACTOR = 3
 
 
 class HomeGroup(msgspec.Struct, frozen=True, array_like=True):
@@ -148,6 +149,17 @@ def build_initial_layout(node_names: Collection[str], min_replication_factor: in
     names = tuple(sorted(node_names))
     quorum_size = max(len(names) - min_replication_factor // 2, len(names) // 2 + 1)
     return Layout(groups=(HomeGroup(names, quorum_size),))
+
+
+def plan_interim_group(names: Names, nodes: Iterable[Node], replication_factor: int) -> Names:
+    """Return all members of `nodes` if they should replace the group `names`, or else nothing.
+
+    A cluster whose replication factor has risen can have too few members for a full group. A group
+    that tolerates no fault then takes them all, so that its data does not stay on one disk.
+    """
+    members = tuple(sorted(node.name for node in nodes if node.membership == "member"))
+    is_small = len(names) < min(len(members), MIN_FAULT_TOLERANT_FACTOR)
+    return members if is_small and len(members) < replication_factor else ()
 
 
 def plan_groups(

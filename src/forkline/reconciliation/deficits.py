@@ -10,22 +10,20 @@ only if all of these hold for the nodes that remain:
     Each of its archives              Is on a second one
 
 With a replication factor of 2, no majority has a spare node, so two copies suffice. With 1, there
-is no deficit.
+is no deficit. Two copies also suffice while a growing cluster has only two members.
 """
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 
 from forkline.archives.archive_placement import get_membership
-from forkline.metadata.group_layout import Names
+from forkline.metadata.group_layout import MIN_FAULT_TOLERANT_FACTOR, Names
 from forkline.metadata.model import Run
 from forkline.reconciliation.last_copies import LastCopies
 from forkline.reconciliation.redundancy_messages import Deficit
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
 from forkline.replication.witness.store_witness import Witness
-
-MIN_FAULT_TOLERANT_FACTOR = 3
 
 
 class DeficitFinder:
@@ -77,7 +75,7 @@ class DeficitFinder:
         run_count = len(self._last_copies.run_ids) + sum(
             count
             for names, count in self._run_counts.items()
-            if needs_majority and not _has_spare(names, len(names) // 2 + 1, lost_names)
+            if needs_majority and not self._has_spare(names, len(names) // 2 + 1, lost_names)
         )
         has_last_copy = self.may_hold_last_copy()
         has_home_group = needs_majority and self._has_home_group_without_spare(lost_names)
@@ -128,9 +126,12 @@ class DeficitFinder:
             name for name in lost_names if not (name in nodes and nodes[name].is_replaced)
         }
         return not all(
-            _has_spare(group.names, group.quorum_size, lost_names) for group in layout.list_groups()
+            self._has_spare(g.names, g.quorum_size, lost_names) for g in layout.list_groups()
         )
 
-
-def _has_spare(names: Names, quorum_size: int, lost_names: set[str]) -> bool:
-    return len(set(names) - lost_names) > quorum_size
+    def _has_spare(self, names: Names, quorum_size: int, lost_names: set[str]) -> bool:
+        """A group of all members cannot grow, and recovers a wiped disk without an operator."""
+        if len(set(names) - lost_names) > quorum_size:
+            return True
+        membership = get_membership(self._context)
+        return set(names) == set(membership.list_members(membership.nodes))

@@ -17,10 +17,11 @@ from collections.abc import Callable
 
 from forkline.archives.archive_placement import get_membership
 from forkline.errors import UnavailableError
+from forkline.metadata.group_layout import MIN_FAULT_TOLERANT_FACTOR
 from forkline.reconciliation.catch_up import INSPECTION_TIMEOUT_SECONDS, CatchUp
 from forkline.reconciliation.copy_comparison import CopyComparison, PeerStates
 from forkline.reconciliation.deficit_reporter import DeficitReporter
-from forkline.reconciliation.deficits import MIN_FAULT_TOLERANT_FACTOR, DeficitFinder
+from forkline.reconciliation.deficits import DeficitFinder
 from forkline.reconciliation.redundancy_messages import (
     DelegateDeficit,
     RedundancyReport,
@@ -122,10 +123,13 @@ class RedundancyCheck:
     def _awaits_start(self, reports: dict[str, RedundancyReport], refused_names: set[str]) -> bool:
         """Whether a deficit may last until a start for which the operator awaits this probe.
 
-        That is the first start of a member after a cold start, or its restart with a replication
-        factor that tolerates faults. The probes that follow that start report the deficit.
+        That is the first start of a member after a cold start, its restart with a replication
+        factor that tolerates faults, or the start of a cluster's second member. The probes that
+        follow that start report the deficit.
         """
         membership = get_membership(self._context)
+        if membership.list_members(membership.nodes) == (self._context.settings.name,):
+            return True
         factors = {reports[name].replication_factor for name in membership.list_members(reports)}
         factors.add(membership.replication_factor)
         is_rising = len(factors) > 1 and min(factors) < MIN_FAULT_TOLERANT_FACTOR

@@ -19,7 +19,14 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.metadata.group_layout import HomeGroup, Layout, LayoutId, Names, plan_groups
+from forkline.metadata.group_layout import (
+    HomeGroup,
+    Layout,
+    LayoutId,
+    Names,
+    plan_groups,
+    plan_interim_group,
+)
 from forkline.metadata.model import get_replication_factor
 from forkline.replication.blockers import format_nodes
 from forkline.replication.replica import Replica
@@ -260,5 +267,7 @@ def _plan_from_members(context: NodeContext, layout: Layout) -> tuple[Names, tup
     """Return the members' names, and their groups unless `layout` has those."""
     members = [node for node in context.directory.nodes.values() if node.membership == "member"]
     size = get_replication_factor(context.settings, members)
+    if layout.version:
+        size = len(plan_interim_group(layout.group_names[0], members, size)) or size
     planned = plan_groups(members, size, layout.group_names)
     return tuple(node.name for node in members), () if planned == layout.group_names else planned

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from forkline.archives.archive_placement import get_membership
 from forkline.errors import UnavailableError
-from forkline.metadata.group_layout import Names
+from forkline.metadata.group_layout import Names, plan_interim_group
 from forkline.metadata.model import Run, Stream, format_stream_id
 from forkline.replication.replica_messages import GetLoad, ListBatches, Listing, NodeLoad
 from forkline.service.cluster_service import broadcast
@@ -68,7 +68,8 @@ class RunMover:
         if run.state == "open" and (stream := run.get_stream(stream_id)).state == "open":
             groups = [s.replicas for s in run.routed_streams if s is not stream]
             if stream.is_routed:
-                groups.append(await request_replicas(self._context, None))
+                interim_group = self._plan_interim_group(stream.replicas)
+                groups.append(interim_group or await request_replicas(self._context, None))
             run = await self.route_run(run, dict.fromkeys(groups), [stream_id])
         if run.get_stream(stream_id).state == "fenced":
             await self._lifecycle.close_stream(run_id, stream_id)
@@ -76,6 +77,10 @@ class RunMover:
     async def invalidate_caches(self, run: Run) -> None:
         """Make every read of the open `run` under an earlier placement version start again."""
         await self._announce_streams(run)
+
+    def _plan_interim_group(self, names: Names) -> Names:
+        nodes, replication_factor = get_membership(self._context)
+        return plan_interim_group(names, nodes.values(), replication_factor)
 
     async def _add_streams(self, run: Run, groups: list[Names]) -> Run:
         """Commit `run` with a new, unrouted stream on each of `groups`.
@@ -105,7 +110,9 @@ class RunMover:
                 placement_version=run.placement_version + 1,
                 is_routed=False,
             )
-            if get_membership(context).lacks_replicas(stream):  # it would be evacuated at once
+            is_interim = group == self._plan_interim_group(())
+            # Otherwise the stream would be evacuated at once.
+            if get_membership(context).lacks_replicas(stream) and not is_interim:
                 raise UnavailableError(f"the group {', '.join(group)} has too few nodes")
             streams.append(stream)
         return await self._commit_placement(run, replace(run, streams=tuple(streams)))
