@@ -25,7 +25,7 @@
 The first idea for a damaged table was the existing repair of a damaged batch: restart, and scan. But a start that misses a table distrusts the whole disk. One scrub of two such nodes would then have
 stopped a run whose batches were all intact and located in memory.
 
-**Limits.** A device's own cache is not bypassed. SQLite's `integrity_check` is not run, because it would hold the table's lock for its whole duration, so only the free list's trunk pages are checked. That misses an entry that names a page in use. The first fix omitted that check, and a second tester (a model) showed that the scrub then replaced an intact cached trunk page by a damaged one.
+**Limits.** A device's own cache is not bypassed. SQLite's `integrity_check` is not run, because it would hold the table's lock for its whole duration, so the free list has [a check of its own](scrub-misses-a-used-page-in-the-free-list.md). The first fix omitted that, and a second tester (a model) showed that the scrub then replaced an intact cached trunk page by a damaged one.
 
 **Cost.** A scrub and an upload read from the device. A scrub also reads the log's dead batches, with one segment of 64 MiB in memory. A write of the metadata copy makes two more `stat` calls.
 

@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import os
 import re
 import shutil
+import struct
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -53,6 +56,7 @@ def test_scrub_replaces_damaged_and_missing_archives(start_cluster: StartCluster
     ("pattern", "is_deleted"),
     [
         ("witness.sqlite3", True),
+        ("witness.sqlite3", False),
         ("identity.json", False),
         ("identity.json", True),
         ("markers/commit.*.*", True),
@@ -78,6 +82,8 @@ def test_damage_does_not_accumulate_across_scrubs(
             path, epoch = min(node.data_directory.glob(pattern)), read_epoch(client, node.name)
             if is_deleted:
                 path.unlink()
+            elif "sqlite" in pattern:
+                add_used_page_to_free_list(path)
             else:  # in the tables of the log, or the node's name
                 with path.open("r+b") as file:
                     for match in re.finditer(b"run#|node-", file.read()):
@@ -95,6 +101,16 @@ def test_damage_does_not_accumulate_across_scrubs(
             node.start()
         wait_until_ready(cluster.nodes)
         assert client.seal("run").record_count == 50
+
+
+def add_used_page_to_free_list(path: Path) -> None:
+    """Replace the first trunk page's last leaf, which SQLite reuses late, by a table's root."""
+    with path.open("r+b") as file:
+        page_size, trunk_number = struct.unpack(">16xH14xI", file.read(36))
+        file.seek((trunk_number - 1) * page_size + 4)
+        leaf_count = int.from_bytes(file.read(4))
+        file.seek(4 * (leaf_count - 1), os.SEEK_CUR)
+        file.write((2).to_bytes(4))
 
 
 def read_epoch(client: forkline.Client, name: str) -> int:

@@ -195,6 +195,9 @@ class SimulatedTable:
     def verify_structure(self) -> None:
         """The simulated table has no index."""
 
+    def verify_free_pages(self, after_number: int) -> None:
+        """The simulated table has no pages."""
+
     def drop_caches(self) -> None:
         """The simulator does not corrupt the table."""
 

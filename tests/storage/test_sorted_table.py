@@ -291,3 +291,37 @@ def test_scrub_finds_a_damaged_free_list(tmp_path, offset):
         path.write_bytes(content)
         with pytest.raises(CorruptDataError, match="free pages"):
             table.drop_caches()
+
+
+@pytest.mark.parametrize("damage", [None, "unzeroed leaf", "used page"])
+@pytest.mark.parametrize("leaf_index", [0, 50])
+def test_scrub_finds_a_used_page_in_the_free_list(tmp_path, monkeypatch, damage, leaf_index):
+    """An earlier release did not zero the pages that it freed, which is no damage."""
+
+    def verify_free_pages():
+        table.drop_caches()
+        number = 0
+        while number is not None:
+            number = table.verify_free_pages(number)
+
+    monkeypatch.setattr(sorted_table, "FREE_PAGE_COUNT", 10)
+    with closing(SqliteTable(path := tmp_path / "table")) as table:
+        table.write({f"runs/{index}": bytes(20_000) for index in range(60)})
+        table.write({f"runs/{index}": None for index in range(50)})
+        content = bytearray(path.read_bytes())
+        page_size, trunk_number = int.from_bytes(content[16:18]), int.from_bytes(content[32:36])
+        offset = (trunk_number - 1) * page_size + 8 + 4 * leaf_index
+        if damage == "used page":  # one that the first call does not reach
+            used_number = content.rindex(b"runs/") // page_size + 1
+            content[offset : offset + 4] = used_number.to_bytes(4)
+        elif damage:
+            content[(int.from_bytes(content[offset : offset + 4]) - 1) * page_size] = 13
+        path.write_bytes(content)
+        if damage is None:
+            monkeypatch.setattr(table, "_verify_structure", None)  # it holds the lock for long
+        if damage == "used page":
+            table.drop_caches()
+            with pytest.raises(CorruptDataError):
+                verify_free_pages()
+        else:
+            verify_free_pages()

@@ -15,7 +15,7 @@ from typing import Any, Protocol
 import xxhash
 
 from forkline.errors import CorruptDataError, StorageFullError
-from forkline.storage.free_list import is_free_list_valid
+from forkline.storage.free_list import are_pages_zeroed, read_free_leaves
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
 from forkline.storage.range_digests import END_KEY, KeyRange, RangeDigests
 
@@ -37,6 +37,7 @@ _CREATE_RANGES = (
 )
 RANGE_ROW_COUNT = 40  # after a split; a range is split again at three times that
 PAGE_CACHE_KIB = 2**16
+FREE_PAGE_COUNT = 2048  # that a scrub reads while it holds the lock
 _USER_VERSION_OFFSET = 60  # of a big-endian, signed 32-bit integer in the database header
 # SQLite quotes a damaged schema in its message, which Python then fails to decode.
 SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
@@ -70,6 +71,12 @@ class SortedTable(Protocol):
 
     def drop_caches(self) -> None:
         """Open the file as a new process would, so that the next reads reach the device."""
+
+    def verify_free_pages(self, after_number: int) -> int | None:
+        """Check that the next few free pages are not in use. Return the last one's number, if any.
+
+        The first call takes 0, and each later one the previous result, until that is None.
+        """
 
     def discard(self) -> None:
         """Leave an empty table for the next process. This object refuses all later operations."""
@@ -159,8 +166,17 @@ class SqliteTable:
             with self._use_connection():
                 if self._digest != expected_digest:
                     raise CorruptDataError(f"{self._path}: the device has other entries")
-                if not is_free_list_valid(self._descriptor):
-                    raise CorruptDataError(f"{self._path}: the list of free pages is damaged")
+                self._read_free_leaves()
+
+    def verify_free_pages(self, after_number: int) -> int | None:
+        """Otherwise SQLite would reuse such a page, and overwrite the entries on it."""
+        with self._use_connection() as connection:
+            numbers = [n for n in self._read_free_leaves() if n > after_number][:FREE_PAGE_COUNT]
+            if are_pages_zeroed(self._descriptor, numbers):
+                return max(numbers, default=None)
+            # An earlier release or a transaction that was rolled back can also leave data there.
+            self._verify_structure(connection)
+            return None
 
     def discard(self) -> None:
         with self._lock:
@@ -174,6 +190,11 @@ class SqliteTable:
                 self._connection.close()
                 self._connection = None
                 os.close(self._descriptor)
+
+    def _read_free_leaves(self) -> list[int]:
+        if (numbers := read_free_leaves(self._descriptor)) is None:
+            raise CorruptDataError(f"{self._path}: the list of free pages is damaged")
+        return numbers
 
     def _require_same_file(self) -> None:
         """Raise `CorruptDataError` if the next process would not find the open file."""

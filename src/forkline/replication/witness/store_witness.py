@@ -360,6 +360,7 @@ class Witness:
     async def verify_table(self) -> None:
         with self._defer_fatal_errors():
             await self.copies.drop_caches()
+            await self.copies.verify_free_pages()
             await self.copies.verify_entries()
 
     def read_clocks(self) -> ClockReading:

@@ -341,6 +341,11 @@ class WitnessStore:
     async def drop_caches(self) -> None:
         await self._run_operation(self._table.drop_caches)
 
+    async def verify_free_pages(self) -> None:
+        number: int | None = 0
+        while number is not None:
+            number = await self._run_operation(self._table.verify_free_pages, number)
+
     async def verify_entries(self) -> None:
         """Read the whole table, in pages between which other operations can run."""
         start = ""
