@@ -18,6 +18,7 @@ from forkline.errors import InvalidRequestError, LimitExceededError
 from forkline.records.validation import validate_tag_value
 from forkline.schema import (
     DESIGN_OPTION_NAMES,
+    MAX_OPTION_BYTES,
     MAX_ROSTER_LENGTH,
     SIDE_OPTION_NAMES,
     MethodOptions,
@@ -128,6 +129,20 @@ def validate_names(document: DocumentT) -> DocumentT:
     if isinstance(document, PoolingOptions):
         values["sides"] = tuple(map(validate_names, document.sides))
     return msgspec.structs.replace(document, **values)
+
+
+def check_option_size(config: RunConfig) -> RunConfig:
+    """Return `config`, or raise `InvalidRequestError` if its run could not store a result."""
+    names = MethodOptions.__struct_fields__
+    sizes = {name: len(msgspec.msgpack.encode(getattr(config, name))) for name in names}
+    if (size := sum(sizes.values())) > MAX_OPTION_BYTES:
+        field = max(sizes, key=sizes.__getitem__)
+        raise InvalidRequestError(
+            f"the options may take {MAX_OPTION_BYTES} bytes, got {size}, of which {field} takes "
+            f"{sizes[field]}",
+            field=field,
+        )
+    return config
 
 
 def _normalize_value(field: str, value: object) -> object:

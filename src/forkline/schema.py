@@ -21,6 +21,7 @@ MAX_ROSTER_LENGTH = 1_000_000
 DEFAULT_CONFIDENCE = 0.95
 DEFAULT_MAX_MISSING_SHARE = 0.1
 MAX_STRATUM_WEIGHT_COUNT = 256
+MAX_OPTION_BYTES = 400 * 1024  # With the largest labels and result, a run must fit etcd's requests.
 GAP_LABEL = "incomplete_import"  # marks a run that holds a partial log; its value says why
 AMENDED_LABEL = "amended_from"  # the ID of the run that an amendment copies
 ORIGINAL_LABEL = "amended_original"  # if that run is an amendment too: the ID of the first original
@@ -386,6 +387,12 @@ class StagedPart(msgspec.Struct, gc=False):
 
     part_id: str
     record_ids: list[str]
+
+
+class NamedRuns(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The runs of a ranking or a trend, if their IDs are too long for a request line."""
+
+    runs: Annotated[list[Annotated[str, Meta(pattern=rf"^{RUN_ID_PATTERN}\Z")]], Meta(min_length=1)]
 
 
 class CommitRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

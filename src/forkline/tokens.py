@@ -67,6 +67,10 @@ class Claims:
                 f"the token is valid only for runs whose ID starts with {self.run_prefix!r}"
             )
 
+    def covers_run(self, run_id: str) -> bool:
+        """Return whether the token is valid for `run_id`, whatever its role."""
+        return self.run_id in (None, run_id) and run_id.startswith(self.run_prefix or "")
+
     def narrow_prefix(self, prefix: str | None) -> str | None:
         """Return the prefix of those run IDs with `prefix` that the token's own prefix permits."""
         return self.run_prefix if (self.run_prefix or "").startswith(prefix or "") else prefix

@@ -90,3 +90,12 @@ def test_cluster(cluster, run_on_cluster, run_id, seed):
     assert run_on_cluster("tests", f"--label=job={run_id}", "--json").parse_json()["runs"] == [
         item.name for item in trend.checkpoints
     ]
+
+
+def test_analyses_take_more_run_ids_than_fit_a_request_line(client, run_id):
+    run_ids = [f"{run_id}-{index:03}".ljust(200, "x") for index in range(90)]
+    record = {"worker_id": "w", "scores": {f"t{index}": index % 2 for index in range(10)}}
+    for name in run_ids:
+        create_run(client, name, [record])
+    assert [point.name for point in client.find_regressions(run_ids).checkpoints] == run_ids
+    assert {entry.name for entry in client.rank_runs(run_ids[:30]).entries} == {*run_ids[:30]}

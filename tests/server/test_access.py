@@ -1,10 +1,13 @@
 """Who may call which route."""
 
+import json
 import re
 import time
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from forkline.errors import UnavailableError
 from forkline.server.routes import ROUTES
 from forkline.tokens import create_token
 from tests.server.harness import encode_get, encode_submission, make_record, run_server
@@ -28,7 +31,7 @@ READ_RUN = {
     "get_run_versions",
     "issue_run_request_id",
 }
-LISTS = {"list_runs", "rank_runs", "find_regressions"}
+LISTS = {"list_runs", "rank_runs", "find_regressions", "rank_named_runs", "find_named_regressions"}
 READ = READ_RUN | {
     *LISTS,
     "get_cluster",
@@ -105,6 +108,11 @@ def test_an_analysis_needs_access_to_each_run(secured_server, route):
     for query, expected_status in (b"runs=r1,r2", 404), (b"runs=r1,x", 403), (b"prefix=x", 403):
         client.send(encode_get(route + b"?" + query, headers))
         assert client.read_response()[0] == expected_status
+    for run_ids, expected_status in (["r1", "r2"], 404), (["r1", "x"], 403), (["r1,x"], 422):
+        body = json.dumps({"runs": run_ids}).encode()
+        length = b"Content-Length: %d\r\n" % len(body)
+        client.send(encode_get(route, headers + length, b"POST") + body)
+        assert client.read_response()[0] == expected_status
 
 
 @pytest.mark.parametrize("path", [b"/v1/runs/r1/comparison/r2", b"/v1/runs/r2/comparison/r1"])
@@ -130,6 +138,46 @@ def test_a_comparison_needs_access_to_both_runs(secured_server, path):
 def test_invalid_token_permits_only_public_routes(secured_server, headers):
     statuses = get_statuses(secured_server, headers)
     assert {name for name, status in statuses.items() if status != 401} == PUBLIC
+
+
+def test_token_works_again_after_the_clock_is_corrected(secured_server, monkeypatch):
+    expires_at = time.time() + 1000
+    token = create_token(SECRET, "read", "r1", expires_at)
+
+    def get_status():
+        client = secured_server.connect()
+        client.send(encode_get(b"/v1/runs/r1/result", format_authorization(token)))
+        return client.read_response()[0]
+
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: expires_at)
+        assert get_status() == 401
+    assert get_status() == 200
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        "it has no value of run '{}', and the disk of node 'a' has version 6",
+        "the metadata store has lost the stream '{}#0' of node 'a'",
+        "node 'a' finds damage at key 'forkline/runs/{}'",
+    ],
+)
+@pytest.mark.parametrize("named_run_id", ["r1", "other-team"])
+@pytest.mark.parametrize("is_submission", [False, True])
+def test_error_names_only_permitted_runs(
+    secured_server, monkeypatch, message, named_run_id, is_submission
+):
+    error = UnavailableError(message.format(named_run_id))
+    monkeypatch.setattr(secured_server.services, "get_run", AsyncMock(side_effect=error))
+    monkeypatch.setattr(secured_server.services, "submit", Mock(side_effect=error))
+    headers = format_authorization(create_token(SECRET, "operate", run_prefix="r"))
+    request = encode_get(b"/v1/runs/r1", headers)
+    client = secured_server.connect()
+    client.send(encode_submission(make_record(), headers) if is_submission else request)
+    status, _, body = client.read_response()
+    assert (status, json.loads(body)["code"]) == (503, "unavailable")
+    assert json.loads(body)["detail"] == message.format("r1" if named_run_id == "r1" else "...")
 
 
 def test_token_expires_although_its_request_is_cached(secured_server, monkeypatch):

@@ -26,6 +26,7 @@ COMMUTING_NAMES = (
     # Like `create_run`, these two only create absent runs, and an ID is never free again.
     "restore_archived_run",
     "restore_segment",
+    *("rank_named_runs", "find_named_regressions"),  # They only read.
 )
 CHANGE_ROUTES = [r for r in ROUTES if r.method != "GET" and r.name not in COMMUTING_NAMES]
 SERVICE_METHODS = (

@@ -14,7 +14,8 @@ from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.network import Blockage
 from tests.simulator.reducers import create_record
 from tests.simulator.script import RUN_ID, run_script
-from tests.simulator.unchecked_steps import get_run
+from tests.simulator.steps import call_ingress, create_run
+from tests.simulator.unchecked_steps import delete_run, get_outcome, get_run, simulate
 
 RECORDS = [create_record(RUN_ID, 10, attempt) for attempt in range(3)]
 
@@ -160,3 +161,18 @@ def test_commits_past_the_limit_of_a_process_are_refused_until_others_end(monkey
             assert await asyncio.gather(*commits) == ["ok", "overloaded"]
 
     run_script(steps)
+
+
+def test_commit_to_a_deleted_run_says_so():
+    async def steps(cluster):
+        first, second, _ = cluster.machines
+        await create_run(first, RUN_ID)
+        records = [create_record(RUN_ID, 0)]
+        # The node that stages the part then has the run cached as open.
+        part_id = await call_ingress(second, lambda i: i.runs.stage_part(RUN_ID, records))
+        await delete_run(first, RUN_ID)
+        await asyncio.sleep(3)
+        commit = call_ingress(second, lambda ingress: ingress.runs.commit_parts(RUN_ID, [part_id]))
+        assert (await get_outcome(commit)).startswith("run_deleted")
+
+    simulate(steps)

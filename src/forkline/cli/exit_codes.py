@@ -31,7 +31,10 @@ _CODES_BY_ERROR: list[tuple[tuple[type[Exception], ...], ExitCode]] = [
         ),
         ExitCode.UNAVAILABLE,
     ),
-    ((ValueError, OSError, errors.ConfigurationError), ExitCode.INVALID_INPUT),
+    (
+        (ValueError, OSError, errors.ConfigurationError, errors.HeadersTooLargeError),
+        ExitCode.INVALID_INPUT,
+    ),
 ]
 
 

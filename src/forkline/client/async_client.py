@@ -94,6 +94,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 RUNS_PER_PAGE = 500
+_MAX_QUERY_RUNS_LENGTH = 4096  # Proxies often limit a request line to 8 KiB.
 NOMINAL_COMMIT_BYTES_PER_SECOND = 2**26  # at which a node copies the parts of a transaction
 
 
@@ -560,8 +561,8 @@ class AsyncClient:
         self, run_ids: Sequence[str] = (), **options: Unpack[RunAnalysisArguments]
     ) -> RankReport:
         """Return `forkline.rank_runs` of `run_ids` or of a filter, computed in the cluster."""
-        path = "/v1/rank" + _build_analysis_query(run_ids, options)
-        return await self._fetch_document(ApiRequest("GET", path, is_long=True), RankReport)
+        request = _build_analysis_request("/v1/rank", run_ids, options)
+        return await self._fetch_document(request, RankReport)
 
     async def find_regressions(
         self,
@@ -575,8 +576,8 @@ class AsyncClient:
         The numbers in the label `order_by` order the runs. Without it, they are in the order of
         `run_ids`, or of their creation.
         """
-        path = "/v1/trend" + _build_analysis_query(run_ids, options, order_by=order_by)
-        return await self._fetch_document(ApiRequest("GET", path, is_long=True), Trend)
+        request = _build_analysis_request("/v1/trend", run_ids, options, order_by=order_by)
+        return await self._fetch_document(request, Trend)
 
     async def summarize_tests(
         self,
@@ -784,9 +785,9 @@ def decode_records(ndjson: bytes) -> list[Record]:
     return [Record.from_dict(fields) for fields in msgspec.json.Decoder().decode_lines(ndjson)]
 
 
-def _build_analysis_query(
-    run_ids: Sequence[str], arguments: Mapping[str, Any], **parameters: str | None
-) -> str:
+def _build_analysis_request(
+    path: str, run_ids: Sequence[str], arguments: Mapping[str, Any], **parameters: str | None
+) -> ApiRequest:
     from forkline.analysis.run_selection import check_selection
 
     others = dict(arguments)
@@ -796,9 +797,13 @@ def _build_analysis_query(
         build_run_path(run_id)
     options, method_options = split_analysis_arguments(others)
     fields = {name: str(value).lower() for name, value in msgspec.to_builtins(options).items()}
-    fields |= {"runs": ",".join(run_ids), "prefix": filters.prefix}
+    has_body = len(quote(runs := ",".join(run_ids))) > _MAX_QUERY_RUNS_LENGTH
+    fields |= {"runs": "" if has_body else runs, "prefix": filters.prefix}
     fields["label"] = msgspec.json.encode(filters.labels).decode()
-    return build_options_query(method_options, **fields, **parameters)
+    path += build_options_query(method_options, **fields, **parameters)
+    if has_body:
+        return ApiRequest("POST", path, msgspec.json.encode({"runs": [*run_ids]}), is_long=True)
+    return ApiRequest("GET", path, is_long=True)
 
 
 def _check_record_count(batch: RequestBatch, record_ids: list[str]) -> None:

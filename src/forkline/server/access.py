@@ -4,13 +4,24 @@ import time
 from collections.abc import Sequence
 from functools import lru_cache, partial
 
-from forkline.errors import UnauthenticatedError
+from forkline.errors import UnauthenticatedError, WrongClusterError
+from forkline.schema import CLUSTER_ID_HEADER
 from forkline.server.http.parsing import RequestHead
 from forkline.settings import NodeSettings
 from forkline.tokens import Claims, Permission, verify_token
 from forkline.utils.browser_guard import refuse_foreign_page
 
 _TOKEN_CACHE_SIZE = 16_384
+
+
+def check_cluster_id(head: RequestHead, cluster_id: str) -> None:
+    """Raise `WrongClusterError` if `head` names another cluster than `cluster_id`."""
+    expected_id = head.get_header(CLUSTER_ID_HEADER.lower().encode())
+    if expected_id not in ("", cluster_id):
+        raise WrongClusterError(
+            f"this node belongs to cluster {cluster_id}, got {CLUSTER_ID_HEADER} "
+            f"{expected_id[:200]!r}"
+        )
 
 
 class AccessPolicy:

@@ -20,7 +20,8 @@ from forkline.errors import (
 )
 from forkline.metadata.model import format_cluster_id
 from forkline.schema import CLUSTER_ID_HEADER, RUN_ID_PATTERN
-from forkline.server.access import AccessPolicy
+from forkline.server.access import AccessPolicy, check_cluster_id
+from forkline.server.error_redaction import redact_run_ids
 from forkline.server.handlers import Backend
 from forkline.server.http.decompression import CONTENT_ENCODINGS
 from forkline.server.http.http_context import ConvertedRequests, HttpRequest
@@ -93,6 +94,8 @@ class Application:
         """Return what follows from `head`. Raises `BadRequestError` if it is malformed."""
         is_cached = len(head) <= _MAX_CACHED_HEAD_BYTES
         request = self._get_cached_request(head) if is_cached else self._build_request(head)
+        if request.rejection and request.rejection.status == UnauthenticatedError.status:
+            request = self._build_request(head)  # It may be an expiry, and a clock can go back.
         try:
             if request.expiring_claims is not None:
                 request.expiring_claims.check_expiry(time.time())
@@ -154,7 +157,10 @@ class Application:
                 )
             response = await route.handler(self._backend, request, body)
         except Exception as error:
-            response = build_problem_response(error)
+            claims = request.claims
+            response = build_problem_response(
+                redact_run_ids(error, claims.covers_run) if claims else error
+            )
         finally:
             self._limited_count -= is_limited
         if route.permission in ("operate", "admin"):
@@ -185,12 +191,7 @@ class Application:
     def _admit_request(
         self, head: RequestHead, route: Route[Backend], parameters: dict[str, str]
     ) -> HttpRequest:
-        expected_id = head.get_header(CLUSTER_ID_HEADER.lower().encode())
-        if expected_id not in ("", self._cluster_id):
-            raise WrongClusterError(
-                f"this node belongs to cluster {self._cluster_id}, got {CLUSTER_ID_HEADER} "
-                f"{expected_id[:200]!r}"
-            )
+        check_cluster_id(head, self._cluster_id)
         run_ids = {name: value for name, value in parameters.items() if name.endswith("run_id")}
         claims, is_list = None, issubclass(route.query_type, (RunListQuery, RankQuery))
         if route.permission is not None:
@@ -202,7 +203,10 @@ class Application:
             )
         # Probes and links append parameters of their own to public routes.
         query: Any = parse_query(head.query, route.query_type) if route.permission else None
-        if claims and is_list and getattr(query, "runs", None):
+        if claims and is_list and route.body_type:  # The handler checks the runs of the body.
+            assert route.permission
+            claims.check_permission(route.permission, claims.run_prefix)
+        elif claims and is_list and getattr(query, "runs", None):
             assert route.permission
             self._access.authorize_request(head, route.permission, query.parse_run_ids())
         elif claims and is_list:
@@ -230,7 +234,7 @@ class Application:
             resource_id=next(iter(parameters.values()), ""),
             other_run_id=parameters.get("other_run_id", ""),
             query=query,
-            subject=claims.subject if claims else None,
+            claims=claims,
             expiring_claims=claims if claims and claims.expires_at is not None else None,
             url_digests=head.get_header(_URL_DIGESTS_NAME) if route.permission else "",
         )
@@ -241,6 +245,6 @@ def _log_operation(request: HttpRequest, response: Response) -> None:
         "route": request.route_name,
         "resource": request.resource_id,
         "status": response.status,
-        "subject": request.subject,
+        "subject": request.claims and request.claims.subject,
     }
     logger.info("operation finished", extra=fields)

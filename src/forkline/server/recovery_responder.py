@@ -8,11 +8,12 @@ from pathlib import Path
 
 from forkline.cluster_schema import ClusterStatus
 from forkline.errors import ForklineError, UnavailableError
-from forkline.metadata.model import get_replication_factor
+from forkline.metadata.model import format_cluster_id, get_replication_factor
 from forkline.replication.witness.metadata_recovery import WAIT_REASON_PATH
 from forkline.rpc.node_context import NodeContext
+from forkline.schema import CLUSTER_ID_HEADER
 from forkline.server import handlers
-from forkline.server.access import AccessPolicy
+from forkline.server.access import AccessPolicy, check_cluster_id
 from forkline.server.http.parsing import RequestHead, parse_head
 from forkline.server.http.responses import (
     Response,
@@ -23,6 +24,8 @@ from forkline.server.http.responses import (
 from forkline.server.routes import ROUTES
 from forkline.server.routing import match_route
 from forkline.settings import NodeSettings
+from forkline.storage.disk import LocalDisk
+from forkline.storage.identity import read_cluster_id
 from forkline.utils.tls import create_server_context
 
 POLL_INTERVAL_SECONDS = 0.2
@@ -51,10 +54,13 @@ class _Responder:
     def __init__(self, settings: NodeSettings) -> None:
         self._settings = settings
         self._access = AccessPolicy(settings)
+        self._cluster_id = ""  # empty if the directory has none
 
     async def serve_requests(self, listener: socket.socket) -> None:
         while not self._read_reason():
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        if cluster_id := read_cluster_id(LocalDisk(self._settings.data_directory)):
+            self._cluster_id = format_cluster_id(cluster_id)
         tls_context = create_server_context(self._settings.tls)
         server = await asyncio.start_server(
             self._answer_request, sock=listener.dup(), ssl=tls_context
@@ -75,12 +81,16 @@ class _Responder:
         with contextlib.closing(writer), contextlib.suppress(*errors):
             async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                 head = parse_head(await reader.readuntil(b"\r\n\r\n"))
-                writer.writelines(encode_response(head, self._build_response(head), b"", True))
+                header = f"{CLUSTER_ID_HEADER}: {self._cluster_id}\r\n" if self._cluster_id else ""
+                response = self._build_response(head)
+                writer.writelines(encode_response(head, response, header.encode(), True))
                 while await reader.read(2**16):  # closing with an unread body would reset the reply
                     pass
 
     def _build_response(self, head: RequestHead) -> Response:
         try:
+            if self._cluster_id:
+                check_cluster_id(head, self._cluster_id)
             if match_route(ROUTES, head)[0].handler is not handlers.get_cluster:
                 raise UnavailableError(f"{WAIT_MESSAGE}; see `forkline cluster status`")
             self._access.authorize_request(head, "read", [None])

@@ -16,6 +16,7 @@ from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.replication.appender import PART_BYTES
 from forkline.schema import Acknowledgement, StagedPart
 from forkline.server.body_parser import BodyParser
+from forkline.server.error_redaction import redact_run_ids
 from forkline.server.http.decompression import iterate_decompressed
 from forkline.server.http.http_context import ConvertedRequests, HttpRequest
 from forkline.server.http.http_limits import SMALL_BODY_BYTES
@@ -49,7 +50,7 @@ class Submitter:
             records = parse_body(body)
             future = self._runs.submit(request.resource_id, records)
         except Exception as error:
-            respond(build_problem_response(error))
+            respond(_build_error_response(request.resource_id, error))
         else:
             record_ids = _get_record_ids(records)
             future.add_done_callback(
@@ -93,7 +94,7 @@ class Submitter:
         # The run's score policy refuses a submission as a whole, before it stores any of it.
         must_split = isinstance(error, InvalidRecordError) and end - start > 1
         if not must_split and not isinstance(error, RunSealedError):
-            respond(start, end, build_problem_response(error))
+            respond(start, end, _build_error_response(requests.run_id, error))
             return
         late_ids = set(error.late_record_ids if isinstance(error, RunSealedError) else ())
         remaining_records = iter(split_records(buffer))
@@ -207,7 +208,7 @@ class Submitter:
         elif isinstance(error, RunSealedError):
             respond(self._build_response(run_id, record_ids, error.late_record_ids))
         else:
-            respond(build_problem_response(error))
+            respond(_build_error_response(run_id, error))
 
     def _build_response(self, run_id: str, record_ids: list[str], late_ids: list[str]) -> Response:
         if not late_ids:
@@ -229,6 +230,10 @@ class Submitter:
 def build_acknowledgement(record_ids: list[str], auto_seal: bool = False) -> Response:
     """Return the response to a submission whose records are all in the run."""
     return Response(msgspec.json.encode(Acknowledgement(record_ids, auto_seal)))
+
+
+def _build_error_response(run_id: str, error: BaseException) -> Response:
+    return build_problem_response(redact_run_ids(error, run_id.__eq__))
 
 
 def _get_error(future: "asyncio.Future[None]") -> BaseException | None:

@@ -36,7 +36,7 @@ from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.replication.replica_messages import ApplyRun
 from forkline.replication.result_reader import ResultReader
 from forkline.replication.witness.confirmation import ConfirmedRuns
-from forkline.request_validation import convert_document, validate_names
+from forkline.request_validation import check_option_size, convert_document, validate_names
 from forkline.rpc.node_context import NodeContext
 from forkline.schema import MissingWorkers, RunConfig
 from forkline.service.cluster_service import broadcast
@@ -142,7 +142,7 @@ class Lifecycle:
             self._registry.find_run(run_id), self.context.directory.refresh()
         )
         if run is None:
-            config = config if is_restoring else validate_names(config)
+            config = config if is_restoring else check_option_size(validate_names(config))
             await self._registry.store.require_headroom()
             run = await self._place_run(run_id, config, created_at, nodes, is_restoring)
         run = await self.runs.confirm_run(run)

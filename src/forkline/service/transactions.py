@@ -207,11 +207,11 @@ class _PartReader:
                         return self._unpack_records(fetched.data)
                 absent_count += 1
             if absent_count == stream.majority:
-                raise _build_missing_error(batch)
-        # Sending the part again helps only if the run has left these replicas.
-        await self._read_streams(needs_current=True)
-        stream = self._streams.get(batch.stream_id)
-        if stream and stream.state == "open" and stream.is_routed:
+                break
+        await self._read_streams(needs_current=True)  # It raises if the run was deleted.
+        # Sending the part again helps only if a majority lacks it, or the run has left them.
+        is_absent, stream = absent_count == stream.majority, self._streams.get(batch.stream_id)
+        if not is_absent and stream and stream.state == "open" and stream.is_routed:
             raise UnavailableError(f"no majority of the replicas of {batch.stream_id!r} replied")
         raise _build_missing_error(batch)
 

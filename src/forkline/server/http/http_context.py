@@ -32,7 +32,7 @@ class HttpRequest(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     resource_id: str = ""  # the decoded path parameter: a run ID, node name or file name
     other_run_id: str = ""  # the second run of a comparison
     query: Any = None
-    subject: str | None = None  # of the token
+    claims: Claims | None = None  # None without a secret, and on public routes
     expiring_claims: Claims | None = None
     url_digests: str = ""  # of the URLs of a client that has yet to learn its cluster's ID
     has_client_left: Callable[[], bool] = lambda: False  # set on a copy, if the route reads it
