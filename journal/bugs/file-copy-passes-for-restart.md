@@ -44,6 +44,5 @@ either accepts both or refuses both. Both rules were run on three real nodes of 
 
 The second rule was not kept. Case 1 takes one step, and opened whole under 0.3.0, which an upgrade must preserve. Case 2 takes an etcd outage, a node that is down and a
 rollback of the two others, all at the upgrade, and loses the same records without it. Stopping with SIGTERM, as the upgrade steps say, excludes both.
-`tests/known_issues/test_undetected_file_copies.py` shows case 2.
 
 An independent reviewer (a model) found that argument sound, and the choice a trade: the second rule does prevent the loss, and refuses a copy that is current.

@@ -45,4 +45,4 @@ where 1,000 of 1,000 recreated files got their inode number back:
 
 It ends the false refusal, but passes a rollback that the ctimes detect, so it was not adopted. A hard link keeps a generation and a file handle too. NFS was not measured.
 An independent reviewer (a model) confirmed that the adopted code misses that restore on ext4, in 5 of 5 trials at the level of `LocalCheckpoint`, and none with copied markers. So birth times would only
-have matched ext4. That miss is open, and no fix was tried: `test_restore_with_hard_linked_markers_is_detected`.
+have matched ext4. That miss has [its own entry](hard-linked-markers-hide-a-restore.md).

@@ -177,6 +177,12 @@ class SimulatedDisk:
     def identify_inode(self, path: str) -> Inode:
         return Inode(self._file_system.file_inode_number, self._file_system.inode.encode())
 
+    def count_links(self, path: str) -> int:
+        return int(path in self._file_system.files)
+
+    def truncate(self, path: str, size: int) -> None:
+        self.resize(path, size)
+
     def list_names(self, directory: str) -> list[str]:
         return list(self.list_files(directory))
 

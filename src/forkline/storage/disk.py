@@ -48,6 +48,9 @@ class Disk(Protocol):
 
     def identify_inode(self, path: str) -> Inode: ...
 
+    def count_links(self, path: str) -> int:
+        """Return the file's number of hard links, or 0 if it does not exist."""
+
     def list_files(self, directory: str) -> dict[str, int]:
         """Return the size of each file by name. Creates `directory` durably if it is absent."""
 
@@ -68,6 +71,9 @@ class Disk(Protocol):
 
     def resize(self, path: str, size: int) -> None:
         """Truncate the file, or extend it with allocated blocks. It is not fsynced."""
+
+    def truncate(self, path: str, size: int) -> None:
+        """Like `resize`, but it allocates no block, and so succeeds on a full disk."""
 
     def rename(self, source: str, target: str) -> None: ...
 
@@ -119,6 +125,12 @@ class LocalDisk:
             with contextlib.suppress(OSError):
                 generation = fcntl.ioctl(descriptor, FS_IOC_GETVERSION, bytes(8))
             return Inode(os.fstat(descriptor).st_ino, generation)
+
+    def count_links(self, path: str) -> int:
+        try:
+            return os.stat(self.get_absolute_path(path)).st_nlink
+        except FileNotFoundError:
+            return 0
 
     def list_files(self, directory: str) -> dict[str, int]:
         sizes = {}
@@ -173,6 +185,9 @@ class LocalDisk:
                 os.posix_fallocate(descriptor, old_size, size - old_size)
             else:
                 os.ftruncate(descriptor, size)
+
+    def truncate(self, path: str, size: int) -> None:
+        os.truncate(self.get_absolute_path(path), size)
 
     def rename(self, source: str, target: str) -> None:
         os.rename(self.get_absolute_path(source), self.get_absolute_path(target))

@@ -4,6 +4,9 @@ It is the name of an empty file, KIND.INODE.VALUE, and each write renames that f
 bring back an earlier name only as another file, whose inode does not match. chown, chmod and hard
 links change neither a name nor an inode.
 
+A hard link in a backup does keep an earlier name with the right inode. So a write that finds such a
+link moves to a new file, and gives the old one a size, which all its links show.
+
 A backup of a busy node can miss the renamed file. It has KIND.expected, which is never renamed, and
 exists only while the original does.
 """
@@ -47,7 +50,7 @@ class NameMarker:
             names = self._disk.list_names(MARKER_DIRECTORY)
         paths = [f"{MARKER_DIRECTORY}/{name}" for name in names if name.count(".") == 2]
         paths = [path for path in paths if path.startswith(self._prefix)]
-        original_paths = [path for path in paths if path.startswith(self._derive_stem(path))]
+        original_paths = [path for path in paths if self._is_original(path)]
         self._has_sentinel = self._sentinel_path.rpartition("/")[2] in names
         self.is_replaced = (bool(paths) or self._has_sentinel) and not original_paths
         if len(original_paths) == 1:  # otherwise a hard link has brought an earlier name back
@@ -62,6 +65,7 @@ class NameMarker:
             try:
                 with convert_no_space_errors(self._prefix):
                     self._rename_file(value)
+                    self._replace_linked_file(value)
             except StorageFullError as error:
                 logger.debug("the marker is omitted: %s", error)
                 self.remove_original()
@@ -107,11 +111,29 @@ class NameMarker:
         self._path = target
         self._disk.sync(MARKER_DIRECTORY)
 
+    def _replace_linked_file(self, value: bytes) -> None:
+        """It follows the rename, because a link with the previous name can precede only that."""
+        if (linked_path := self._path) and self._disk.count_links(linked_path) > 1:
+            self._path = None
+            try:
+                self._rename_file(value)
+            finally:
+                if not self._path:  # the disk is full; see `remove_original`
+                    self._remove_sentinel()
+                self._remove_files([linked_path])
+
+    def _is_original(self, path: str) -> bool:
+        return path.startswith(self._derive_stem(path)) and not self._disk.get_size(path)
+
     def _derive_stem(self, path: str) -> str:
         return self._prefix + xxh3_64_hexdigest(str(self._disk.identify_inode(path)).encode())
 
     def _remove_files(self, paths: list[str]) -> None:
         for path in paths:
+            is_linked = path != self._sentinel_path and self._disk.count_links(path) > 1
+            if is_linked and self._is_original(path):
+                self._disk.truncate(path, 1)
+                self._disk.sync(path)
             self._disk.remove(path)
         if paths:
             self._disk.sync(MARKER_DIRECTORY)

@@ -79,6 +79,37 @@ def test_current_files_count_as_current(tmp_path, command, batch_count):
     assert is_current_after(command, tmp_path, batch_count, batch_count)
 
 
+@pytest.mark.usefixtures("require_inode_generations")
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize(
+    ("copied_count", "has_later_vote", "is_full"),
+    [(8, False, False), (2, False, False), (9, True, False), (8, False, True)],
+)
+def test_restore_with_hard_linked_markers_is_detected(
+    tmp_path, monkeypatch, is_restored, copied_count, has_later_vote, is_full
+):
+    def copy_directory(source, target):
+        subprocess.run(["cp", "-a", source, target], check=True)
+        shutil.rmtree(target / "markers")
+        subprocess.run(["cp", "-al", source / "markers", target], check=True)
+
+    def write_unless_full(disk, path, *arguments):
+        if is_full and path.startswith("markers/") and (tmp_path / "old").exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(disk, path, *arguments)
+
+    write = LocalDisk.write
+    monkeypatch.setattr(LocalDisk, "write", write_unless_full)
+    monkeypatch.setattr(shutil, "copytree", copy_directory)
+    command = "rm -r markers && cp -al ../old/markers . && "
+    command += "cp -a ../old/log ../old/checkpoint.* ../old/identity.json ."
+    is_current = is_current_after(
+        command if is_restored else "true", tmp_path, 9, copied_count, has_later_vote
+    )
+    # Without a marker, the ctimes decide, and `run_epoch` makes every one of them suspect.
+    assert is_current == (not is_restored and not is_full)
+
+
 def test_marker_with_a_reusable_inode_proves_nothing(tmp_path, monkeypatch):
     identify_inode = LocalDisk.identify_inode
 
