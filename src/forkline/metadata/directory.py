@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.metadata.history import includes_node
+from forkline.metadata.history import copy_membership, includes_node
 from forkline.metadata.model import Node, Run, Stream
 from forkline.metadata.registry import Registry
 from forkline.utils.concurrency import discard_outcome
@@ -35,8 +35,7 @@ class NodeDirectory:
         started_at = asyncio.get_running_loop().time()
         if (listing := await self._registry.list_nodes()) is not self._listing:
             self._listing, self.revision = listing, self._registry.get_nodes_revision()
-            # A restore can lose a drain that no disk has stored, so only the epochs are compared.
-            self._replace_nodes(n for n in listing if n.epoch >= self.nodes.get(n.name, n).epoch)
+            self._replace_nodes(map(self._merge_entry, listing))
         self._refresh_started_at = max(self._refresh_started_at, started_at)
         return self.nodes
 
@@ -44,7 +43,7 @@ class NodeDirectory:
         """Add newer entries from another process. The next refresh compares them with the store."""
         if newer := [node for node in nodes if not includes_node(self.nodes.get(node.name), node)]:
             self._listing, self.revision = [], 0
-            self._replace_nodes(n for n in newer if n.epoch >= self.nodes.get(n.name, n).epoch)
+            self._replace_nodes(map(self._merge_entry, newer))
 
     def list_removed_names(self) -> list[str]:
         return [name for name, node in self.nodes.items() if node.membership == "removed"]
@@ -91,6 +90,19 @@ class NodeDirectory:
         with contextlib.suppress(KeyError):
             return self.nodes[name]
         raise UnavailableError(f"the address of node {name!r} is unknown")
+
+    def _merge_entry(self, node: Node) -> Node:
+        """Return what replaces the cached entry of `node`.
+
+        A restore can lose a drain that no disk has stored, so an entry is adopted unless it has an
+        earlier epoch. The cached epoch can in turn be from a restored store that was put aside, and
+        must not hide a later change of the membership.
+        """
+        cached = self.nodes.get(node.name, node)
+        if node.epoch >= cached.epoch:
+            return node
+        is_later = node.membership_version > cached.membership_version
+        return copy_membership(cached, node) if is_later else cached
 
     def _replace_nodes(self, nodes: Iterable[Node]) -> None:
         previous = self.nodes

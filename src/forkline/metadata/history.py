@@ -131,14 +131,21 @@ def merge_nodes(stored: Node | None, witnessed: Node) -> Node:
     starts = [node for node in copies if node.epoch == newest.epoch]
     is_repaired = any(node.is_repaired for node in starts)
     return replace(
-        newest,
+        copy_membership(newest, member),
         damaged_before_epoch=0 if is_repaired else max(n.damaged_before_epoch for n in starts),
         is_repaired=is_repaired,
-        membership=member.membership,
-        is_replaced=member.is_replaced,
-        membership_version=member.membership_version,
-        removal_id=member.removal_id,
         shutdown_marker=None,
+    )
+
+
+def copy_membership(node: Node, source: Node) -> Node:
+    """Return `node` with the membership of `source`, which is another entry of the same node."""
+    return replace(
+        node,
+        membership=source.membership,
+        is_replaced=source.is_replaced,
+        membership_version=source.membership_version,
+        removal_id=source.removal_id,
     )
 
 
