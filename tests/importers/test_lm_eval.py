@@ -16,6 +16,7 @@ from forkline.errors import ConflictError, InvalidRecordError, RunIncompleteErro
 from forkline.importers import FileSet, ImportOptions, read_records
 from forkline.importers.checks.definition_checks import check_compared_scores
 from forkline.records import Record
+from tests.importers.harness_files import write_harness_output
 
 FIRST_RESPONSE = {"function": "take_first"}
 FILTERS = [
@@ -455,3 +456,13 @@ def test_runs_with_two_judges_are_not_compared(write_samples):
         parts += open_files(path).list_defined_scores()
     with pytest.raises(ConflictError, match=r"metadata\.judge_model.*--allow-mixed-scoring"):
         check_compared_scores(parts, ImportOptions())
+
+
+def test_field_of_a_document_does_not_replace_the_tag_of_its_task(tmp_path):
+    (path,) = write_harness_output(tmp_path, {"quiz": [1, 0] * 5})
+    path.write_text(path.read_text().replace('"doc": {', '"doc": {"task": "algebra", '))
+    (log,) = open_files(path).logs
+    assert {name: set(texts.values()) for name, texts in log.tags.items()} == {
+        "task": {"quiz"},
+        "doc.task": {"algebra"},
+    }

@@ -1,37 +1,8 @@
 """Score tables whose tests are mistaken for others, and tables that cannot be read."""
 
-import pytest
-
 from tests.importers.table_files import write_table
 from tests.known_issues.commands import PASSED, REFUSED
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-
-
-@xfail_with_trigger("any JSON with the text `doc_id` is taken for lm-evaluation-harness's samples")
-@pytest.mark.parametrize("is_nested", [False, True])
-def test_json_table_with_the_key_doc_id_is_read(try_command, write_records, is_nested, has_trigger):
-    key = "doc_id" if has_trigger else "item_id"
-    rows = [
-        {"question_id": f"q{n}", "retrieved": [{key: "d"}]} if is_nested else {key: f"q{n}"}
-        for n in range(20)
-    ]
-    path = write_records([row | {"score": n % 2} for n, row in enumerate(rows)])
-    column = "question_id" if is_nested else key
-    outcome = try_command("pool", path, f"--test-column={column}", "--score-column=score")
-    assert_correct(outcome.exit_code == PASSED, outcome.stderr)
-
-
-@xfail_with_trigger("the condition on the run is applied to the tag of the same name")
-def test_export_of_runs_whose_tables_had_a_run_id_column_is_read(
-    try_on_cluster, run_id, has_trigger
-):
-    header = f"id {'run_id' if has_trigger else 'job'} score"
-    for name in "ab":
-        path = write_table(f"{name}.csv", header, [(f"q{n}", f"job-{name}", 1) for n in range(20)])
-        assert try_on_cluster("runs", "submit", run_id + name, path, "--create", "--seal")[0] == 0
-    assert try_on_cluster("runs", "export", "--prefix", run_id, "-o", "runs.parquet")[0] == 0
-    outcome = try_on_cluster("check", "runs.parquet", f"--where=run_id={run_id}a", "--at-least=0.5")
-    assert_correct(outcome.exit_code == PASSED, outcome.stderr)
 
 
 @xfail_with_trigger("the times of retries are ranked within one command")

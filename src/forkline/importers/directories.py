@@ -1,6 +1,6 @@
 """The files that a directory argument stands for."""
 
-import gzip
+import contextlib
 import os
 import re
 import zlib
@@ -8,9 +8,15 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
-from forkline.importers.agents.harnesses import find_job_reader, list_json_keys
-from forkline.importers.file_reader import is_inspect_json, is_results_json
+from forkline.importers.agents.harnesses import find_job_reader
+from forkline.importers.file_reader import JSON_SUFFIXES
 from forkline.importers.inspect.manifests import is_manifest
+from forkline.importers.json_formats import (
+    is_inspect_log,
+    is_results_file,
+    is_samples_file,
+    read_json_head,
+)
 from forkline.importers.model.file_errors import name_file_in_errors
 from forkline.importers.model.import_options import format_names
 from forkline.records.record_files import CHUNK_SIZE
@@ -33,26 +39,25 @@ _LOG_NAME = re.compile(rf"(.*\.eval|{_DATE}.*\.json|samples_.*\.jsonl)(\.gz)?")
 _SIDECAR_NAME = re.compile(rf"(logs|listing|eval-set|results.*|.*_{_DATE}.*)\.json(\.gz)?")
 
 
-def _read_head(path: Path) -> bytes:
-    with (
-        name_file_in_errors(str(path)),
-        gzip.open(path) if path.suffix == ".gz" else path.open("rb") as file,
-    ):
-        return file.read(CHUNK_SIZE)
+def _iterate_chunks(path: Path) -> Iterator[bytes]:
+    """Yield the content of a file, or the readable part of a damaged one."""
+    with name_file_in_errors(str(path)), path.open("rb") as file, contextlib.suppress(zlib.error):
+        chunks = iter(lambda: file.read(CHUNK_SIZE), b"")
+        if path.suffix != ".gz":
+            yield from chunks
+            return
+        decompressor = zlib.decompressobj(_GZIP_WBITS)
+        for chunk in chunks:
+            while chunk and not decompressor.eof:
+                yield decompressor.decompress(chunk, CHUNK_SIZE)
+                chunk = decompressor.unconsumed_tail
 
 
 def _list_keys(path: Path) -> set[bytes]:
-    """Return the keys at the start of a JSON file, or of the readable part of a damaged one."""
-    if not (path.name.removesuffix(".gz").endswith((".json", ".jsonl")) and path.is_file()):
+    """Return the keys at the start of a JSON file, and none for any other path."""
+    if not (path.name.removesuffix(".gz").endswith(JSON_SUFFIXES) and path.is_file()):
         return set()
-    with name_file_in_errors(str(path)), path.open("rb") as file:
-        head = file.read(CHUNK_SIZE)
-    if path.suffix != ".gz":
-        return list_json_keys(head)
-    try:
-        return list_json_keys(zlib.decompressobj(_GZIP_WBITS).decompress(head, CHUNK_SIZE))
-    except zlib.error:
-        return set()
+    return read_json_head(_iterate_chunks(path))[1]
 
 
 def _is_harness_result(path: Path) -> bool:
@@ -126,17 +131,22 @@ def _is_sidecar(path: Path) -> bool:
     """Return whether `path` describes logs, and so has no scores of its own to pool."""
     if not _SIDECAR_NAME.fullmatch(path.name):
         return False
-    head = _read_head(path)
+    if find_job_reader(keys := _list_keys(path)):
+        return False
     if is_manifest(path):  # It lists tasks, or nothing.
-        return b'"task_id"' in head or b'"tasks"' in head or not list_json_keys(head)
-    return is_results_json(head)
+        return not keys or any(key.lstrip(b".") in (b"task_id", b"tasks") for key in keys)
+    return is_results_file(keys)
+
+
+def _has_log_content(path: Path) -> bool:
+    return is_inspect_log(keys := _list_keys(path)) or is_samples_file(keys)
 
 
 def is_log(path: Path) -> bool:
-    """Return whether `path` is named as a log, or is a log that was renamed like another file."""
-    if _LOG_NAME.fullmatch(path.name):
-        return True
-    return bool(_SIDECAR_NAME.fullmatch(path.name)) and is_inspect_json(_read_head(path))
+    """Return whether `path` is named as a log or as a file beside one, and has no other format."""
+    if _LOG_NAME.fullmatch(path.name):  # An empty or damaged log has no format.
+        return _has_log_content(path) or not _list_keys(path)
+    return bool(_SIDECAR_NAME.fullmatch(path.name)) and is_inspect_log(_list_keys(path))
 
 
 def list_sidecar_files(directory: Path) -> list[Path]:
@@ -165,14 +175,10 @@ def expand_directory(
         raise InvalidRecordError(
             f"{path}: the directory has no file with the suffix {', '.join(DATA_SUFFIXES)}"
         )
-    logs = [item for item in paths if is_log(item)]
-    log_paths = set(logs)
-    others = [
-        item
-        for item in (paths if logs else ())
-        if (item.suffix == ".json" and _is_harness_result(item))
-        or not (item in log_paths or _is_sidecar(item))
-    ]
+    log_paths = set(filter(is_log, paths))
+    logs = [x for x in paths if x in log_paths or _has_log_content(x)] if log_paths else []
+    log_paths.update(logs)
+    others = [item for item in paths if logs and not (item in log_paths or _is_sidecar(item))]
     if logs and others:
         raise InvalidRecordError(
             f"{path}: the directory has eval logs and also {format_names(others)}, which may hold "

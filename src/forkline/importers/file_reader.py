@@ -14,7 +14,13 @@ from typing import IO, BinaryIO, Literal, TypeAlias, cast
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.agents.agent_job import convert_jobs
-from forkline.importers.agents.harnesses import find_job_reader, list_json_keys
+from forkline.importers.agents.harnesses import find_job_reader
+from forkline.importers.json_formats import (
+    is_inspect_log,
+    is_results_file,
+    is_samples_file,
+    read_json_head,
+)
 from forkline.importers.lm_eval.results_file import find_task_results
 from forkline.importers.lm_eval.samples_file import import_samples
 from forkline.importers.model.file_errors import name_file_in_errors
@@ -37,10 +43,6 @@ _ZIP_MAGIC = b"PK\x03\x04"
 _SPREADSHEET_MEMBER = re.compile(rb"\[Content_Types\]\.xml|xl/work|opendocument\.spreadsheet")
 _FIRST_KEY = re.compile(rb'\s*(?:\[\s*)?\{\s*"([\w-]+)"')
 _RECORD_KEYS = frozenset(("estimate", "precision", "evidence", "scores"))
-_INSPECT_FIELD = re.compile(rb"version|status|eval|plan|results|stats|error|samples|reductions")
-_INSPECT_KEY = re.compile(rb'"eval"\s*:\s*\{')
-_LM_EVAL_KEY = re.compile(rb'"doc_id"\s*:')
-_LM_EVAL_RESULTS_KEYS = frozenset((b"group_subtasks", b"configs", b"versions", b"n-shot"))
 
 
 class ResultsFileError(InvalidRecordError):
@@ -78,18 +80,6 @@ def _iterate_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
     yield remainder
 
 
-def is_inspect_json(head: bytes) -> bool:
-    """Return whether `head` is the start of an Inspect AI log in JSON."""
-    key = _FIRST_KEY.match(head)
-    return bool(key and _INSPECT_FIELD.fullmatch(key[1]) and _INSPECT_KEY.search(head))
-
-
-def is_results_json(head: bytes) -> bool:
-    """Return whether `head` is the start of a results file of lm-evaluation-harness."""
-    keys = list_json_keys(head)
-    return b"results" in keys and not keys.isdisjoint(_LM_EVAL_RESULTS_KEYS)
-
-
 def _is_text_table(head: bytes, path: Path | None) -> bool:
     name = path.name.lower().removesuffix(".gz") if path else ""
     if _FIRST_KEY.match(head) or name.endswith(JSON_SUFFIXES) or not head.strip():
@@ -108,26 +98,23 @@ def _is_json_table(keys: set[bytes], options: ImportOptions) -> bool:
 
 
 def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOptions) -> FileContent:
-    head = next(chunks, b"")
+    head, keys = read_json_head(chunks)
     chunks = chain([head], chunks)
     if _is_text_table(head, path):
         options.check_score_options("table")
         from forkline.importers.tables.text_tables import read_text_table  # loads NumPy
 
         return read_text_table(chunks, partial(count_known_columns, options=options))
-    first_key = _FIRST_KEY.match(head)
-    if first_key is not None and first_key[1].decode() not in FIELDS:
-        if is_inspect_json(head):
-            return _import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)
-        if first_key[1] != b"doc_id" and is_results_json(head):
-            raise ResultsFileError(
-                "an lm-evaluation-harness results file has no per-sample scores; "
-                "pass the samples_*.jsonl files that --log_samples writes"
-            )
-        if _LM_EVAL_KEY.search(head):
-            options.check_score_options("harness samples file")
-            return [import_samples(_iterate_lines(chunks), find_task_results(path), options)]
-    keys = list_json_keys(head.lstrip().removeprefix(b"["))
+    if is_inspect_log(keys):
+        return _import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)
+    if is_samples_file(keys):
+        options.check_score_options("harness samples file")
+        return [import_samples(_iterate_lines(chunks), find_task_results(path), options)]
+    if is_results_file(keys):
+        raise ResultsFileError(
+            "an lm-evaluation-harness results file has no per-sample scores; "
+            "pass the samples_*.jsonl files that --log_samples writes"
+        )
     if read_jobs := find_job_reader(keys):
         options.check_score_options("agent harness result")
         return convert_jobs(read_jobs(b"".join(chunks), path), options)

@@ -1,16 +1,18 @@
 """What the results of every agent harness have in common, and their conversion to a log."""
 
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
-from forkline.errors import InvalidRecordError
-from forkline.importers.model.import_options import ImportOptions, select_choice
+from forkline.errors import ConflictError, InvalidRecordError
+from forkline.importers.model.identities import IdentityKind, IdentityScope
+from forkline.importers.model.import_options import ImportOptions, format_names, select_choice
 from forkline.importers.model.imported_log import (
     Execution,
     ImportedLog,
@@ -26,6 +28,22 @@ from forkline.records.record_layout import DEFAULT_METRIC
 
 T = TypeVar("T")
 
+VARIANT_TAG = "variant"  # By this name, `where` selects one configuration of a job.
+_UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}", re.IGNORECASE)
+
+
+@dataclass(frozen=True)
+class Configuration:
+    """How attempts were run and graded. The fields are as in `ImportedLog`."""
+
+    settings: dict[str, object] = field(default_factory=dict)
+    scoring: dict[str, object] = field(default_factory=dict)
+
+    @property
+    def variant(self) -> str:
+        """The name by which `where` selects it."""
+        return hash_content([self.settings, self.scoring])[:8]
+
 
 @dataclass(frozen=True)
 class Episode:
@@ -35,6 +53,9 @@ class Episode:
     scores: Mapping[str, float | None]  # by metric
     tags: Mapping[str, object] = field(default_factory=dict)
     name: str | None = None  # the harness's own name of this attempt, if it has one
+    attempt_id: str | None = None  # No other attempt of the model has it, in any file.
+    identities: Mapping[IdentityScope, object] = field(default_factory=dict)  # of the test
+    configuration: Configuration | None = None  # if the harness records one for each attempt
 
     def get_score(self, metric: str) -> float | None:
         """Return the score in `metric`, or None if it is absent or NaN."""
@@ -61,13 +82,19 @@ class AgentJob:
     has_planned_repeats: bool = False  # unequal numbers of attempts all count
     gaps: list[str] = field(default_factory=list)
     result_ids: dict[str, str] = field(default_factory=dict)  # as in `ImportedLog`
-    settings: dict[str, object] = field(default_factory=dict)  # these two are as in `ImportedLog`
-    scoring: dict[str, object] = field(default_factory=dict)
+    configuration: Configuration = field(default_factory=Configuration)
+    # Those whose keys are no test IDs.
+    identities: dict[IdentityScope, Mapping[Any, object]] = field(default_factory=dict)
 
     def get_selected_names(self, options: ImportOptions) -> dict[str, str | None]:
         """Return this job's value of each name by which `options.where` selects a model."""
         names = {"model": self.model, **self.selectors}
         return {name: names[name] for name in options.where if name in names}
+
+
+def select_uuid(text: str | None) -> str | None:
+    """Return `text` if it is a UUID. Any other ID may be unique only within its file."""
+    return text if text and _UUID.fullmatch(text) else None
 
 
 def parse_documents(data: bytes, document_type: type[T], subject: str) -> list[T]:
@@ -114,15 +141,81 @@ def _remove_copies(episodes: list[Episode]) -> list[Episode]:
     return list(distinct.values())
 
 
+def _list_differing_names(groups: list[dict[str, object]]) -> list[str]:
+    names = {name for group in groups for name in group}
+    return sorted(x for x in names if any(group.get(x) != groups[0].get(x) for group in groups))
+
+
+def _select_configuration(job: AgentJob, options: ImportOptions) -> None:
+    """Keep the attempts of one configuration, or raise `ConflictError` unless mixing is allowed."""
+    variants = [item.configuration and item.configuration.variant for item in job.episodes]
+    pairs = list(zip(variants, job.episodes, strict=True))
+    configurations = {key: x.configuration for key, x in pairs if key and x.configuration}
+    if configurations and (variant := options.where.get(VARIANT_TAG)) is not None:
+        job.episodes = [item for key, item in pairs if key == variant]
+        job.selectors |= {VARIANT_TAG: variant}
+        configurations = {key: x for key, x in configurations.items() if key == variant}
+    job.configuration = next(iter(configurations.values()), job.configuration)
+    settings = [item.settings for item in configurations.values()]
+    scoring = [item.scoring for item in configurations.values()]
+    for groups, is_allowed, flag in (
+        (settings, options.allow_mixed_models, "--allow-mixed-models"),
+        (scoring, options.allow_mixed_scoring, "--allow-mixed-scoring"),
+    ):
+        if not is_allowed and (names := _list_differing_names(groups)):
+            trial_names = {key: item.name for key, item in reversed(pairs)}
+            choices = ", ".join(f"{key} has {trial_names[key]!r}" for key in configurations)
+            raise ConflictError(
+                f"the trials of {job.job_id} differ in {format_names(names)}. Select one "
+                f"configuration with --where {VARIANT_TAG}=NAME ({choices:.1000}), or pass {flag} "
+                "for the mean of all"
+            )
+
+
+def _collect_identities(
+    job: AgentJob, executions: Mapping[str, list[Execution]], options: ImportOptions
+) -> dict[IdentityScope, Mapping[Any, object]]:
+    """Return the identities of `job`, or raise `ConflictError` if two attempts differ in one."""
+    identities: dict[IdentityScope, dict[Any, object]] = defaultdict(dict)
+    remaining_executions = {test_id: iter(items) for test_id, items in executions.items()}
+    for item in job.episodes:
+        trial = next(remaining_executions[item.test_id]).trial
+        if item.attempt_id:
+            identities[IdentityScope(IdentityKind.TRIAL)][job.model, item.attempt_id] = trial
+        for scope, value in item.identities.items():
+            is_allowed, flag = options.allow_mixed_scoring, "--allow-mixed-scoring"
+            if scope.kind is IdentityKind.SETTING:
+                is_allowed, flag = options.allow_mixed_models, "--allow-mixed-models"
+            if identities[scope].setdefault(item.test_id, value) != value and not is_allowed:
+                raise ConflictError(
+                    f"the attempts of {job.model!r} at {item.test_id!r} differ in their "
+                    f"{scope.field_name}; remove those of one, or pass {flag} for the mean of all"
+                )
+    return {**identities, **job.identities}
+
+
+def _list_result_ids(job: AgentJob) -> dict[str, str]:
+    """Return the `result_ids` of `job`. Unless the harness names a result, its scores do."""
+    return job.result_ids or {
+        f"{job.model}/{item.attempt_id}": repr({key: item.get_score(key) for key in item.scores})
+        for item in job.episodes
+        if item.attempt_id
+    }
+
+
 def convert_jobs(jobs: list[AgentJob], options: ImportOptions) -> list[ImportedLog]:
     """Return the log of each job whose model `options.where` does not exclude."""
     selected = (x for x in jobs if x.get_selected_names(options).items() <= options.where.items())
-    return [_convert_job(job, options) for job in selected]
+    logs = []
+    for job in selected:
+        _check_job(job, options)
+        _select_configuration(job, options)
+        logs += [_convert_job(job, options)] if job.episodes else []
+    return logs
 
 
 def _convert_job(job: AgentJob, options: ImportOptions) -> ImportedLog:
     """Return the log of `job`. Its headline is stored as `score`, unless `options` name it."""
-    _check_job(job, options)
     job.episodes = _remove_copies(job.episodes)
     if options.test_id == "name" and job.task:
         job.episodes = [replace(x, test_id=f"{job.task}/{x.test_id}") for x in job.episodes]
@@ -157,10 +250,11 @@ def _convert_job(job: AgentJob, options: ImportOptions) -> ImportedLog:
         ),
         model=job.model,
         job_hash=None if retry or job.has_planned_repeats else hash_content(job.job_id)[:16],
-        result_ids=job.result_ids,
+        result_ids=_list_result_ids(job),
+        identities=_collect_identities(job, executions, options),
         task=job.task,
-        settings=job.settings,
-        scoring=job.scoring,
+        settings=job.configuration.settings,
+        scoring=job.configuration.scoring,
         offered_metrics=sorted(names),
         has_planned_repeats=job.has_planned_repeats,
         zeroed_metrics=[

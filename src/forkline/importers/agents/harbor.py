@@ -1,15 +1,42 @@
 """Harbor jobs: a `result.json` with totals, and one in the directory of each trial."""
 
+import re
 from collections import defaultdict
 from datetime import datetime
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import Any
 
+import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.agents.agent_job import AgentJob, Episode, parse_document
+from forkline.importers.agents.agent_job import AgentJob, Configuration, Episode, parse_document
+from forkline.importers.agents.agent_settings import flatten_settings, split_settings
 from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.identities import IdentityKind, IdentityScope
+
+_NEUTRAL_SETTING = re.compile(
+    # The task has a checksum, and the agent's name and arguments are compared by other names.
+    r"task|agent\.(name|kwargs)|schema_version|trial_name|trials_dir|job_id|source_trial"
+    # What is logged, and where and how fast the trials run.
+    r"|atif_.*|artifacts|.*\.((include|exclude)_logs|model_api_key_name)"
+    r"|.*\.(n_concurrent|concurrency_group)"
+    r"|environment\.(force_build|delete|stream|record|suppress_override_warnings)"
+    # `build_configuration` adds the multipliers that are in effect.
+    r"|(agent_|verifier_)?timeout_multiplier"
+)
+_SCORING_SETTING = re.compile(r"(verifier\.(?!.*timeout_sec)|user_agent\.|override_error_policy).*")
+_PATH_SETTING = re.compile(r".*(_paths?|\.skills|\.extra_docker_compose|\.load_trajectory)")
+# Releases that do not write a setting behave as with this value.
+_DEFAULT_SETTINGS: dict[str, object] = {
+    "install_only": False,
+    "agent.skip_model_parsing": False,
+    "agent.resume_trajectory": False,
+    "environment.cpu_enforcement_policy": "auto",
+    "environment.memory_enforcement_policy": "auto",
+    "verifier.disable": False,
+    "verifier_timeout_multiplier": 1.0,
+}
 
 
 class _Model(Struct):
@@ -55,6 +82,7 @@ class _SourceTrial(Struct):
 class _Config(Struct):
     timeout_multiplier: float = 1.0
     agent_timeout_multiplier: float | None = None
+    verifier_timeout_multiplier: float | None = None
     agent: _AgentConfig | None = None
     source_trial: _SourceTrial | None = None  # of a regrade, which runs only the verifier again
 
@@ -65,7 +93,8 @@ class _Trial(_Step, kw_only=True):
     agent_info: _Agent
     id: str | None = None
     source: str | None = None
-    config: _Config | None = None
+    task_checksum: str | None = None
+    config: dict[str, Any] | None = None
     verifier_result: _Verifier | None = None
     step_results: list[_Step] | None = None
 
@@ -84,9 +113,48 @@ class _Trial(_Step, kw_only=True):
         costs = [step.agent_result.cost_usd for step in steps if step.agent_result]
         return None if None in costs or not costs else sum(filter(None, costs))
 
+    def parse_config(self) -> _Config:
+        try:
+            return msgspec.convert(self.config or {}, _Config)
+        except msgspec.ValidationError as error:
+            raise InvalidRecordError(f"config of trial {self.trial_name!r}: {error}") from None
+
+    def build_configuration(self) -> Configuration:
+        config = self.parse_config()
+        values = flatten_settings(self.config or {}, _NEUTRAL_SETTING)
+        values["verifier_timeout_multiplier"] = (
+            config.verifier_timeout_multiplier or config.timeout_multiplier
+        )
+        values = {
+            name: _remove_directories(value) if _PATH_SETTING.fullmatch(name) else value
+            for name, value in values.items()
+            if value != _DEFAULT_SETTINGS.get(name)
+        }
+        settings, scoring = split_settings(values, _SCORING_SETTING)
+        named_settings: dict[str, object] = {
+            "agent.version": self.agent_info.version,
+            "agent.kwargs": (config.agent and config.agent.kwargs) or None,
+            "timeout_multiplier": config.agent_timeout_multiplier or config.timeout_multiplier,
+        }
+        # An empty `scoring` would be unknown, and match any other.
+        return Configuration(named_settings | settings, {"config.harness": "harbor"} | scoring)
+
+    def build_episode(self) -> Episode:
+        checksum = self.task_checksum
+        return Episode(
+            self.task_name,
+            {"cost_usd": self.compute_cost(), **self.get_rewards()},
+            name=self.trial_name,
+            attempt_id=self.id,
+            identities={IdentityScope(IdentityKind.VERSION, "checksum"): checksum}
+            if checksum
+            else {},
+            configuration=self.build_configuration(),
+        )
+
     def list_attempt_ids(self) -> list[str]:
         """Return the IDs of the trials that are known to grade this execution of the agent."""
-        source = self.config.source_trial if self.config else None
+        source = self.parse_config().source_trial
         return list(filter(None, (self.id, source.trial_id if source else None)))
 
     def list_agent_names(self) -> list[str]:
@@ -109,6 +177,13 @@ class _Job(Struct):
     started_at: datetime | None = None
     finished_at: datetime | UnsetType | None = UNSET  # null until the job has ended
     trial_results: list[_Trial] = []
+
+
+def _remove_directories(paths: object) -> object:
+    """Return the last part of each path, because directories differ between hosts."""
+    if isinstance(paths, list):
+        return list(map(_remove_directories, paths))
+    return PurePath(paths).name if isinstance(paths, str) else paths
 
 
 def _read_trials(directory: Path) -> list[_Trial]:
@@ -144,23 +219,15 @@ def _build_job(job: _Job, key: str, trials: list[_Trial]) -> AgentJob:
     metric = min(names) if len(names) == 1 else "reward" if "reward" in names else None
     reported_name = "mean" if len(names) == 1 else metric or ""
     reported = (item.get(reported_name) for item in job.stats.evals.get(key, _Evaluation()).metrics)
-    first, config = trials[0], trials[0].config or _Config()
+    first = trials[0]
     return AgentJob(
         job_id=f"harbor/{job.id}/{key}",
         task=first.source,
         model="@".join(first.list_agent_names()),
         metric=metric,
-        episodes=[
-            Episode(trial.task_name, {"cost_usd": trial.compute_cost(), **trial.get_rewards()})
-            for trial in trials
-        ],
+        episodes=[trial.build_episode() for trial in trials],
         start_time=job.started_at,
         zeroed_metrics=names,
         result_ids={key: x.id or x.trial_name for x in trials for key in x.list_attempt_ids()},
         reported_score=next((item for item in reported if isinstance(item, int | float)), None),
-        settings={
-            "agent.version": first.agent_info.version,
-            "agent.kwargs": (config.agent and config.agent.kwargs) or None,
-            "timeout_multiplier": config.agent_timeout_multiplier or config.timeout_multiplier,
-        },
     )

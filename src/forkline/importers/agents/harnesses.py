@@ -1,6 +1,5 @@
 """Recognizes the results of an agent harness by the keys at the start of a file."""
 
-import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeAlias
@@ -14,7 +13,7 @@ from forkline.importers.agents.terminal_bench import read_terminal_bench_run
 
 JobReader: TypeAlias = Callable[[bytes, Path | None], list[AgentJob]]
 
-# A key has one dot for each object or array that holds it, below the first JSON value.
+# The keys are written as by `read_json_head`.
 _READERS: list[tuple[set[bytes], JobReader]] = [
     ({b"n_total_trials", b"stats"}, read_harbor_job),
     ({b"results", b"..trial_name", b"..is_resolved"}, read_terminal_bench_run),
@@ -22,20 +21,8 @@ _READERS: list[tuple[set[bytes], JobReader]] = [
     ({b"resolved_instances", b"total_instances"}, read_swe_bench_report),
     ({b"score_binarized", b"alias", b"task_id", b"run_id"}, read_metr_runs),
 ]
-_TOKEN = re.compile(rb'"((?:[^"\\]++|\\.)*+)"?\s*(:?)|([\[{])|([\]}])')
-
-
-def list_json_keys(head: bytes) -> set[bytes]:
-    """Return the keys of the first JSON value, which `head` may hold only a part of."""
-    keys, depth = set(), 0
-    for text, colon, opening, closing in map(re.Match.groups, _TOKEN.finditer(head)):
-        if (depth := depth + bool(opening) - bool(closing)) <= 0:
-            break
-        if colon and depth <= 3:
-            keys.add(b"." * (depth - 1) + text)
-    return keys
 
 
 def find_job_reader(keys: set[bytes]) -> JobReader | None:
-    """Return the function that reads a file with the `keys` of `list_json_keys`, if any."""
+    """Return the function that reads a file with the `keys` of `read_json_head`, if any."""
     return next((reader for expected, reader in _READERS if expected <= keys), None)

@@ -29,7 +29,9 @@ def _is_checked(kind: IdentityKind, options: ImportOptions, is_pooled: bool) -> 
             return not options.allow_mixed_scoring
         case IdentityKind.CONTENT:
             return is_pooled and options.test_id != "name"
-        case IdentityKind.SPELLING:
+        case IdentityKind.SETTING:
+            return is_pooled and not options.allow_mixed_models
+        case IdentityKind.SPELLING | IdentityKind.TRIAL:
             return is_pooled
         case IdentityKind.ALIAS | IdentityKind.TEST_SET:
             return True
@@ -57,9 +59,18 @@ def _describe_conflict(
                 "Use only one" if is_pooled else "To compare them, pass --allow-mixed-scoring"
             )
         case IdentityKind.VERSION:
-            return f"a test differs in its {name}, as in two versions of a benchmark", (
+            return f"the {name} of a test differs, as in two versions of a benchmark", (
                 "Use one version, or pass --allow-mixed-scoring if you know that the difference "
                 "changes no score"
+            )
+        case IdentityKind.TRIAL:
+            return "an attempt is in two results, and would count twice", (
+                "Use only one of them, or join files of METR into one, in which each run_id "
+                "counts once"
+            )
+        case IdentityKind.SETTING:
+            return f"the attempts at a test differ in their {name}", (
+                "Use `forkline compare`, or pass --allow-mixed-models for the mean of both"
             )
         case IdentityKind.CONTENT:
             return "one task has two test IDs, and would count twice", (
@@ -89,8 +100,10 @@ def _describe_identity(kind: IdentityKind, key: Hashable, value: object, file: I
         return f"sample {file.test_names.get(str(key), value.sample_id)!r:.200}"
     if kind is IdentityKind.SAMPLE:
         return f"sample {file.test_names.get(str(value), key)!r:.200}"
-    if kind is IdentityKind.VERSION:
-        return f"test {key!r:.200}"
+    if kind in (IdentityKind.VERSION, IdentityKind.SETTING, IdentityKind.TRIAL):
+        return f"{key!r:.200}"
+    if kind is IdentityKind.ATTEMPT:
+        return f"{key!r:.200} as {value!r:.200}"
     if kind is IdentityKind.TEST_SET:
         return f"test {key!r:.100} with {value!r:.100}"
     return f"{value!a:.200}"

@@ -89,6 +89,7 @@ def _list_waived_kinds(options: ImportOptions) -> set[IdentityKind]:
         IdentityKind.ORIGIN: bool(options.test_id) and not options.is_run_test_id,
         IdentityKind.CONTENT: options.test_id == "name",
         IdentityKind.VERSION: options.allow_mixed_scoring,
+        IdentityKind.SETTING: options.allow_mixed_models,
     }
     return set(filter(is_waived.__getitem__, is_waived))
 

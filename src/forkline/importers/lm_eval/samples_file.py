@@ -34,6 +34,7 @@ from forkline.records.record_limits import MAX_RETRY
 from forkline.records.validation import build_field_error, prefix_error
 
 DOCUMENT_TAG = "document"
+_RENAMED_FIELDS = {"task": "doc.task"}  # The tag `task` names the harness's task.
 
 # Files of releases that write no `metrics` list hold a metric under every other key.
 _NON_METRIC_FIELDS = frozenset(
@@ -145,7 +146,8 @@ def _iterate_samples(lines: Iterable[bytes]) -> Iterator[tuple[str, object]]:
 
 
 def _parse_rows(lines: Iterable[bytes], options: ImportOptions) -> list[_Row]:
-    tag_names = set(options.required_tags)
+    tag_names = {name.removeprefix("doc.") for name in options.required_tags}
+    tag_names.update(options.required_tags)
     rows = []
     for position, fields in _iterate_samples(lines):
         try:
@@ -415,7 +417,8 @@ def _describe_tests(
     fields_by_test = {}
     for test_id in dict.fromkeys(chain.from_iterable(log.scores.values())):
         row = _get_document(test_id, rows_by_test)
-        fields_by_test[test_id] = {"task": results.task} | row.fields
+        fields = {_RENAMED_FIELDS.get(name, name): value for name, value in row.fields.items()}
+        fields_by_test[test_id] = {"task": results.task} | fields
         if log.cluster_by:
             fields_by_test[test_id][log.cluster_by] = row.test_id
         log.test_names[test_id] = _format_document(log.task, row) + test_id[len(row.test_id) :]

@@ -4,6 +4,7 @@ An identity is a key, such as a test ID, and a value, such as the test's checksu
 hold hashes of both, so `checks/consistency.py` applies one check to files, runs and exports.
 """
 
+import bisect
 import hashlib
 import heapq
 import json
@@ -12,6 +13,7 @@ from collections.abc import Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
 from functools import cached_property
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 _MAX_COLUMN_NAME_LENGTH = 32
@@ -23,7 +25,11 @@ class IdentityKind(StrEnum):
     SAMPLE = ""  # a key of a sample, and its test ID or content
     ORIGIN = "origin"  # the test ID of a sample, and its `SampleOrigin`
     ATTEMPT = "attempt"  # the ID of an agent's attempt, and that of the result which grades it
-    VERSION = "version"  # a test ID, and the test's content, checksum or version
+    TRIAL = "trial"  # the ID of an attempt, and the trial under which it counts
+    # A test ID or a part of the benchmark, and its content, checksum or version. A `frozenset` has
+    # the versions that the file treats as equivalent.
+    VERSION = "version"
+    SETTING = "setting"  # a test ID, and a setting of the agent that may differ between tests
     CONTENT = "content"  # a test's content, and its test ID
     ALIAS = "alias"  # a test ID and another column that names the test, in both directions
     TEST_SET = "set"  # a numbered test ID, and its cell in a column such as `dataset`
@@ -32,9 +38,12 @@ class IdentityKind(StrEnum):
 
 # The digests that one record stores. The kinds of one importer fit into the limit on metadata.
 _MAX_DIGEST_COUNTS = dict.fromkeys(IdentityKind, 64) | {
-    IdentityKind.VERSION: 1000,
+    IdentityKind.VERSION: 600,
+    IdentityKind.TRIAL: 256,
     IdentityKind.SPELLING: 16,
 }
+_COLUMN_KINDS = IdentityKind.ALIAS, IdentityKind.TEST_SET
+_MAX_SCOPE_SIZE = 28_000  # characters of keys and digests
 
 
 class IdentityScope(NamedTuple):
@@ -75,6 +84,8 @@ class SampleOrigin:
 
 
 def _hash_value(value: object) -> str:
+    if isinstance(value, frozenset):
+        return ".".join(sorted(map(_hash_value, value)))
     if not isinstance(value, SampleOrigin):
         return hash_content(value)[:8]
     hashes = map(_hash_value, (value.sample_id, value.environment_hash))
@@ -84,7 +95,7 @@ def _hash_value(value: object) -> str:
 def are_contradictory(kind: IdentityKind, first: str, second: str) -> bool:
     """Return whether two digests of one key show that it has two meanings."""
     if kind is not IdentityKind.ORIGIN:
-        return first != second
+        return set(first.split(".")).isdisjoint(second.split("."))
     # A sample that has its own content stays one test if it is renumbered or its metadata changes.
     a, b = first.split("."), second.split(".")
     differences = a[:1] != b[:1], a[1:2] != b[1:2]
@@ -115,16 +126,21 @@ class Identities:
         return {
             scope.prefix + hash_content(sorted(digests))[:16]: _hash_value(digests)
             for scope, digests in self._digests.items()
-            if len(digests) > 1 and scope.kind is not IdentityKind.ORIGIN
+            # Two digests with several parts may differ without a contradiction.
+            if len(digests) > 1 and not any("." in digest for digest in digests.values())
         }
 
     @cached_property
     def _lowest_digests(self) -> list[list[tuple[str, str]]]:
-        scope_counts = Counter(scope.kind for scope in self._digests)
-        return [
-            heapq.nsmallest(_MAX_DIGEST_COUNTS[kind] // scope_counts[kind], digests.items())
-            for (kind, _), digests in self._digests.items()
-        ]
+        # A table can have any number of columns, each of which is a scope.
+        column_counts = Counter(kind for kind, _ in self._digests if kind in _COLUMN_KINDS)
+        samples = []
+        for (kind, _), digests in self._digests.items():
+            count = _MAX_DIGEST_COUNTS[kind] // column_counts.get(kind, 1)
+            pairs = heapq.nsmallest(count, digests.items())
+            sizes = list(accumulate(len(key) + len(digest) for key, digest in pairs))
+            samples.append(pairs[: bisect.bisect(sizes, _MAX_SCOPE_SIZE)])
+        return samples
 
     def iterate_digests(self) -> Iterator[tuple[str, str]]:
         """Yield the digests of all identities."""

@@ -11,7 +11,9 @@ from forkline.records.record_limits import MAX_RETRY
 # Raise it when the importers record further settings, which earlier records then lack.
 SETTINGS_VERSION = 3
 # The names in `settings` and `scoring` that version 2, which release 0.5.0 wrote, did not record.
-NAMES_ADDED_IN_VERSION_3: dict[InputKind, re.Pattern[str]] = {}
+NAMES_ADDED_IN_VERSION_3: dict[InputKind, re.Pattern[str]] = {
+    "agent harness result": re.compile(r"(config|environment)\..*"),
+}
 # An imported record with at least this retry stands for scores that its finished log will have.
 # It is above the creation time of any log, in milliseconds.
 PROVISIONAL_RETRY = MAX_RETRY // 2

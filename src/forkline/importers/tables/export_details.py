@@ -19,11 +19,29 @@ from forkline.importers.tables.columns import (
 )
 
 
+def _list_run_columns(table: Table) -> list[str]:
+    """Return the columns with the IDs and labels of runs, which only an export of many has."""
+    names = table.header[: table.header.index("worker_id")]
+    return names if RUN_ID_COLUMN in names else []
+
+
+def _omit_fields(details: ExportDetails, names: set[str]) -> ExportDetails:
+    """Return `details` as if the imported file had no field with one of `names`."""
+    if not (names and (description := details.imported_from)):
+        return details
+    definition = msgspec.structs.replace(
+        description.definition,
+        omitted_tags=[x for x in description.definition.omitted_tags if x not in names],
+        partial_tags=[x for x in description.definition.partial_tags if x not in names],
+    )
+    description = msgspec.structs.replace(description, definition=definition)
+    return msgspec.structs.replace(details, imported_from=description)
+
+
 def _select_run(table: Table, options: ImportOptions) -> Table:
     """Return the one run that `where` selects in an export of many, as its own export has it."""
     names = table.header
-    run_names = names[: names.index("worker_id")]
-    if RUN_ID_COLUMN not in run_names:
+    if not (run_names := _list_run_columns(table)):
         return table
     for name in options.where.keys() & run_names:
         cells = table.columns[names.index(name)].format_values(format_cell)
@@ -48,9 +66,10 @@ class DetailedExport:
         self.details: dict[tuple[str | None, ...], ExportDetails] = {}  # by worker and execution
         self._tags: dict[str, str] = {}  # by the column's name in `self.table`
         if DETAILS_COLUMN in table.header:
-            self._apply_details()
+            self._apply_details(options.where.keys() & _list_run_columns(table))
 
-    def _apply_details(self) -> None:
+    def _apply_details(self, run_conditions: set[str]) -> None:
+        """`run_conditions` have selected the run, and hide the tests' fields of the same names."""
         table, options = self.table, self.options
         columns = dict(zip(table.header, table.columns, strict=True))
         tags: dict[str, str] = {}
@@ -63,9 +82,12 @@ class DetailedExport:
                 message = f"{table.get_position(index)}: {DETAILS_COLUMN} is invalid: {error}"
                 raise InvalidRecordError(message) from None
             key = tuple(format_cell(columns[name][index]) for name in ("worker_id", "execution"))
-            self.details[key] = details
+            self.details[key] = _omit_fields(details, run_conditions)
             tags |= details.tags
         for name in sorted(tags.keys() & columns.keys() - {"test_id"}):
+            if tags[name] in run_conditions:
+                del columns[name]
+                continue
             # As in a run, a test has the smallest value that any record gives it.
             test_ids, texts = columns["test_id"], columns.pop(name).format_values(format_cell)
             codes = find_smallest_values(test_ids, texts)[test_ids.codes]
