@@ -7,8 +7,8 @@
 **Cause.** A trial was named after the job and a position, and a METR job after all of its run IDs. One more run changed every name.
 
 **Fix.** The harness's ID of an attempt is an identity, whose values are the attempt's trial and its scores. Files or submissions that give
-one attempt two trials or two scores are refused. That covers METR, tau2-bench, Terminal-Bench and Harbor. The IDs of tau2-bench and
-Terminal-Bench count only if they are UUIDs, as the tools write them.
+one attempt two trials or two scores are refused. That covers METR, tau2-bench, Terminal-Bench and Harbor. The IDs of all but METR
+count only if they are UUIDs, as the tools write them.
 
 **Not chosen.** Naming each trial by its `run_id` would make a record of each attempt, and change the records of files that were right.
 It would also average the 152 shared attempts whose binary scores differ between METR's two files.

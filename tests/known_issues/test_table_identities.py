@@ -23,11 +23,3 @@ def test_retries_that_are_ordered_by_time_keep_their_order_across_submissions(
         assert exit_code == PASSED or (has_trigger and exit_code == REFUSED)
     estimate = client.seal(run_id).estimate
     assert_correct(estimate == 0, estimate)
-
-
-@xfail_with_trigger("retries are compared as text")
-def test_two_rows_of_one_retry_are_refused_in_any_spelling(try_command, has_trigger):
-    retries = "1", "01" if has_trigger else "1"
-    rows = [(f"t{n}", 0, retry, score) for n in range(20) for score, retry in enumerate(retries)]
-    outcome = try_command("pool", write_table("a.csv", "test_id trial retry score", rows))
-    assert_correct("have the same test" in outcome.stderr, outcome)

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import IO, BinaryIO, Literal, TypeAlias, cast
 
 from forkline.errors import InvalidRecordError
+from forkline.importers import delimited_exports
 from forkline.importers.agents.agent_job import convert_jobs
 from forkline.importers.agents.harnesses import find_job_reader
 from forkline.importers.json_formats import (
@@ -104,7 +105,12 @@ def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOption
         options.check_score_options("table")
         from forkline.importers.tables.text_tables import read_text_table  # loads NumPy
 
-        return read_text_table(chunks, partial(count_known_columns, options=options))
+        is_truncated = False
+        if delimited_exports.starts_table(head):
+            chunks = iter([text := b"".join(chunks)])
+            is_truncated = delimited_exports.count_open_tables(text) > 0
+        table = read_text_table(chunks, partial(count_known_columns, options=options))
+        return delimited_exports.mark_table(table) if is_truncated else table
     if is_inspect_log(keys):
         return _import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)
     if is_samples_file(keys):
@@ -123,7 +129,7 @@ def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOption
         from forkline.importers.tables.json_tables import read_json_table
 
         return read_json_table(chunks, partial(count_known_columns, options=options))
-    return record_files.parse_record_chunks(chunks)
+    return delimited_exports.parse_records(head, chunks)
 
 
 def _read_stream(

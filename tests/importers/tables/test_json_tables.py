@@ -76,3 +76,9 @@ def test_repeated_key_is_refused_in_a_later_chunk(test_id):
     chunks = [b'{"id":"a","score":1}\n', b'{"id":"%s","score":0,"score":1}\n' % test_id]
     with pytest.raises(InvalidRecordError, match=r"line 2: .* the key 'score' twice"):
         read_json_table(chunks, len)
+
+
+def test_error_for_invalid_utf8_names_its_line():
+    chunks = ['{"id": "\xe9", "score": 1}\n'.encode()] * 2 + [b'{"id": "\xe9", "score": 1}\n']
+    with pytest.raises(InvalidRecordError, match="line 3: not valid JSON in UTF-8"):
+        read_json_table(iter(chunks), len)

@@ -345,3 +345,12 @@ def test_unequal_lists_that_all_have_a_lost_execution_are_partial():
     write_table("a.csv", "test_id trial retry score", rows[:-1])
     assert "each has a retry without its first execution" in open_files("a.csv").gaps[0]
     assert not open_files("a.csv", has_planned_repeats=True).gaps
+
+
+@pytest.mark.parametrize(
+    "retries", [("1", "01"), ("", "0"), ("2026-01-01T10:00:00Z", "2026-01-01T11:00:00+01:00")]
+)
+def test_two_rows_of_one_retry_are_refused_in_any_spelling(retries):
+    rows = [(f"t{n}", 0, retry, score) for n in range(20) for score, retry in enumerate(retries)]
+    with pytest.raises(InvalidRecordError, match="have the same test"):
+        open_files(write_table("a.csv", "test_id trial retry score", rows))

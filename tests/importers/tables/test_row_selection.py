@@ -176,3 +176,14 @@ def test_tests_that_have_only_an_error_row_are_not_dropped():
     write_table("a.csv", "test_id dataset value", METRIC_ROWS[:7] + METRIC_ROWS[10:] + error_rows)
     with pytest.raises(InvalidRecordError, match="3 attempts have no row"):
         open_files("a.csv", where={"dataset": "correct"})
+
+
+def test_name_of_a_metric_does_not_slice_tests_with_one_row_each():
+    rows = [(f"t{index}", "correct" if index < 7 else "error", 1) for index in range(10)]
+    write_table("a.csv", "test_id dataset score", rows)
+    with pytest.raises(InvalidRecordError, match=r"may select a metric.*--tag-column dataset"):
+        open_files("a.csv", where={"dataset": "correct"})
+    result = pool_files("a.csv", where={"dataset": "correct"}, tag_columns=["dataset"])
+    assert result.distinct_evidence.count == 7
+    write_table("a.csv", "test_id dataset reward", rows)
+    assert pool_files("a.csv", where={"dataset": "correct"}).distinct_evidence.count == 7

@@ -10,7 +10,13 @@ import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.agents.agent_job import AgentJob, Configuration, Episode, parse_document
+from forkline.importers.agents.agent_job import (
+    AgentJob,
+    Configuration,
+    Episode,
+    parse_document,
+    select_uuid,
+)
 from forkline.importers.agents.agent_settings import flatten_settings, split_settings
 from forkline.importers.model.file_errors import name_file_in_errors
 from forkline.importers.model.identities import IdentityKind, IdentityScope
@@ -145,7 +151,7 @@ class _Trial(_Step, kw_only=True):
             self.task_name,
             {"cost_usd": self.compute_cost(), **self.get_rewards()},
             name=self.trial_name,
-            attempt_id=self.id,
+            attempt_id=select_uuid(self.id),
             identities={IdentityScope(IdentityKind.VERSION, "checksum"): checksum}
             if checksum
             else {},

@@ -30,6 +30,9 @@ def iterate_json_values(data: bytes) -> Iterator[tuple[int, Any]]:
             line_number += text.count("\n", start, match.start())
             value, end = decoder.raw_decode(text, start := match.start())
             yield line_number, value
+    except UnicodeDecodeError as error:
+        line_number, reason = data.count(b"\n", 0, error.start) + 1, error.reason
+        raise InvalidRecordError(f"line {line_number}: not valid JSON in UTF-8: {reason}") from None
     except (ValueError, RecursionError) as error:
         raise InvalidRecordError(f"line {line_number}: not valid JSON in UTF-8: {error}") from None
 

@@ -135,6 +135,12 @@ def is_generic_score_column(name: str) -> bool:
     return name in (DEFAULT_METRIC, *_FALLBACK_SCORE_NAMES)
 
 
+def is_metric_name(text: str) -> bool:
+    """Return whether `text` would name a score if it were the name of a column."""
+    name = normalize_column_name(text)
+    return name in _SCORE_NAMES or bool(_OTHER_SCORE_NAME.fullmatch(name))
+
+
 def is_counter_column(name: str) -> bool:
     """Return whether the normalized `name` says that its numbers count a test's attempts."""
     return bool(_ATTEMPT_NAME.fullmatch(name)) and "seed" not in name

@@ -19,6 +19,7 @@ from forkline.importers.tables.coded_columns import (
     count_keys,
     find_first_row,
     find_group_values,
+    gather,
     group_rows,
     hash_groups,
 )
@@ -29,6 +30,7 @@ from forkline.importers.tables.columns import (
     TEST_SET_NAME,
     is_run_column,
 )
+from forkline.importers.tables.repeat_order import parse_retries
 from forkline.importers.tables.scores import is_missing_score
 from forkline.importers.tables.table_rows import TableRows, join_columns, join_keys, locate_row
 
@@ -106,7 +108,11 @@ def _locate_rows(tables: Sequence[TableRows], first: int, second: int) -> tuple[
 
 def _find_equal_attempts(tables: Sequence[TableRows]) -> tuple[_Row, _Row] | None:
     """Return two rows of one attempt and metric."""
-    keys = join_keys(tables, lambda rows: [*rows.list_attempt_columns(), rows.metrics])
+    keys = join_keys(tables, lambda x: [x.test_ids, x.workers, x.repeat_names, x.metrics])
+    # One retry has several spellings, such as 1 and 01, or a time in two zones.
+    cells = join_columns(tables, lambda rows: rows.read_texts(rows.columns.retry))
+    numbers = Column.from_keys(map(parse_retries(tables).get, cells.values))
+    keys.append(gather(numbers.codes, cells.codes))
     if count_keys(*keys) == len(keys[0]):
         return None
     groups, first_rows = group_rows(*keys)

@@ -33,6 +33,7 @@ from forkline.importers.tables.columns import (
     TEST_SET_NAME,
     TableHeader,
     is_generic_score_column,
+    is_metric_name,
     is_run_column,
 )
 from forkline.importers.tables.scores import is_missing_score, is_score, parse_score
@@ -114,6 +115,25 @@ def _check_same_attempts(tables: Sequence[TableRows], name: str) -> None:
             f"attempts have no row with {name}={rows.options.where[name]}. If the column names "
             "metrics, rename it to 'metric', so that those scores count as missing. If each "
             f"{name} has its own tests, pass {format_options('--test-column', test_names)}",
+            field=name,
+        )
+
+
+def _check_metric_value(tables: Sequence[TableRows], name: str) -> None:
+    """Refuse a slice by a column of test sets whose selected value is the name of a metric."""
+    options, value = tables[0].options, tables[0].options.where[name]
+    is_declared = tables[0].header.is_export or name in (
+        *options.tag_columns,
+        *options.test_columns,
+    )
+    if is_declared or not (_may_select_test_set(name) and is_metric_name(value)):
+        return
+    has_other_values = set(_read_tags(tables, name).iterate_values()) > {normalize_cell(value)}
+    for rows in filter(_has_generic_score, tables if has_other_values else ()):
+        raise InvalidRecordError(
+            f"{rows.table.file_name}: {name}={value} may select a metric, which some tests lack, "
+            "or a set of tests. If the column names metrics, rename it to 'metric', so that those "
+            f"scores count as missing. Otherwise pass {format_options('--tag-column', [name])}",
             field=name,
         )
 
@@ -241,7 +261,10 @@ def select_rows(
         parsed = _resolve_empty_cells(parsed, name, on_notice)
     # Test sets come first, because an ID does not identify a test while several sets use it.
     for name in sorted(where, key=_may_select_test_set, reverse=True):
-        if name in run_names or _is_tag(parsed, name):
+        if name in run_names:
+            continue
+        if _is_tag(parsed, name):
+            _check_metric_value(parsed, name)
             continue
         if _may_select_test_set(name):
             tables = [_filter_rows(rows.table, name, where[name], None) for rows in parsed]
