@@ -120,6 +120,27 @@ def test_directories_that_were_moved_after_a_clean_stop_survive_a_power_loss(sta
     start_and_seal(cluster)
 
 
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_copy_of_a_cluster_over_its_newer_files_has_no_later_records(start_cluster, is_reboot):
+    cluster = start_cluster()
+    directory, old_directory = cluster.data_directory, f"{cluster.data_directory}.old"
+    cluster.stop()
+    subprocess.run(["cp", "-a", directory, old_directory], check=True)
+    cluster = start_cluster(data_directory=directory)
+    with forkline.Client(cluster.urls) as client:
+        client.create_run("x")
+        client.submit_many("x", generate_records(20)[10:])
+    cluster.stop()
+    shutil.rmtree(directory / "metadata")
+    subprocess.run(["cp", "-a", f"{old_directory}/.", directory], check=True)
+    for node in cluster.nodes if is_reboot else ():
+        simulate_reboot(node)
+    with forkline.Client(start_cluster(data_directory=directory).urls) as client:
+        client.create_run("x")
+        client.submit_many("x", RECORDS)
+        assert_pools(client.seal("x"), RECORDS)
+
+
 def start_nodes(cluster):
     for node in cluster.nodes:
         node.start()

@@ -19,12 +19,9 @@ from tests.simulator.faults import list_process_names
 from tests.simulator.steps import (
     RUN_ID,
     call_ingress,
-    create_run,
-    seal_run,
     start_machines,
-    submit_records,
 )
-from tests.simulator.unchecked_steps import block_messages, simulate, stop_cleanly
+from tests.simulator.unchecked_steps import block_messages, simulate
 
 LAST_FORMAT_VERSION_OF_0_4_0 = 2
 
@@ -74,28 +71,3 @@ def test_upgrade_of_many_runs_on_a_full_disk_is_refused_before_it_writes(
         require_upgradable(LocalDisk(str(tmp_path / "node-0")), allows_unclean_stop=False)
         is_accepted = True
     assert_correct(is_accepted != has_trigger, f"{is_accepted=}")
-
-
-@xfail_with_trigger("old files that are copied over newer ones leave the newer log segments")
-def test_new_run_has_no_records_from_before_a_return_to_old_files(has_trigger):
-    async def steps(cluster):
-        machines = cluster.machines
-        await stop_cleanly(machines)
-        image = cluster.metadata.take_image()
-        volumes = [machine.file_system.export_volume() for machine in machines]
-        await start_machines(machines)
-        await create_run(machines[0])
-        await submit_records(machines[0], range(5))
-        await stop_cleanly(machines)
-        for machine, volume in zip(machines, volumes, strict=True):
-            newer_files = machine.file_system.take_snapshot() if has_trigger else {}
-            machine.lose_power()
-            machine.file_system.mount_volume(volume._replace(files=newer_files | volume.files))
-        cluster.replace_store(image)
-        await start_machines(machines)
-        await create_run(machines[0])
-        await submit_records(machines[0], [5])
-        record_count = (await seal_run(machines[0])).record_count
-        assert_correct(record_count == 1, record_count)
-
-    simulate(steps)

@@ -80,8 +80,11 @@ class ArchiveStore:
 
     async def mark_damaged(self, stream_id: str) -> None:
         """Stop serving the archive. It may be the last copy, so it stays until it is replaced."""
-        if self.has_file(stream_id):
-            self._damaged_paths.add(self.get_path(stream_id))
+        await self.mark_paths_damaged({self.get_path(stream_id)})
+
+    async def mark_paths_damaged(self, paths: set[str]) -> None:
+        if paths := {path for path in paths if path in self.sizes}:
+            self._damaged_paths |= paths
             await self._sync_markers()
 
     async def mark_intact(self, stream_id: str) -> None:

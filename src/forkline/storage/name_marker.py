@@ -60,6 +60,14 @@ class NameMarker:
                 self.is_unique = any(self._disk.identify_inode(self._path).generation)
         self._copied_paths = [path for path in paths if path != self._path]
 
+    def list_values(self) -> list[bytes]:
+        """Return the values of the files that `load` has found, including the copies."""
+        values = []
+        for path in filter(None, [self._path, *self._copied_paths]):
+            with suppress(ValueError):
+                values.append(bytes.fromhex(path.rpartition(".")[2]))
+        return values
+
     def write(self, value: bytes) -> None:
         with self._lock:
             try:

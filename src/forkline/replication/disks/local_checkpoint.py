@@ -68,6 +68,7 @@ class LocalCheckpoint:
         self.is_caught_up = False  # as in that process's `CommitMemory`
         # An operator has declared what the machine's memory would prove. See `declare_current`.
         self.is_declared_current = False
+        self.has_later_marker = False  # the directory has had a slot that it now lacks
         self.witness_write_count: int | None = None  # as in `CheckpointSlot`
         self._memory: CommitMemory | None = None  # from the beginning of the epoch
         self._observed_ctime_ns = 0  # as in `CheckpointSlot`
@@ -93,6 +94,10 @@ class LocalCheckpoint:
             await self._disk.run(self._declaration_marker.load)
             declared_digest = self._declaration_marker.loaded_value
             self.is_declared_current = declared_digest == _digest_epoch(self._slot.checkpoint)
+            self.has_later_marker = any(
+                int.from_bytes(value[:SEQUENCE_BYTES]) > self._slot.sequence
+                for value in self._slot_marker.list_values()
+            )
             self._slot = self._add_marked_position(self._slot)
             self._inspect_slot(host, self._slot, process, slots)
         for marker in () if self.has_unmarked_restore else markers:

@@ -20,6 +20,7 @@ from forkline.replication.checkpoints import Checkpointer
 from forkline.replication.disks.hosts import Host
 from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.recovery.cluster_restore import detect_cluster_restore
+from forkline.replication.recovery.later_files import set_aside_later_files
 from forkline.replication.recovery.resumption import (
     ImageSaver,
     ReplicaImage,
@@ -118,6 +119,9 @@ async def run_replica_node(
     )
     if (witness := await wait_unless_stopped(opening, stop)) is None:
         return
+    await retry_until_available(
+        lambda: set_aside_later_files(context, log, archives, witness, local_checkpoint)
+    )
     replica, checkpointer = await begin_epoch(
         context, host, node, store, archives, witness, local_checkpoint
     )
