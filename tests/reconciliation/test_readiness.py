@@ -13,6 +13,7 @@ from forkline.metadata.group_layout import Layout
 from forkline.metadata.quota import StoreUsage
 from forkline.replication.replica_messages import PeekStream
 from forkline.server.metrics import Metrics
+from forkline.service.background import replica_node
 from forkline.service.cluster_service import ClusterService
 from forkline.storage.log import LOG_DIRECTORY
 from tests.migrations.test_upgraded_nodes import imitate_earlier_release
@@ -271,6 +272,7 @@ def test_log_that_outlasts_a_restore_is_named_with_a_remedy_that_frees_it(monkey
             assert (status.replica.pending_run_count, status.replica.pending_runs) == (0, [])
 
     imitate_earlier_release(monkeypatch)
+    monkeypatch.setattr(replica_node, "set_aside_later_files", AsyncMock())  # that release lacks it
     simulate(steps)
 
 
