@@ -63,7 +63,6 @@ unready beside two failed replicas of one of its open runs.
 Each replica keeps the streams of its last 4,096 changed runs in memory. The peer protocol has three more requests.
 
 **Limits.** A probe reads no archive, so damage stays unknown until a read or a scrub. A peer that has been down since a node's start is presumed to have its data.
-If every replica restarts during one outage of etcd, all nodes are unready, and the Service has no endpoint until etcd returns.
 The guarantee is about one instant: a node that passed over 10 s ago must be probed again.
 
 **Tests.** `tests/reconciliation/test_deficits.py` scripts each state. `tests/simulator/readiness_checks.py` compares every passing probe with the disks and the store.

@@ -295,6 +295,7 @@ def test_replica_resumes_in_an_outage_and_keeps_its_records_afterwards(start_clu
         os.kill(cluster.read_role_pids(0)["replica"], signal.SIGKILL)
         submit = partial(send_request, node, "POST", "/v1/runs/r/records", json=record)
         wait_until(lambda submit=submit: submit().status_code == 200, "the replica has resumed")
+        wait_until(lambda: send_request(node, "GET", "/readyz").is_success, "the node is ready")
     etcd.start()
     wait_until(
         lambda: send_request(node, "POST", "/v1/runs/r/seal").is_success, "the run is sealed"

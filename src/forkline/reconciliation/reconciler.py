@@ -172,11 +172,21 @@ class Reconciler:
         await self._witness.require_healthy()
         self._run_reconciler.mark_inactive_streams()
 
+    def resume_metadata(self, active_runs: list[Run], poll_unix_time: float) -> None:
+        """Like `load_metadata`, from a predecessor's state. The directory must have its nodes."""
+        self._apply_nodes(self._replica.context.directory.nodes)
+        # A wrong clock can end the catch-up early. A probe's evidence rests on revisions instead.
+        age_seconds = max(self._replica.context.get_unix_time() - poll_unix_time, 0)
+        self.poller.resume_active_runs(active_runs, asyncio.get_running_loop().time() - age_seconds)
+
     async def _load_nodes(self) -> None:
-        replica = self._replica
         _, nodes = await asyncio.gather(
-            self._witness.require_healthy(), replica.context.directory.refresh()
+            self._witness.require_healthy(), self._replica.context.directory.refresh()
         )
+        self._apply_nodes(nodes)
+
+    def _apply_nodes(self, nodes: dict[str, Node]) -> None:
+        replica = self._replica
         if nodes is not self._nodes:
             replica.epochs.observe({name: node.epoch for name, node in nodes.items()})
             member_names = {name for name, node in nodes.items() if node.membership == "member"}

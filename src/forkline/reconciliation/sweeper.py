@@ -122,7 +122,8 @@ class Sweeper:
                 self.request_sweep("copies")
         while self.requested_sweeps:
             sweep, loss_count = self.requested_sweeps[0], self._loss_count
-            await self._replica.context.directory.refresh()
+            if not self._poller.is_resumed:
+                await self._replica.context.directory.refresh()
             if sweep == "scrub":
                 await self._scrub_files()
             runs = (

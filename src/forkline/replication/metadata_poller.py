@@ -37,6 +37,9 @@ class MetadataPoller:
         self.listeners: list[Callable[[Run], None]] = []  # each receives every applied value
         self.needs_store_sweep = False  # set if the disk may lack changes that have no notification
         self.polled_at = -math.inf  # event loop time at which the last successful poll began
+        # Like `polled_at`, or -inf if the disk had no space for the runs of that poll.
+        self.stored_poll_time = -math.inf
+        self.is_resumed = False  # the process has no access to the store
         self._replica = replica
         self._witness = witness
         self._has_local_work = has_local_work
@@ -72,8 +75,9 @@ class MetadataPoller:
             self._track_run(run)
         self._cursor_revision = cursor_revision
 
-    def resume_active_runs(self, runs: Iterable[Run]) -> None:
-        """Take over the `active_runs` of a predecessor whose disk was current."""
+    def resume_active_runs(self, runs: Iterable[Run], polled_at: float) -> None:
+        """Take over the `active_runs` of a predecessor whose disk was current as of `polled_at`."""
+        self.is_resumed, self.polled_at, self.stored_poll_time = True, polled_at, polled_at
         for run in runs:
             self._track_run(run)
 
@@ -81,19 +85,20 @@ class MetadataPoller:
         started_at = asyncio.get_running_loop().time()
         if not self._cursor_revision:
             await self.load_active_runs()
-        applied_revision, after = 0, ""
+        applied_revision, after, is_stored = 0, "", True
         while True:
             notifications, revision = await self._registry.list_notifications(
                 self._replica.name, after
             )
             applied_revision = applied_revision or revision
-            await self._apply_notifications(notifications, revision)
+            is_stored &= await self._apply_notifications(notifications, revision)
             if len(notifications) < NOTIFICATION_PAGE_SIZE:
                 break
             after = notifications[-1].run_id
         self._replica.streams.advance_applied_revision(applied_revision)
         self._witness.has_all_runs |= self._is_disk_current
         self.polled_at = started_at
+        self.stored_poll_time = started_at if is_stored else -math.inf
 
     async def _claim_cursor(self) -> int:
         """Keep this node's earlier processes from clearing notifications. Returns the revision."""
@@ -132,7 +137,8 @@ class MetadataPoller:
         header = self._witness.copies.header
         return header.completeness == "complete" and header.notified_revision >= stored.revision
 
-    async def _apply_notifications(self, notifications: list[Notification], revision: int) -> None:
+    async def _apply_notifications(self, notifications: list[Notification], revision: int) -> bool:
+        """Return whether the disk has stored their runs."""
         runs = await self._read_runs(notifications)
         await self._witness.observe_runs(runs)
         await self._require_later_history(runs, revision, self._cursor_revision)
@@ -147,6 +153,8 @@ class MetadataPoller:
             await self._clear_notifications(
                 [n for n in notifications if n.run_id not in kept_ids], revision
             )
+            return True
+        return False
 
     async def _read_runs(self, notifications: list[Notification]) -> list[Run]:
         """Return the runs that `notifications` name, from this node's copies where possible.

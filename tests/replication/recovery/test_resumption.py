@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from forkline.replication.replica_messages import ListBatches, Listing, ListStreams
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.rpc.transport import Endpoint
+from forkline.schema import RunConfig
 from forkline.service.background import replica_node
+from tests.reconciliation.test_catch_up import COPY_REPLIES, assert_readiness
 from tests.service.background.test_node_replacer import (
     REPLACEMENT_SECONDS,
     assert_full_membership,
@@ -19,6 +21,10 @@ from tests.service.background.test_node_replacer import (
     simulate_replacements,
 )
 from tests.simulator import progress
+from tests.simulator.client import RunClient
+from tests.simulator.disk import CAPACITY_BYTES
+from tests.simulator.rolling_replacement import drop_messages
+from tests.simulator.script import RECORD, run_script
 from tests.simulator.steps import call_ingress, create_run, seal_run, submit_records
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
@@ -74,6 +80,50 @@ def test_runs_are_served_after_every_replica_has_restarted_twice(is_power_lost):
         assert (await count_records(first), get_stored_run(cluster).lost_disks) == (7, [])
 
     simulate(steps)
+
+
+@pytest.mark.parametrize("resumed_count", [1, 3])
+def test_resumed_replicas_become_ready_during_the_outage(resumed_count):
+    """Otherwise a load balancer would have no node, although open runs accept records."""
+
+    async def steps(cluster):
+        await create_sealed_run(cluster.machines[0], "sealed")
+        await begin_outage(cluster)
+        for machine in cluster.machines[:resumed_count] * 2:
+            await restart_replica(machine)
+        await asyncio.sleep(5)
+        await assert_readiness(cluster, cluster.machines, True, 30)
+
+    simulate(steps)
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+@pytest.mark.parametrize("is_full", [False, True])
+def test_resumed_replica_is_unready_while_it_lacks_records_with_one_holder(is_sealed, is_full):
+    async def steps(script):
+        cluster, (lagging, holder, destroyed) = script.cluster, script.list_replicas()
+        client = RunClient(cluster, "new", RunConfig())
+        blockages = [drop_messages(cluster, lagging, kind) for kind in ("Append", *COPY_REPLIES)]
+        if is_full:
+            lagging.file_system.free_bytes = 0
+        assert await client.create_run(holder) == "ok"
+        assert await client.submit(holder, [RECORD]) == "ok"
+        if is_sealed:
+            assert await client.seal(holder) == "ok"
+        await asyncio.sleep(40)
+        blockages.append(disconnect_store(cluster, cluster.machines))
+        await asyncio.sleep(SAVE_SECONDS)
+        lagging.file_system.free_bytes = CAPACITY_BYTES
+        destroyed.lose_power()
+        destroyed.file_system.restore_snapshot({})
+        await restart_replica(lagging)
+        assert lagging.get_status()
+        await assert_readiness(cluster, [lagging], False, 20)
+        script.unblock(*blockages)
+        destroyed.start()
+        await progress.finish_run(cluster, client)
+
+    run_script(steps)
 
 
 def test_replicas_resume_again_if_the_store_answers_only_until_they_exit(monkeypatch):

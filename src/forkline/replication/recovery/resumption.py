@@ -54,6 +54,8 @@ class ReplicaImage(msgspec.Struct, frozen=True, kw_only=True):
     batch_store_version: int
     nodes: list[Node]
     active_runs: list[Run]
+    # `MetadataPoller.stored_poll_time` as a Unix time, because each event loop has its own clock.
+    poll_unix_time: float
     has_store_answered: bool = False  # its process has ended for that reason
 
 
@@ -92,6 +94,7 @@ class ImageSaver:
     def _save_image(self) -> None:
         replica, nodes = self._replica, self._replica.context.directory.nodes
         self._saved_write_count = self._witness.copies.header.write_count
+        poll_age_seconds = asyncio.get_running_loop().time() - self._poller.stored_poll_time
         image = ReplicaImage(
             epoch=replica.epoch,
             directory_id=nodes[replica.name].directory_id,
@@ -101,6 +104,7 @@ class ImageSaver:
             batch_store_version=replica.store.version,
             nodes=list(nodes.values()),
             active_runs=list(self._poller.active_runs.values()),
+            poll_unix_time=replica.context.get_unix_time() - poll_age_seconds,
         )
         self._memory.write_value(encode_value(image))
         logger.info("the metadata store does not answer; a successor can resume this epoch")

@@ -231,7 +231,7 @@ async def _serve_and_maintain(
         reconciler = Reconciler(replica, archiver, witness, lifecycle.runs, group)
         retention = Retention(lifecycle, replica, witness)
         if image:
-            reconciler.poller.resume_active_runs(image.active_runs)
+            reconciler.resume_metadata(image.active_runs, image.poll_unix_time)
         else:
             await retry_until_available(lambda: _load_first_metadata(reconciler))
             host.commit_memory.set_served()
