@@ -1,5 +1,7 @@
 """Overlapping workers lack no attempt by design, and their omitted failures count."""
 
+import random
+
 import pytest
 
 import forkline
@@ -7,6 +9,7 @@ from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.worker_designs import (
     build_flat_means,
     draw_replicated_shards,
+    draw_sampled_run,
     draw_tiered_run,
     omit_failures,
 )
@@ -106,3 +109,69 @@ def test_one_omitted_attempt_does_not_expect_the_workers_of_a_larger_baseline():
         del candidate[0]["scores"][f"shared-{index}"]
     parts = list_missing_parts(candidate, baseline, allow_different_tests=True)
     assert sum(part.share for part in parts) < 0.01
+
+
+def convert_to_flat_mean(record):
+    return convert_to_mean(record) | {"evidence": list(record["scores"])}
+
+
+@pytest.mark.parametrize(
+    ("seed_count", "baseline_worker_count", "convert_record"),
+    [(4, 64, dict), (64, 64, dict), (0, 32, dict), (0, 64, convert_to_flat_mean)],
+)
+def test_workers_of_the_baseline_show_omitted_failures(
+    seed_count, baseline_worker_count, convert_record
+):
+    candidate = draw_sampled_run(0, 0.5, seed_count=seed_count)
+    baseline = draw_sampled_run(0, 0.52, baseline_worker_count, seed_count)
+    runs = (list(map(convert_record, x)) for x in (omit_failures(candidate), baseline))
+    options = {"at_least": 0, "allow_different_tests": True, "score_range": (0, 1)}
+    report = forkline.evaluate_gate(*runs, **options)
+    assert report.decision == "inconclusive"
+    assert sum(part.share for part in report.missing.parts) > 0.2
+
+
+@pytest.mark.parametrize(
+    ("worker_counts", "seed_counts"),
+    [((64, 128), (64, 128)), ((16, 16), (16, 16)), ((64, 64), (4, 4))],
+)
+def test_whole_workers_that_draw_their_tests_lack_none(worker_counts, seed_counts):
+    runs = map(draw_sampled_run, (0, 1), (0.6, 0.5), worker_counts, seed_counts)
+    assert not list_missing_parts(*runs, allow_different_tests=True)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_chance_difference_in_size_refuses_no_unbounded_scores(seed):
+    runs = [draw_sampled_run(2 * seed + side, 0.5, min_count=15) for side in range(2)]
+    for record in (*runs[0], *runs[1]):
+        record["scores"] = {test: 7.5 * score - 3 for test, score in record["scores"].items()}
+    assert forkline.evaluate_gate(*runs, at_least=-1).decision == "pass"
+
+
+def test_uneven_private_tests_lack_no_shared_seed():
+    assert not list_missing_parts(draw_sampled_run(0, 0.7, seed_count=2, pool_size=0, min_count=15))
+
+
+def test_shards_of_seeds_that_omit_most_attempts_lack_them():
+    records = [x | {"trial": x["worker_id"][-1]} for x in draw_replicated_shards(0.4, 8)]
+    for record in records:
+        record["scores"] = {test: score for test, score in record["scores"].items() if score}
+    assert forkline.evaluate_gate(records, at_least=0.8).decision == "inconclusive"
+
+
+def test_several_further_workers_of_some_shards_are_no_speculative_copies():
+    records = draw_replicated_shards(0.5, 6)
+    kept = [x for index, x in enumerate(records) if index < 12 or index % 6 < 2]
+    assert list_missing_parts(kept, draw_replicated_shards(0.52))
+
+
+def test_very_uneven_workers_of_the_baseline_show_omitted_failures():
+    def draw_run(seed, pass_rate):
+        rng, records = random.Random(seed), draw_sampled_run(seed, pass_rate, 200)
+        for record in records:
+            record["scores"] = dict(rng.sample([*record["scores"].items()], rng.randint(20, 100)))
+        return records
+
+    candidate, baseline = draw_run(0, 0.5), draw_run(1, 0.52)
+    assert not list_missing_parts(candidate, baseline)
+    assert forkline.evaluate_gate(omit_failures(candidate), baseline, at_least=0).decision != "pass"

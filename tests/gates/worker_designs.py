@@ -58,3 +58,18 @@ def build_flat_means(seed, reexecuted_count, repeat_count, has_trials):
         | ({"trial": f"seed-{worker}"} if has_trials else {})
         for worker in [*range(20), *range(reexecuted_count)]
     ]
+
+
+def draw_sampled_run(seed, pass_rate, worker_count=64, seed_count=0, pool_size=100, min_count=20):
+    """Return workers with 80 shared tests and up to 20 others, which are private without a pool."""
+    rng, records = random.Random(seed), []
+    for worker in range(worker_count):
+        drawn = rng.sample(range(pool_size or 20), rng.randint(min_count, 20))
+        tests = [
+            *(f"shared-{n}" for n in range(80)),
+            *(f"t{n}-{0 if pool_size else worker}" for n in drawn),
+        ]
+        scores = {test: int(rng.random() < pass_rate) for test in tests}
+        trial = {"trial": f"seed-{worker % seed_count}"} if seed_count else {}
+        records.append({"worker_id": f"w{worker}", "scores": scores} | trial)
+    return records

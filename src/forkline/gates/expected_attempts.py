@@ -12,6 +12,7 @@ from typing import NamedTuple
 from forkline.gates.completeness import count_missing_workers
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
+from forkline.gates.worker_sizes import MIN_WHOLE_SHARE, WorkerSizes, find_median
 from forkline.results import MIN_MEAN_REPEAT_COUNT, Comparison
 
 # From so many workers on the average test, workers replicate tests and are not overlapping shards.
@@ -20,9 +21,6 @@ _MIN_REPLICATED_OVERLAP = 1.5
 # stay below this one.
 _MIN_PENDING_OVERLAP = 1.1
 _MIN_TIER_SHORTFALL_SHARE = 0.9
-# Workers with this share of their expected tests still show the design of their run.
-_MIN_WHOLE_SHARE = 0.9
-_MIN_UNEVEN_SHARD_SIZE = 10
 
 
 @dataclass(frozen=True)
@@ -70,6 +68,7 @@ class _RunAttempts:
 
     def __init__(self, evidence: GateEvidence, options: GateOptions, side: int) -> None:
         self._options, self._survey = options, evidence.inputs[side].survey
+        self._sizes = WorkerSizes(self._survey.worker_counts_by_size)
         self._result = result = evidence.results[side]
         assert result.design
         self._design, self.counts = result.design, evidence.get_attempts(side)
@@ -117,13 +116,6 @@ class _RunAttempts:
         return len({x.trial_count for x in self._own_tests}) == 1
 
     @property
-    def _has_whole_workers(self) -> bool:
-        """Whether the workers' sizes differ no more than those of complete shards do."""
-        sizes = self._survey.worker_counts_by_size
-        # In a small worker, one test less may be an omitted failure.
-        return bool(sizes) and max(sizes) - min(sizes) <= (min(sizes) >= _MIN_UNEVEN_SHARD_SIZE)
-
-    @property
     def _has_common_tests(self) -> bool:
         """Whether some tests are in the only trial of every worker, so workers are no shards."""
         counts, worker_count = self.counts, self._result.worker_count
@@ -133,17 +125,15 @@ class _RunAttempts:
         if max_count >= worker_count or self._result.where:
             return max_count >= worker_count
         # Scores count a trial once, however many workers have it. Their sizes count each.
-        total_size = sum(x * count for x, count in self._survey.worker_counts_by_size.items())
-        min_size = (worker_count - 1) * common_count + sum(row[1] for row in counts.trial_counts)
-        return self._is_declared and total_size >= _MIN_WHOLE_SHARE * min_size
+        repeated_count = self._sizes.total - self._own_pair_count
+        return self._is_declared and (
+            repeated_count >= MIN_WHOLE_SHARE * (worker_count - max_count) * common_count
+        )
 
     @property
     def _has_equal_replicates(self) -> bool:
         """Whether most workers also have the largest size, which omitted failures would vary."""
-        sizes = self._survey.worker_counts_by_size
-        return self._has_common_tests and 2 * sizes.get(max(sizes, default=0), 0) > sum(
-            sizes.values()
-        )
+        return self._has_common_tests and self._sizes.are_mostly_largest
 
     @property
     def _has_tiers(self) -> bool:
@@ -154,8 +144,13 @@ class _RunAttempts:
             sum((max_count - x.trial_count) * x.test_count for x in tests)
             for tests in (near, self._own_tests)
         )
+        # Of two holders, one omitted attempt leaves what looks like a private test.
+        has_many_holders = self._has_common_tests and self._result.worker_count > 2
         return (
-            (max_count > 2 or (self._is_declared and self._has_equal_replicates))
+            (
+                max_count > 2
+                or (self._is_declared and (has_many_holders or self._has_equal_replicates))
+            )
             and shortfall - near_shortfall >= _MIN_TIER_SHORTFALL_SHARE * shortfall > 0
             and 2 * sum(x.test_count for x in near if x.trial_count == max_count)
             > sum(x.test_count for x in near)
@@ -223,6 +218,15 @@ class _RunAttempts:
         if self._has_any_order and not counts.has_private_trials:
             # The first records of a run may have one passed trial of each test, and not the same.
             max_count = counts.declared_trial_count
+        # Whole workers omit nothing, so only their draws explain the difference from `other`.
+        has_own_draws = (
+            self._is_paired
+            and not self.is_open
+            and all(run._shares_trials and run._sizes.are_whole for run in (self, other))
+            and self._result.worker_count >= other._result.worker_count
+        )
+        if has_own_draws and not other._is_balanced:
+            return AbsentAttempts()
         if not self._samples_tests or (self._is_paired and other._is_balanced):
             return self._count_lacking_trials(max_count)
         if self._is_paired:  # Each side has drawn its own tests, so only the totals compare.
@@ -235,7 +239,9 @@ class _RunAttempts:
             ):
                 lack = other._survey.largest_sample_total - self._survey.largest_sample_total
                 count = min(count, lack)
-            absent = self._spread_trials(count - self._count_missing_trials())
+            # The totals differ by chance, and `count_short_workers` compares the sizes instead.
+            has_sizes = self._has_counted_sizes and other._has_counted_sizes and not self.is_open
+            absent = self._spread_trials((count - self._count_missing_trials()) * (not has_sizes))
             if other._samples_tests or not other._is_declared:
                 return AbsentAttempts(absent.count, absent.share, is_uniform=False)
         elif not (self._has_suite or self._may_have_partial_workers):
@@ -246,7 +252,7 @@ class _RunAttempts:
         self, full_count: int, has_private_tier: bool = False
     ) -> AbsentAttempts:
         """Expect `full_count` trials of each test, less the share that the other run lacks too."""
-        other_count = _find_median(
+        other_count = find_median(
             [
                 (x.other_trial_count, x.test_count)
                 for x in self._tests
@@ -281,37 +287,60 @@ class _RunAttempts:
         return bool(self._options.expected_worker_tests) and is_sampled and self._has_tiers
 
     def count_short_workers(self, other: "_RunAttempts") -> AbsentAttempts:
-        """Return the pairs by which uneven workers fall short of the other side's even ones.
+        """Return the attempts by which uneven workers fall short of the other side's.
 
         Each side may have drawn its own tests, so a lack must show on the common tests and on all.
         """
-        sizes, other_sizes = (run._survey.worker_counts_by_size for run in (self, other))
-        if self._is_declared or not (self._is_paired and sizes and other_sizes):
+        sizes, other_sizes = self._sizes, other._sizes
+        has_equal_forms = self._has_counted_sizes and other._has_counted_sizes
+        if self._is_declared:  # Workers may share a trial, whose tests then show no omission.
+            may_lack_tests = self._samples_tests or other._shares_trials
+        else:
+            may_lack_tests = not self._is_balanced and self._overlap >= _MIN_PENDING_OVERLAP
+        if not (self._is_paired and has_equal_forms and may_lack_tests) or sizes.are_whole:
             return AbsentAttempts()
-        full_size = max(other_sizes)
-        mean_size = sum(x * count for x, count in other_sizes.items()) / sum(other_sizes.values())
-        if (
-            self._has_whole_workers
-            or self._is_balanced
-            or self._overlap < _MIN_PENDING_OVERLAP
-            or mean_size < _MIN_WHOLE_SHARE * full_size
-            or other._overlap <= _MIN_REPLICATED_OVERLAP
-            or other.counts.max_worker_trial_count > 1
-            or self.counts.has_flat_lists
-            or other.counts.has_flat_lists
-        ):
+        if other._overlap * other._holder_ratio <= _MIN_REPLICATED_OVERLAP:
             return AbsentAttempts()
-        if 2 * sum(count for x, count in sizes.items() if x >= full_size) > sum(sizes.values()):
-            # The small workers beside whole ones are shards or reruns.
-            sizes = {x: count for x, count in sizes.items() if 2 * x > full_size}
-        ratio = min(1.0, self._result.worker_count / other._result.worker_count)
-        count = min(
-            ratio * other._pair_count - self._pair_count,
-            ratio * other._own_pair_count - self._own_pair_count,
-            sum(max(0, full_size - x) * count for x, count in sizes.items()),
+        # A difference that chance explains counts only where that costs a little width.
+        is_cheap = other_sizes.are_nearly_even and self._result.score_range
+        if not (is_cheap or sizes.are_smaller_than(other_sizes)):
+            return AbsentAttempts()
+        ratio = sizes.worker_count / other_sizes.worker_count
+        is_sharded = 2 * self._max_count * self._holder_ratio <= sizes.worker_count
+        if is_sharded or not other._has_common_tests:  # More workers may have smaller shards.
+            ratio = min(1.0, ratio)
+        present_count = self._pair_count * self._holder_ratio
+        count = round(
+            min(
+                ratio * other._pair_count * other._holder_ratio - present_count,
+                ratio * other_sizes.total - sizes.total,
+                sizes.count_shortfall(other_sizes.largest),
+            )
         )
-        absent = self._spread_trials(count)
-        return AbsentAttempts(absent.count, absent.share, is_uniform=not absent.count)
+        if count <= 0:
+            return AbsentAttempts()
+        share = count / (present_count + count)
+        return AbsentAttempts(count * self.counts.repeat_count, share, is_uniform=False)
+
+    @property
+    def _has_counted_sizes(self) -> bool:
+        """Whether each worker has one size, in tests. That of a flat list may count other IDs."""
+        survey, counts = self._survey, self.counts
+        has_other_ids = counts.has_flat_lists and (
+            survey.largest_sample_total > survey.total_sample_count
+        )
+        return bool(self._sizes.total) and counts.max_worker_trial_count <= 1 and not has_other_ids
+
+    @property
+    def _holder_ratio(self) -> float:
+        """The average number of workers that have one test in one trial."""
+        is_measured = self._is_declared and not self._result.where
+        return max(1.0, self._sizes.total / self._own_pair_count * is_measured)
+
+    @property
+    def _shares_trials(self) -> bool:
+        """Whether the workers of one trial overlap in their tests, and so are not its shards."""
+        return self._holder_ratio > _MIN_REPLICATED_OVERLAP or self._has_common_tests
 
     def _count_absent_workers(self, other: "_RunAttempts") -> float:
         """Return the (worker, test) pairs that a run without declared trials lacks.
@@ -372,13 +401,18 @@ class _RunAttempts:
         Those look like the survivors of lost workers, unless another source gives the plan.
         """
         expected_count = self._result.expected_workers
-        if self._has_any_order or not self._has_whole_workers:
+        if self._has_any_order or not self._sizes.are_whole:
             return self._max_count
         if expected_count:
             count = self._overlap * expected_count / self._result.worker_count
-        else:
-            count = other._overlap if self._is_paired and other._is_balanced else self._max_count
-        median = _find_median([(x.trial_count, x.test_count) for x in self._tests])
+        else:  # More than one further worker on a test suggests a larger plan.
+            is_planned = self._is_paired and other._is_balanced
+            count = (
+                other._overlap
+                if is_planned and self._max_count <= other._overlap + 1
+                else self._max_count
+            )
+        median = find_median([(x.trial_count, x.test_count) for x in self._tests])
         return min(self._max_count, max(median, round(count)))
 
     def count_absent_repeats(self, other: "_RunAttempts", trials: AbsentAttempts) -> AbsentAttempts:
@@ -432,12 +466,3 @@ class _RunAttempts:
         # The mean of the attempts that the method has imputed is unknown.
         is_uniform = not (self._result.metrics and counts.has_uneven_repeats)
         return AbsentAttempts(count, count / expected_count, is_uniform)
-
-
-def _find_median(counts_by_value: list[tuple[int, int]]) -> int:
-    """Return the upper median of values that each have a count."""
-    remaining = sum(count for _, count in counts_by_value) / 2
-    for value, count in sorted(counts_by_value):
-        if (remaining := remaining - count) < 0:
-            return value
-    raise AssertionError("counts_by_value must not be empty")

@@ -1,0 +1,26 @@
+# The sizes of workers hid omitted failures, or refused complete runs
+
+**Found by** an independent tester (a model), with designs in which workers draw their tests.
+
+| Design | Result | In 0.5.0 | Cause |
+|---|---|---|---|
+| Eight seeds in four shards omit all failures | 0.45 passes 0.8 | too | One test with all seeds made the shards look like workers with common tests |
+| 60% of failures omitted, beside an even baseline: four shared seeds, a baseline with half the workers, or flat lists | A worse model passes | too | Sizes were compared only without trials and flat lists, and never with more workers than the baseline |
+| Both sides' workers have 20 to 100 tests | The same | too | Sizes were compared only with a nearly even baseline |
+| Most shards lose their four worst of six workers | The same | no | Any number of further workers counted as speculative copies |
+| Complete sides that each draw their tests | Unbounded scores refused for 4 to 19 attempts | no | A chance difference of the totals counted as a lack |
+| Equal workers with their own trials, against twice as many | Inconclusive on -0.44 to 0.74 | no | Totals were compared without the number of workers |
+| Two seeds, with 15 to 20 private tests for each worker | Inconclusive on 0.32 to 0.87 | no | Private tests were recognized only in equal workers |
+
+**Fix.** One comparison of sizes serves runs with and without trials. Equal workers have omitted nothing. Uneven ones lack the difference from the other
+side's if it exceeds three standard errors, or if counting it costs only width. Common tests must show as tests that several workers of one trial hold.
+
+**What is left.**
+- Beside a very uneven baseline, omissions within three standard errors of the mean size go uncounted.
+- One further worker on a few shards cannot be told from the loss of one on most. `expected_workers` decides that.
+- With `--expected-tests`, equal workers that draw their tests lack the attempts of the most drawn test, even with `--expected-worker-tests`. Shuffled shards with
+  lost workers give the same records, and an option must not lower a count. `--repeats planned` or a roster resolves it.
+
+**Cost.** None measured; the gate reads the same summary.
+
+**Tests.** `tests/gates/test_worker_designs.py`, from `test_workers_of_the_baseline_show_omitted_failures` on.
