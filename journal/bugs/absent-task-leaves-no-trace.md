@@ -21,6 +21,6 @@ it has a successful log. Names are shortened with a hash. The sender retries eve
 **Cost.** One more record for each log that is submitted before its eval set is complete, and for each live task, so `record_count` and the digest differ from the directory's. Storing only some tasks of an eval set needs `--seal` or
 [`--where task=NAME`](where-task-refused-by-submit.md).
 
-**Limit.** A process whose only task plans nothing and fails before its first score still leaves no record.
+**Limit.** A process whose only task plans nothing [leaves no record if it is killed](live-failure-left-no-trace.md) before its first score.
 
 **Tests.** The last tests of `tests/importers/test_absent_logs.py` and `tests/live/test_inspect_hook.py`, and `tests/live/test_record_sender.py`.

@@ -11,7 +11,15 @@ import time
 import inspect_ai
 import pytest
 from inspect_ai import Epochs
-from inspect_ai.log import EvalLog
+from inspect_ai.log import (
+    EvalLog,
+    ProvenanceData,
+    exclude_samples,
+    read_eval_log,
+    recompute_metrics,
+    write_eval_log,
+)
+from inspect_ai.model import ChatMessageUser, ContentImage, ContentText
 from inspect_ai.scorer import accuracy, mean, scorer, stderr
 
 import forkline
@@ -252,3 +260,84 @@ def test_gate_refuses_a_failed_task_that_has_planned_no_sample(
     client.seal(run_id)
     with pytest.raises(forkline.RunIncompleteError, match="lacks the logs of paged"):
         client.evaluate_gate(run_id, at_least=0.05)
+
+
+@pytest.mark.parametrize("has_ended_sample", [False, True])
+def test_gate_refuses_a_process_whose_only_task_plans_nothing_and_fails(
+    client, run_id, write_log, monkeypatch, has_ended_sample
+):
+    write_log(draw_samples("C"))
+    with monkeypatch.context() as patch:
+        patch.delenv("FORKLINE_RUN")
+        log = write_log([make_sample([ERROR], "first")], name="paged")
+    header = EvalLog(eval=log.eval.model_copy(deep=True), plan=log.plan)
+    header.eval.dataset.sample_ids = []
+    reporter = inspect_reporter.InspectReporter(os.environ["FORKLINE_URL"], run_id)
+    reporter.start_task(header)
+    if has_ended_sample:
+        reporter.add_sample(log.eval.eval_id, log.samples[0])
+    reporter.fail_task(log.eval.eval_id)
+    assert reporter.wait_until_sent()
+    client.seal(run_id)
+    with pytest.raises(forkline.RunIncompleteError, match="lacks the logs of paged"):
+        client.evaluate_gate(run_id, at_least=0.05)
+
+
+def test_gate_refuses_a_retry_that_has_not_finished(client, run_id, write_log):
+    log = write_log(draw_samples("C"))
+    header = EvalLog(eval=log.eval.model_copy(deep=True), plan=log.plan)
+    header.eval.created = "2100-01-01T00:00:00+00:00"
+    reporter = inspect_reporter.InspectReporter(os.environ["FORKLINE_URL"], run_id)
+    reporter.start_task(header)
+    assert reporter.wait_until_sent()
+    client.seal(run_id)
+    with pytest.raises(forkline.RunIncompleteError, match="lacks the logs of task"):
+        client.evaluate_gate(run_id, at_least=0.05)
+
+
+@pytest.mark.parametrize("log_images", [False, True])
+@pytest.mark.parametrize("log_format", ["eval", "json"])
+def test_streamed_samples_have_the_content_of_their_log(
+    client, run_id, write_log, log_format, log_images
+):
+    """A log stores long texts and images as attachments, or omits the images."""
+    image = ContentImage(image="data:image/png;base64," + "iVBORw0K" * 40)
+    texts = [f"{'long é ' * 300}{index}" for index in range(4)]
+    inputs = [[ChatMessageUser(content=[ContentText(text=x), image])] for x in texts[:2]]
+    samples = [make_sample(["C"], item) for item in (*inputs, *texts[2:], "lone \ud800")]
+    log = write_log(samples, log_format, eval_options={"log_images": log_images})
+    client.seal(run_id)
+    assert client.evaluate_gate(run_id, at_least=0.05).decision == "pass"
+    assert run_command("compare", run_id, log.location, "--at-least", -0.99) == 0
+
+
+def test_log_is_not_submitted_again_under_a_worker_id(client, run_id, write_log, capsys):
+    log = write_log(draw_samples())
+    assert run_command("runs", "submit", run_id, log.location, "--worker-id", "w0") == 4
+    assert "would count twice" in capsys.readouterr().err
+
+
+def test_gate_refuses_streamed_scores_that_the_log_excludes(client, run_id, write_log, monkeypatch):
+    with monkeypatch.context() as patch:  # The process ends before it has sent its log.
+        patch.setattr(inspect_reporter.InspectReporter, "add_log", lambda *_: None)
+        log = write_log(draw_samples("C"))
+    exclude_samples(log, [3], ProvenanceData(author="operator", reason="leaked"))
+    recompute_metrics(log)
+    write_eval_log(log)
+    assert run_command("runs", "submit", run_id, log.location, "--seal") == 0
+    with pytest.raises(forkline.RunIncompleteError, match="that its log lacks"):
+        client.evaluate_gate(run_id, at_least=0.05)
+
+
+def test_declared_random_errors_are_replaced_by_their_retry(client, run_id, write_log):
+    log = write_log([*draw_samples("C"), make_sample([ERROR], "last")], fail_on_error=False)
+    log = read_eval_log(log.location)
+    [failed] = [sample for sample in log.samples if sample.error]
+    failed.error, failed.scores = None, log.samples[0].scores
+    log.eval.created, log.reductions = "2100-01-01T00:00:00+00:00", None
+    write_eval_log(log)
+    assert run_command("runs", "submit", run_id, log.location, "--seal") == 0
+    with pytest.raises(forkline.ConflictError, match="--missing-score random"):
+        client.evaluate_gate(run_id, at_least=0.05)
+    report = client.evaluate_gate(run_id, at_least=0.05, missing_score="random")
+    assert report.result.interval == forkline.pool(forkline.read_records(log.location)).interval

@@ -151,7 +151,10 @@ class _ExportSummary:
 
     def list_omissions(self) -> list[str]:
         """Return a sentence for each thing that a gate would see in the run, and not in a table."""
-        omissions = self.imports.build_summary().list_gaps(self.imports.name)
+        imports = self.imports.build_summary()
+        omissions = imports.list_gaps(self.imports.name)
+        if imports.lost_tags:
+            omissions.append(imports.describe_lost_tags())
         if count := self.counts[False]:
             omissions.append(f"{count:,} records have no scores, and have no row in the table")
         if self._has_altered_text:

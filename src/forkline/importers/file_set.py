@@ -10,7 +10,7 @@ from itertools import chain
 from pathlib import Path
 from typing import Any, Self
 
-from forkline.errors import ConflictError, InvalidRecordError
+from forkline.errors import ConflictError, InvalidRecordError, RunIncompleteError
 from forkline.gates.exports import format_run_options
 from forkline.importers.absent_logs import TASK_LOG_KINDS, add_absent_logs
 from forkline.importers.checks.archived_runs import read_archived_runs
@@ -353,23 +353,19 @@ class FileSet:
             if attempt.rank < other_attempt.rank:
                 superseded_ids.add(id(log))
                 self._on_notice(f"{log.file_name}: superseded by its retry {other.file_name}")
-            elif attempt == other_attempt and log.scores.get(log.metric) != other.scores.get(
-                other.metric
-            ):
-                raise ConflictError(
-                    f"{log.file_name} and {other.file_name} are one evaluation with different "
-                    "scores; pass only one of them"
-                )
         return [log for log in self.logs if id(log) not in superseded_ids]
 
     def _check_logs(self) -> None:
         for log in self.logs:
+            if isinstance(log.error, RunIncompleteError):
+                with name_file_in_errors(log.file_name):
+                    raise log.error
             if log.error is not None:
                 gaps = "; ".join(log.gaps)
                 raise ConflictError(f"{log.file_name}: {gaps}, and cannot be used: {log.error}")
         self._remove_supplied_late_gaps()
         add_missing_samples(self.logs, self._options)
-        assign_tags(self.logs)
+        assign_tags(self.logs, self._options.is_part_of_run)
         impute_missing_scores(self.logs, self._options)
         for log in self.logs:
             for diagnostic in log.diagnostics:

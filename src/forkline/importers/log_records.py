@@ -99,12 +99,14 @@ def _split_scores(log: ImportedLog) -> dict[Execution, dict[str, RepeatsByTest]]
         return {Execution(None): log.scores}
     parts: dict[Execution, dict[str, RepeatsByTest]] = defaultdict(lambda: defaultdict(dict))
     for metric, scores in log.scores.items():
+        source_metric = log.source_metrics.get(metric, metric)
         for test_id, repeats in scores.items():
             if len(executions := log.executions[test_id]) == 1:
                 parts[executions[0]][metric][test_id] = repeats
                 continue
             for execution, score in zip(executions, repeats, strict=True):
-                parts[execution][metric][test_id] = [score]
+                if (source_metric, test_id, execution) not in log.omitted_scores:
+                    parts[execution][metric][test_id] = [score]
     return parts
 
 

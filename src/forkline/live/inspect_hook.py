@@ -43,6 +43,8 @@ class ForklineHooks(Hooks):
         # The log of a failed task would mark the run as partial, even after a retry succeeds.
         if data.log.status == "success":
             self._get_reporter().add_log(data.eval_id, data.log.location)
+        else:
+            self._get_reporter().fail_task(data.eval_id)
 
     async def on_run_end(self, data: RunEnd) -> None:
         reporter = self._get_reporter()

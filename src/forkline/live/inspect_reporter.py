@@ -43,7 +43,7 @@ class InspectReporter:
 
     def add_sample(self, eval_id: str, sample: EvalSample) -> None:
         """Report one finished epoch of a sample."""
-        names = "id", "epoch", "input", "choices", "target", "metadata", "scores", "error"
+        names = "id", "uuid", "epoch", "input", "choices", "target", "metadata", "scores", "error"
         summary = EvalSample.model_construct(**{name: getattr(sample, name) for name in names})
         self._sender.add_producer(partial(self._encode_sample, eval_id, summary))
         self._sender.add_producer(self._encode_marks, is_required=True)
@@ -52,6 +52,10 @@ class InspectReporter:
         """Report the log of a task that succeeded."""
         self._sender.add_producer(partial(self._encode_log, eval_id, location))
         self._sender.add_producer(self._encode_marks, is_required=True)
+
+    def fail_task(self, eval_id: str) -> None:
+        """Make gates refuse the run, even if this process has had no test for the task's mark."""
+        self._sender.add_producer(partial(self._encode_failure, eval_id), is_required=True)
 
     def wait_until_sent(self) -> bool:
         """Return whether the run has everything that was reported."""
@@ -86,6 +90,12 @@ class InspectReporter:
             return []
         (log, options), marks, self._unsent_marks = self._last_log, self._unsent_marks, []
         return encode_absent_logs(log, marks, options)
+
+    def _encode_failure(self, eval_id: str) -> list[bytes]:
+        if eval_id in self._tasks and not self._last_log:
+            task, options = self._tasks[eval_id]
+            self._last_log = task.convert_failure(options), task.select_options(options)
+        return self._encode_marks()
 
     def _prepare_run(self, task: RunningTask) -> ImportOptions:
         """Create or label the run, and return how its options read a log."""

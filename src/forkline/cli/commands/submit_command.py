@@ -102,6 +102,7 @@ def submit_files(
             allow_unscored=is_existing_run,
             worker_id=worker_id,
             expects_later_logs=not seal,
+            is_part_of_run=is_existing_run or not seal,
             omits_other_tasks=True,
         )
         labels_of_run = run.labels if run else _read_test_id_label(client, run_id)

@@ -18,6 +18,8 @@ from forkline.importers.model.identities import (
 )
 from forkline.importers.model.import_options import ImportOptions, format_names, format_options
 
+_KINDS_WITHOUT_EXAMPLES = IdentityKind.SHARD, IdentityKind.MERGED_SAMPLE, IdentityKind.SCORES
+
 
 def _is_checked(kind: IdentityKind, options: ImportOptions, is_pooled: bool) -> bool:
     match kind:
@@ -31,7 +33,9 @@ def _is_checked(kind: IdentityKind, options: ImportOptions, is_pooled: bool) -> 
             return is_pooled and options.test_id != "name"
         case IdentityKind.SETTING:
             return is_pooled and not options.allow_mixed_models
-        case IdentityKind.SPELLING | IdentityKind.TRIAL:
+        case IdentityKind.SPELLING | IdentityKind.TRIAL | IdentityKind.SCORES:
+            return is_pooled
+        case IdentityKind.SHARD | IdentityKind.MERGED_SAMPLE:
             return is_pooled
         case IdentityKind.ALIAS | IdentityKind.TEST_SET:
             return True
@@ -66,7 +70,8 @@ def _describe_conflict(
         case IdentityKind.TRIAL:
             return "an attempt is in two results, and would count twice", (
                 "Use only one of them, or join files of METR into one, in which each run_id "
-                "counts once"
+                "counts once. Submit an Inspect AI log and its retries with one --worker-id, or "
+                "with none if they were reported live"
             )
         case IdentityKind.SETTING:
             return f"the attempts at a test differ in their {name}", (
@@ -76,6 +81,14 @@ def _describe_conflict(
             return "one task has two test IDs, and would count twice", (
                 "Use only one of its domains, or import each file with --test-id name if they are "
                 "two tests"
+            )
+        case IdentityKind.SHARD | IdentityKind.MERGED_SAMPLE:
+            return "a shard is also part of a merged log, and would count twice", (
+                "Use either the merged log or the directory of its shards"
+            )
+        case IdentityKind.SCORES:
+            return "these are one evaluation with different scores", (
+                "Use only one. A run keeps its records, so submit an edited log to a new run"
             )
         case IdentityKind.ALIAS:
             return f"columns {id_names[0]!r} and {name!r} both may name the test, but disagree", (
@@ -113,7 +126,7 @@ def _iterate_examples(
     kind: IdentityKind, digest_key: str, parts: Sequence[DefinedScores]
 ) -> Iterator[str]:
     """Yield what each file among `parts` has under `digest_key`. Records have only its hash."""
-    for part in parts:
+    for part in () if kind in _KINDS_WITHOUT_EXAMPLES else parts:
         if part.identities and (identity := part.identities.find_identity(digest_key)):
             yield f"{part.name} has {_describe_identity(kind, *identity, part.identities)}"
 

@@ -120,6 +120,17 @@ def _select_recorded_names(names: list[str], a: ScoreDefinition, b: ScoreDefinit
     return [name for name in names if not (added_names and added_names.fullmatch(name))]
 
 
+def _have_different_graders(first: DefinedScores, second: DefinedScores) -> bool:
+    """Return whether the evaluated models are graders, and differ."""
+    a, b = first.definition, second.definition
+    names = {first.source_metric, second.source_metric} - {None} or a.graders.keys() | b.graders
+    if min(a.settings_version, b.settings_version) < 3 and a.scorer_options and b.scorer_options:
+        # That version has no graders. With equal options of the scorer, its model graded too.
+        is_self_graded = not names.isdisjoint(a.graders | b.graders)
+        return is_self_graded and None not in (a.model, b.model) and a.model != b.model
+    return any(a.graders[x] != b.graders[x] for x in a.graders.keys() & b.graders.keys() & names)
+
+
 def _check_scoring(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
     a, b = first.definition, second.definition
     names = _list_differences(a.scoring, b.scoring)
@@ -131,6 +142,8 @@ def _check_scoring(first: DefinedScores, second: DefinedScores, options: ImportO
     }
     if len(hashes - {None}) > 1 and not options.declares_one_metric:
         names.append(f"the scorer's options for {first.source_metric!r}")
+    if _have_different_graders(first, second):
+        names.append("the grader (without --model-role grader=NAME, each model grades itself)")
     if names:
         raise ConflictError(
             f"{first.name} and {second.name} differ in {format_names(names)}, so equal responses "
@@ -259,6 +272,12 @@ def check_pooled_scores(parts: Sequence[DefinedScores], options: ImportOptions) 
     _check_pairs(parts, options, is_pooled=True)
     required_tags = options.method_tags
     for part in parts:
+        if part.revised_worker_id:
+            raise ConflictError(
+                f"{part.name}: worker {part.revised_worker_id!r} has two different scores of one "
+                "attempt, as after an edit of its log or the retry of an invalidated sample, and a "
+                "run keeps both; gate the logs, or submit them to a new run"
+            )
         if names := [name for name in part.definition.omitted_tags if name in required_tags]:
             raise ConflictError(
                 f"{part.name} was imported without its field {format_names(names)}; gate the "

@@ -13,7 +13,9 @@ from typing import Any
 import msgspec
 
 from forkline.errors import InvalidRecordError
+from forkline.importers.checks.attempt_versions import AttemptVersions
 from forkline.importers.checks.submitted_workers import SubmittedWorkers
+from forkline.importers.model.field_sketches import FieldSketch, list_lost_tags
 from forkline.importers.model.identities import (
     Identities,
     IdentityKind,
@@ -56,6 +58,7 @@ class DefinedScores:
     # Of records: the range of their tests' trial counts, if some trials may be reruns of failures.
     unequal_trial_counts: tuple[int, int] | None = None
     identities: Identities | None = None  # of a file, in place of `sample_digests`
+    revised_worker_id: str | None = None  # of records: one that has two scores of an attempt
 
     @property
     def source_metric(self) -> str | None:
@@ -116,7 +119,7 @@ def _remove_waived_fields(definition: ScoreDefinition, options: ImportOptions) -
     if options.allow_mixed_models or options.has_planned_repeats:
         definition = msgspec.structs.replace(definition, is_model_required=False)
     if options.allow_mixed_scoring:
-        definition = msgspec.structs.replace(definition, scoring={}, scorer_options={})
+        definition = msgspec.structs.replace(definition, scoring={}, scorer_options={}, graders={})
     return definition
 
 
@@ -157,6 +160,7 @@ def _describe_scores(log: ImportedLog, options: ImportOptions) -> ImportDescript
         reducer=log.reducer,
         epoch_count=log.epoch_count,
         scorer_options=_hash_values(log.scorer_options),
+        graders=_hash_values(log.graders),
         score_values=dict(islice(options.score_values.items(), _MAX_NAME_COUNT)),
         source_metrics=source_metrics,
         offered_metrics=_limit_names(log.offered_metrics),
@@ -174,6 +178,7 @@ def _describe_scores(log: ImportedLog, options: ImportOptions) -> ImportDescript
         definition=_remove_waived_fields(definition, options),
         shard_hash=None if log.is_worker_named else hash_content(shard)[:16],
         trial_hashes=trial_hashes,
+        field_sketches=list(log.field_sketches),
         has_planned_repeats=options.has_planned_repeats or log.has_planned_repeats,
         manifest_keys=log.manifest_keys if log.kind == "Inspect AI log" else [],
     )
@@ -260,14 +265,32 @@ class ImportSummary(msgspec.Struct, frozen=True, kw_only=True):
     gap_predicates: list[str] = []
     possible_reruns: list[tuple[str, str]] = []
     marked_surplus_count: int | None = None  # the surplus workers of the run that was exported
+    revised_worker_id: str | None = None  # this and the next are those of `AttemptVersions`
+    retried_worker_id: str | None = None
+    lost_tags: list[str] = []  # of `list_lost_tags`
 
     def list_scores(self, name: str, metric: str) -> list[DefinedScores]:
         """Return the scores of each definition, where `metric` is the one that is pooled."""
-        counts = self.unequal_trial_counts
         return [
-            DefinedScores(f"{name} (worker {worker})", definition, tests, digests, metric, counts)
+            DefinedScores(
+                f"{name} (worker {worker})",
+                definition,
+                tests,
+                digests,
+                metric,
+                self.unequal_trial_counts,
+                revised_worker_id=self.revised_worker_id,
+            )
             for definition, worker, tests, digests in self.groups
         ]
+
+    def describe_lost_tags(self) -> str:
+        """Return the problem of `lost_tags`, and its remedy."""
+        return (
+            f"the field {format_names(self.lost_tags)} groups tests of several submissions, and "
+            "some of them did not keep it as a tag, so the interval may be too narrow; submit all "
+            "files in one command, to this run if it is open"
+        )
 
     def list_gaps(self, name: str, result: Result | None = None) -> list[str]:
         """Return what the records lack. Only without a run do their marks count surplus workers."""
@@ -294,7 +317,9 @@ class ImportedRecords:
         self._groups: dict[bytes, tuple[ScoreDefinition, str, set[str], set[tuple[str, str]]]] = {}
         self._workers = SubmittedWorkers()
         self._absent_logs: set[AbsentLog] = set()
-        self._manifest_keys: set[str] = set()
+        self._start_times: dict[str, int] = {}  # of the latest log with each manifest key
+        self._versions = AttemptVersions()
+        self._field_sketches: set[FieldSketch] = set()
         self._split_workers: dict[tuple[str, int, Execution], set[str]] = defaultdict(set)
         self._executions: dict[tuple[str, int], set[Execution]] = defaultdict(set)
 
@@ -327,7 +352,11 @@ class ImportedRecords:
         digests.update(description.sample_digests.items(), further_digests)
         self._workers.add_record(worker_id, scores, description, trial, retry)
         self._absent_logs.update(description.absent_logs)
-        self._manifest_keys.update(description.manifest_keys)
+        self._versions.add_record(worker_id, scores, description, trial, retry)
+        self._field_sketches.update(description.field_sketches)
+        start_time = 0 if description.absent_logs else retry  # The retry of a mark is no time.
+        for key in description.manifest_keys:
+            self._start_times[key] = max(start_time, self._start_times.get(key, 0))
         execution = Execution(trial, retry)
         if description.execution_count > 1:
             self._executions[worker_id, description.execution_count].add(execution)
@@ -344,7 +373,7 @@ class ImportedRecords:
     @property
     def needs_scores(self) -> bool:
         """Whether a check depends on the scores, and not only on the test IDs."""
-        return self._workers.needs_scores
+        return self._workers.needs_scores or self._versions.needs_scores
 
     def list_scores(self, metric: str) -> list[DefinedScores]:
         """Return `ImportSummary.list_scores`."""
@@ -368,16 +397,25 @@ class ImportedRecords:
                 "test and trial differently. If they are repeats, submit them to a new run with "
                 "a trial column, or each with its own --worker-id"
             )
-        absent_logs = (log for log in self._absent_logs if self._manifest_keys.isdisjoint(log.keys))
+        absent_logs = [
+            log
+            for log in self._absent_logs
+            if all(self._start_times.get(key, -1) < log.start_milliseconds for key in log.keys)
+        ]
         if names := sorted({log.task for log in absent_logs}):
             gaps.append(
                 f"lacks the logs of {format_names(names)}, which a manifest lists or "
                 "an unfinished evaluation has announced"
             )
+        else:  # While a task runs, its log is expected to lack the streamed scores.
+            gaps += self._versions.list_gaps()
         return ImportSummary(
             groups=list(self._groups.values()),
             unequal_trial_counts=self._workers.find_unequal_trial_counts(),
             gap_predicates=gaps,
             possible_reruns=self._workers.list_possible_reruns(),
             marked_surplus_count=min(self._surplus_counts, default=None),
+            revised_worker_id=self._versions.revised_worker_id,
+            retried_worker_id=self._versions.retried_worker_id,
+            lost_tags=list_lost_tags(self._field_sketches),
         )

@@ -2,20 +2,22 @@
 
 import gzip
 import json
+import re
 from collections import Counter
 from collections.abc import Hashable, Iterable
-from datetime import datetime
 from pathlib import Path
 from typing import IO, Literal, cast
 
-from inspect_ai.log import EvalLog, EvalSample, read_eval_log
+from inspect_ai.log import EvalLog, EvalSample, read_eval_log, read_eval_log_sample
 from inspect_ai.model import ChatMessage
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers.inspect.attempt_identities import build_attempt_identities
+from forkline.importers.inspect.graders import describe_implicit_grader, select_probed_samples
 from forkline.importers.inspect.log_scores import LogScores, get_tag_name, list_declared_metrics
 from forkline.importers.inspect.log_settings import get_scoring, get_seeds, get_settings
 from forkline.importers.inspect.manifests import build_manifest_keys
-from forkline.importers.inspect.trials import LogTrials, get_task_id
+from forkline.importers.inspect.trials import LogTrials, get_start_milliseconds, get_task_id
 from forkline.importers.model.import_options import ImportOptions
 from forkline.importers.model.imported_log import (
     Attempt,
@@ -30,14 +32,23 @@ from forkline.importers.model.imported_log import (
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
 _MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags
 _REMOVED_MEDIA = "<base64-data-removed>"  # what a log written with --no-log-images holds
+# A streamed sample differs from its log in such content. The log escapes lone surrogates.
+_ALTERED_CONTENT = re.compile(f"{_REMOVED_MEDIA}|[\ud800-\udfff]")
 
 
 def _read_log(source: Path | IO[bytes], log_format: Literal["eval", "json"]) -> EvalLog:
-    excluded_fields = _TRANSCRIPT_FIELDS if isinstance(source, Path) else None
+    path = source if isinstance(source, Path) and log_format == "eval" else None
+    excluded_fields = _TRANSCRIPT_FIELDS if path else None
     try:
-        return read_eval_log(
+        log = read_eval_log(
             source, format=log_format, resolve_attachments="core", exclude_fields=excluded_fields
         )
+        for sample in select_probed_samples(log) if path else ():
+            assert path is not None
+            sample.events = read_eval_log_sample(
+                path, sample.id, sample.epoch, format="eval", exclude_fields={"messages", "store"}
+            ).events
+        return log
     except Exception as error:  # The reader raises the errors of its ZIP, JSON and model libraries.
         raise InvalidRecordError(f"not a readable Inspect AI log: {error!s:.500}") from error
 
@@ -62,7 +73,7 @@ def _describe_message(message: ChatMessage) -> list[object]:
     return [message.role, message.text, media]
 
 
-def describe_question(sample: EvalSample) -> dict[str, object]:
+def _describe_question(sample: EvalSample) -> dict[str, object]:
     """Return the content that identifies `sample`."""
     messages: list[list[object]] = [["user", sample.input, []]]
     if not isinstance(sample.input, str):
@@ -83,7 +94,7 @@ def _identify_samples(
     so an integer may name another question after a shuffle or in another shard. It is used only
     where the content does not identify the sample.
     """
-    questions = {name: describe_question(sample) for name, sample in samples.items()}
+    questions = {name: _describe_question(sample) for name, sample in samples.items()}
     hashes = {name: hash_content(question) for name, question in questions.items()}
     hash_counts = Counter(hashes.values())
     identities = {}
@@ -126,7 +137,7 @@ def _add_scores(
     imported: ImportedLog, log: EvalLog, options: ImportOptions, test_ids: dict[str, str]
 ) -> None:
     """Fill in the scores of `imported`. `test_ids` is by sample ID."""
-    samples = log.samples or []
+    samples, trials = log.samples or [], LogTrials(log, options.worker_id)
     planned_count = max(_count_planned_samples(log), len(samples))
     log_scores = LogScores(log, options, is_truncated=len(samples) < planned_count)
     selected = log_scores.selected
@@ -153,6 +164,11 @@ def _add_scores(
             continue
         imported.scores[source.metric] = {test_ids[name]: item for name, item in scores.items()}
         imported.scorer_options[source.metric] = log_scores.get_scorer_options(source)
+        imported.graders[source.metric] = describe_implicit_grader(log, source.scorer)
+        excluded = log_scores.list_excluded_epochs(source) if options.has_planned_repeats else ()
+        for sample in excluded:
+            execution = trials.get_epoch_execution(sample.epoch, sample)
+            imported.omitted_scores.add((source.metric, test_ids[str(sample.id)], execution))
         if log_scores.has_unit_range(source):
             imported.unit_metrics.add(source.metric)
     imported.metric, imported.reducer = selected.metric, log_scores.reducer
@@ -198,13 +214,6 @@ def _declare_executions(
         imported.executions[test_id] = executions
     if not imported.scores:
         imported.sample_counts = {key: len(item) for key, item in imported.executions.items()}
-    # An epoch to which a metric does not apply has no position in that metric's list.
-    if any(
-        len(repeats) != len(imported.executions[test_id])
-        for scores in imported.scores.values()
-        for test_id, repeats in scores.items()
-    ):
-        imported.executions = {}
 
 
 def _name_planned_samples(log: EvalLog) -> dict[str, str]:
@@ -225,12 +234,20 @@ def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) ->
         identities = _identify_samples(log.eval.task, samples)
         test_ids = {name: test_id for name, (test_id, _) in identities.items()}
         imported.origins = dict(identities.values())
+    elif options.is_run_test_id:  # Nobody has declared that a name identifies its sample.
+        for name, (_, origin) in _identify_samples(log.eval.task, samples).items():
+            imported.origins[names[name]] = origin
+            question = _describe_question(samples[name])
+            if not _ALTERED_CONTENT.search(json.dumps(question, ensure_ascii=False)):
+                imported.content_hashes[names[name]] = hash_content(question)
     if any(sample.scores for sample in log.samples) or log.status != "success":
         _add_scores(imported, log, options, test_ids)
     else:
         imported.offered_metrics = list_declared_metrics(log)
     planned_names = _name_planned_samples(log) if options.test_id == "name" else {}
     _declare_executions(imported, log, options, planned_names | test_ids)
+    assert imported.attempt is not None
+    imported.identities = build_attempt_identities(log, imported.attempt, options.worker_id)
     imported.tag_fields = TagFields(
         {name: {"task": log.eval.task} for name in planned_names.values()}
         | {
@@ -240,6 +257,7 @@ def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) ->
         },
         {"task", imported.cluster_by, *options.required_tags},
         _MIN_TAG_VALUE_LIMIT,
+        keeps_unique_fields=True,
     )
     for name, sample in samples.items():
         imported.test_names[test_ids[name]] = names[name]
@@ -256,7 +274,7 @@ def import_log(
 
 def _convert_header(log: EvalLog, options: ImportOptions) -> ImportedLog:
     task_id, sample_count = get_task_id(log), len(log.samples or ())
-    is_success = log.status == "success"
+    is_success, has_scores = log.status == "success", any(x.scores for x in log.samples or ())
     return ImportedLog(
         worker_id=options.worker_id or f"{log.eval.task}/{task_id}",
         is_worker_named=options.worker_id is not None,
@@ -272,7 +290,7 @@ def _convert_header(log: EvalLog, options: ImportOptions) -> ImportedLog:
         attempt=Attempt(
             task_id,
             frozenset(map(str, log.eval.dataset.sample_ids or ())),
-            (datetime.fromisoformat(log.eval.created).timestamp(), is_success, sample_count),
+            (get_start_milliseconds(log), is_success, sample_count, has_scores),
             frozenset(entry.log for entry in (log.eval.shards.ledger if log.eval.shards else ())),
         ),
     )
@@ -301,5 +319,7 @@ def convert_log(log: EvalLog, options: ImportOptions) -> ImportedLog:
     except InvalidRecordError as error:
         if is_success:
             raise
+        imported.error = error
+    except RunIncompleteError as error:  # as for invalidated samples, which a retry replaces
         imported.error = error
     return imported

@@ -215,7 +215,8 @@ class LogScores:
                 cause = "errored" if sample.error else "have no score"
                 cause = "were invalidated" if sample.invalidation else cause
                 names_by_cause[f"{cause} and count as missing"].append(_format_sample(sample))
-        for sample in self.list_excluded_epochs(self.selected):
+        is_planned = self._options.has_planned_repeats
+        for sample in () if is_planned else self.list_excluded_epochs(self.selected):
             cause = "were excluded in some epochs, which count as missing without --repeats planned"
             names_by_cause[cause].append(_format_sample(sample))
         return names_by_cause
@@ -255,10 +256,10 @@ class LogScores:
     def list_excluded_epochs(self, source: ScoreSource) -> list[EvalSample]:
         """Return the excluded trials of the samples to which `source` applies in another epoch.
 
-        Their scores may have decided the exclusion, so they are nulls. A null also keeps the
-        position of each other epoch in its sample's list.
+        Their scores may have decided the exclusion, so they are nulls. With planned repeats, the
+        records omit these nulls, which keep the position of each epoch in its sample's list.
         """
-        if self.reducer != "mean" or self._options.has_planned_repeats:
+        if self.reducer != "mean":
             return []
         included = {item.id for item in self._samples if not self.is_excluded(item, source)}
         return [x for x in self._samples if x.id in included and self.is_excluded(x, source)]

@@ -110,3 +110,11 @@ def get_seeds(log: EvalLog) -> dict[str, object]:
         for name, value in values.items()
         if value is not None and _SEED.fullmatch(name)
     }
+
+
+def get_model_settings(log: EvalLog) -> dict[str, object]:
+    """Return the settings of the evaluated model that also apply when a scorer calls it."""
+    settings = _select_settings("model_args", log.eval.model_args)
+    for config in log.eval.model_generate_config, log.plan.config:
+        settings |= _select_settings("config", config.model_dump(exclude={"max_tokens"}))
+    return settings

@@ -18,6 +18,11 @@ def get_task_id(log: EvalLog) -> str:
     return log.eval.task_id or log.eval.eval_id
 
 
+def get_start_milliseconds(log: EvalLog) -> int:
+    """Return the retry of the log's finished samples: its creation time."""
+    return max(0, round(datetime.fromisoformat(log.eval.created).timestamp() * 1000))
+
+
 class LogTrials:
     """Names the trials of one log `TASK/TASK_ID/epoch=N`.
 
@@ -30,10 +35,11 @@ class LogTrials:
         if worker_id is not None:
             seeds = get_seeds(log)
             job = worker_id + (f"/seeds={hash_content(seeds)[:8]}" if seeds else "")
-        self._prefix, self._is_success = f"{log.eval.task}/{job}", log.status == "success"
-        self._start_milliseconds = round(
-            datetime.fromisoformat(log.eval.created).timestamp() * 1000
-        )
+        self.prefix, self._is_success = f"{log.eval.task}/{job}", log.status == "success"
+        self._start_milliseconds = get_start_milliseconds(log)
+        # After `inspect eval --no-score`, `inspect score` gives the same attempts their scores.
+        samples = log.samples or ()
+        self._awaits_scores = not (any(x.scores for x in samples) or all(x.error for x in samples))
 
     def get_epoch_execution(self, epoch: int, sample: EvalSample | None) -> Execution:
         """Return the execution of `sample`, which is None if the planned epoch is not in the log.
@@ -49,5 +55,5 @@ class LogTrials:
         return self._build_execution(reducer, self._is_success)
 
     def _build_execution(self, name: str, is_finished: bool) -> Execution:
-        retry = max(0, self._start_milliseconds) if is_finished else MAX_RETRY
-        return Execution(shorten_name(f"{self._prefix}/{name}"), retry)
+        retry = self._start_milliseconds if is_finished and not self._awaits_scores else MAX_RETRY
+        return Execution(shorten_name(f"{self.prefix}/{name}"), retry)

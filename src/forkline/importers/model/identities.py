@@ -26,6 +26,9 @@ class IdentityKind(StrEnum):
     ORIGIN = "origin"  # the test ID of a sample, and its `SampleOrigin`
     ATTEMPT = "attempt"  # the ID of an agent's attempt, and that of the result which grades it
     TRIAL = "trial"  # the ID of an attempt, and the trial under which it counts
+    SHARD = "shard"  # the task ID of a log, and the merged log that holds its samples, or None
+    MERGED_SAMPLE = "merged"  # the same for the ID of an attempt
+    SCORES = "scores"  # an Inspect AI log and a scorer, and all of those scores
     # A test ID or a part of the benchmark, and its content, checksum or version. A `frozenset` has
     # the versions that the file treats as equivalent.
     VERSION = "version"
@@ -41,6 +44,8 @@ _MAX_DIGEST_COUNTS = dict.fromkeys(IdentityKind, 64) | {
     IdentityKind.VERSION: 600,
     IdentityKind.TRIAL: 256,
     IdentityKind.SPELLING: 16,
+    IdentityKind.SHARD: 300,
+    IdentityKind.MERGED_SAMPLE: 16,
 }
 _COLUMN_KINDS = IdentityKind.ALIAS, IdentityKind.TEST_SET
 _MAX_SCOPE_SIZE = 28_000  # characters of keys and digests

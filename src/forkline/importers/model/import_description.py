@@ -5,6 +5,7 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
+from forkline.importers.model.field_sketches import FieldSketch
 from forkline.importers.model.import_options import InputKind
 from forkline.records.record_limits import MAX_RETRY
 
@@ -17,21 +18,25 @@ NAMES_ADDED_IN_VERSION_3: dict[InputKind, re.Pattern[str]] = {
 # An imported record with at least this retry stands for scores that its finished log will have.
 # It is above the creation time of any log, in milliseconds.
 PROVISIONAL_RETRY = MAX_RETRY // 2
+# From this retry on, it has only nulls: those of a plan or of unfinished samples, or a mark.
+MIN_PLACEHOLDER_RETRY = MAX_RETRY // 4 * 3
 # "percentages": mostly cells such as 48%, none above 100%. "points": plain numbers such as 52.
 ScoreScale: TypeAlias = Literal["percentages", "points"]
 _MAX_TASK_NAME_LENGTH = 64
 
 
-class AbsentLog(msgspec.Struct, frozen=True):
+class AbsentLog(msgspec.Struct, frozen=True, omit_defaults=True):
     """A log that a manifest lists, and its directory lacks."""
 
     task: str
     keys: tuple[str, ...]  # a log with any of these among its `manifest_keys` is this log
+    # Of a live task. An earlier log with its task ID is one that it retries, and not this log.
+    start_milliseconds: int = 0
 
 
-def build_absent_log(task: str, keys: tuple[str, ...]) -> AbsentLog:
+def build_absent_log(task: str, keys: tuple[str, ...], start_milliseconds: int = 0) -> AbsentLog:
     """Return the mark of a task, with a name that many marks can share a record with."""
-    return AbsentLog(task[:_MAX_TASK_NAME_LENGTH], keys)
+    return AbsentLog(task[:_MAX_TASK_NAME_LENGTH], keys, start_milliseconds)
 
 
 class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -50,6 +55,8 @@ class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     reducer: str | None = None
     epoch_count: int | None = None
     scorer_options: dict[str, str] = {}  # hashes, by the metric's name in the file
+    # Hashes in the same way, of each grader that is, or by default would be, the evaluated model.
+    graders: dict[str, str] = {}
     score_values: dict[str, float | None] = {}
     # The name in the file of each metric that is stored under another. None matches any name.
     source_metrics: dict[str, str | None] = {}
@@ -80,3 +87,5 @@ class ImportDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults
     has_planned_repeats: bool = False
     absent_logs: list[AbsentLog] = []  # at the time of the import
     manifest_keys: list[str] = []  # by which this log meets an `AbsentLog` of another record
+    # Of a part of a run. Only the records of a file's first worker have them.
+    field_sketches: list[FieldSketch] = []

@@ -7,6 +7,7 @@ from decimal import Decimal
 from typing import Any, NamedTuple, TypeAlias
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers.model.field_sketches import FieldSketch
 from forkline.importers.model.identities import Identities, IdentityScope
 from forkline.importers.model.identities import SampleOrigin as SampleOrigin
 from forkline.importers.model.identities import hash_content as hash_content
@@ -41,6 +42,7 @@ class TagFields:
     other_names: Collection[str] = ()  # of fields that cannot become tags
     # Of a table, in place of `fields_by_test`: the text of each field, by name and test ID.
     texts_by_name: dict[str, dict[str, str]] = field(default_factory=dict)
+    keeps_unique_fields: bool = False  # in a part of a run, whose other parts may repeat them
 
 
 @dataclass
@@ -87,6 +89,10 @@ class ImportedLog:
     partial_tags: Collection[str] = ()  # tags that a test without a score lacks
     zeroed_metrics: Collection[str] = ()  # by name in the file: those with an error that became 0
     scorer_options: dict[str, object] = field(default_factory=dict)  # by metric
+    graders: dict[str, object] = field(default_factory=dict)  # by metric, as in `ScoreDefinition`
+    # The metric in the file, the test ID and the execution of each null that no record gets.
+    omitted_scores: set[tuple[str, str, Execution]] = field(default_factory=set)
+    field_sketches: Sequence[FieldSketch] = ()
     epoch_count: int | None = None  # if the expected score under `reducer` depends on it
     read_identities: Callable[[], Identities] | None = None  # of the whole table
     max_digest_count: int | None = None  # of each scope, in one record of a table
@@ -112,7 +118,8 @@ class ImportedLog:
     manifest_keys: list[str] = field(default_factory=list)  # by which a manifest may list it
     absent_logs: list[AbsentLog] = field(default_factory=list)
     groups: Sequence["ReportedGroup"] = ()
-    error: InvalidRecordError | None = None  # of a failed log; raised unless a retry supersedes it
+    # Of a failed or incomplete log. It is raised unless a retry supersedes the log.
+    error: InvalidRecordError | RunIncompleteError | None = None
     file_name: str = ""
 
     @property
@@ -137,7 +144,8 @@ class Attempt:
 
     task_id: str
     sample_ids: frozenset[str]  # planned
-    rank: tuple[float, bool, int]  # creation time, success and sample count; the highest is final
+    # The creation time, success, sample count and presence of scores. The highest is final.
+    rank: tuple[int, bool, int, bool]
     merged_file_names: frozenset[str]  # of the shards whose samples this log holds too
 
 

@@ -4,6 +4,7 @@ import json
 from collections import defaultdict
 from collections.abc import Sequence
 
+from forkline.importers.model.field_sketches import build_sketch
 from forkline.importers.model.imported_log import (
     MAX_AUTOMATIC_TAG_COUNT,
     MAX_AUTOMATIC_TAG_LENGTH,
@@ -26,20 +27,33 @@ def _format_fields(source: TagFields) -> dict[str, dict[str, str]]:
     return texts_by_name
 
 
-def _count_categories(name: str, texts_by_source: dict[TagFields, dict[str, str]]) -> int | None:
-    """Return the number of a field's values, or None unless they are short and repeat."""
+def _count_values(name: str, texts_by_source: dict[TagFields, dict[str, str]]) -> int | None:
+    """Return the number of a field's values, or None unless they are short."""
     values = {text for texts in texts_by_source.values() for text in texts.values()}
-    test_count = len(set[str]().union(*texts_by_source.values()))
-    limit = max(test_count // 2, *(source.min_value_limit for source in texts_by_source))
     is_short = all(
         len(text) <= MAX_AUTOMATIC_TAG_LENGTH and text.strip() and text.isprintable()
         for text in (name, *values)
     )
-    return len(values) if is_short and len(values) <= limit else None
+    return len(values) if is_short else None
 
 
-def assign_tags(logs: Sequence[ImportedLog]) -> None:
-    """Set the tags of `logs`: the required fields, and those with the fewest values."""
+def _rank_field(
+    value_count: int, texts_by_source: dict[TagFields, dict[str, str]], is_part_of_run: bool
+) -> int | None:
+    """Return 0 for a field whose values repeat, 1 for one that may yet, and None for no tag."""
+    test_count = len(set[str]().union(*texts_by_source.values()))
+    if value_count <= max(test_count // 2, *(item.min_value_limit for item in texts_by_source)):
+        return 0
+    # The method ignores a tag while no two tests have one value.
+    is_kept = is_part_of_run and all(item.keeps_unique_fields for item in texts_by_source)
+    return 1 if is_kept and value_count == test_count else None
+
+
+def assign_tags(logs: Sequence[ImportedLog], is_part_of_run: bool = False) -> None:
+    """Set the tags of `logs`: the required fields, and those with the fewest values.
+
+    With `is_part_of_run`, each file also describes the fields that other parts may repeat.
+    """
     sources = dict.fromkeys(log.tag_fields for log in logs)
     columns: dict[str, dict[TagFields, dict[str, str]]] = defaultdict(dict)
     kept_names: dict[TagFields, set[str]] = {}
@@ -52,8 +66,9 @@ def assign_tags(logs: Sequence[ImportedLog]) -> None:
         kept_names[source] = {name for name in texts_by_name if name in source.required_names}
         remaining_count = record_limits.MAX_TAG_NAMES_PER_RECORD - len(kept_names[source])
         free_counts[source] = min(MAX_AUTOMATIC_TAG_COUNT, remaining_count)
-    counts = {name: _count_categories(name, column) for name, column in columns.items()}
-    for _, name in sorted((count, name) for name, count in counts.items() if count):
+    counts = {name: count for name, item in columns.items() if (count := _count_values(name, item))}
+    ranks = {name: _rank_field(counts[name], columns[name], is_part_of_run) for name in counts}
+    for *_, name in sorted((x, counts[name], name) for name, x in ranks.items() if x is not None):
         lacking_sources = [source for source in columns[name] if name not in kept_names[source]]
         if all(free_counts[source] > 0 for source in lacking_sources):
             for source in lacking_sources:
@@ -63,6 +78,15 @@ def assign_tags(logs: Sequence[ImportedLog]) -> None:
         source: {name: _shorten_texts(columns[name][source]) for name in sorted(names)}
         for source, names in kept_names.items()
     }
+    names = sorted(counts, key=lambda name: (ranks[name] is not None, -counts[name], name))
+    for source, log in {x.tag_fields: x for x in reversed(logs) if is_part_of_run}.items():
+        log.field_sketches = [
+            build_sketch(name, columns[name][source], name in kept_names[source])
+            for name in names
+            if source in columns[name] and counts[name] > 1
+            # A field that repeats here is omitted only for the limit on tags, as among all files.
+            if ranks[name] != 0 or name in kept_names[source]
+        ][:MAX_AUTOMATIC_TAG_COUNT]
     for log in logs:
         source = log.tag_fields
         log.tags, log.omitted_tags = tags[source], all_names[source] - kept_names[source]

@@ -32,7 +32,7 @@ from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
 from forkline.records.record_limits import LATE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
 from forkline.records.set_digest import hash_sorted_ids
-from forkline.results import Result, SurveySummary
+from forkline.results import NO_CLUSTERS, Result, SurveySummary
 
 
 class RecordSurvey(msgspec.Struct, frozen=True):
@@ -208,8 +208,22 @@ def check_imported_options(evidence: GateEvidence, surveys: Sequence[RecordSurve
     metric, sides = get_metric(evidence), map(evidence.options.select_side, range(len(surveys)))
     declared = (side.missing_score for side in sides)
     scores = {x.get(metric) if isinstance(x, dict) else x for x in declared} - {None, 0}
-    for run, survey in zip(evidence.inputs, surveys, strict=True):
-        for part in survey.imports.list_scores(run.name, metric) if survey.imports else ():
+    for side, (run, survey) in enumerate(zip(evidence.inputs, surveys, strict=True)):
+        imports = survey.imports or ImportSummary()
+        if imports.lost_tags and evidence.options.cluster_by != NO_CLUSTERS:
+            raise ConflictError(
+                f"{run.name}: {imports.describe_lost_tags()}, or pass --cluster-by none"
+            )
+        missing_score = evidence.options.select_side(side).missing_score
+        if isinstance(missing_score, dict):
+            missing_score = missing_score.get(metric)
+        if imports.retried_worker_id and missing_score != "random":
+            raise ConflictError(
+                f"{run.name}: worker {imports.retried_worker_id!r} has errors that the log of a "
+                "retry replaces, and a run counts the first; gate the logs, submit them to a new "
+                "run, or pass --missing-score random if the errors say nothing of the model"
+            )
+        for part in imports.list_scores(run.name, metric):
             # A run that a harness reports to may have been created without the harness's clusters.
             if (tag := part.definition.cluster_by) and evidence.options.cluster_by is None:
                 raise ConflictError(

@@ -1,4 +1,4 @@
-"""A run that Inspect AI reports to, or that gets its logs one by one, differs from those logs."""
+"""A run that Inspect AI reports to, or that gets its logs one by one, equals them or is refused."""
 
 import contextlib
 import os
@@ -16,21 +16,24 @@ from inspect_ai.log import (
     recompute_metrics,
     write_eval_log,
 )
-from inspect_ai.scorer import accuracy, scorer
 
 import forkline
 import forkline.live.inspect_hook
 from forkline.live import inspect_reporter
 from forkline.tokens import create_token
+from tests.client.conftest import refusing_url
 from tests.importers.inspect_logs import (
     fail_on_request,
     make_sample,
     make_samples,
-    read_score,
     scripted,
+    write_log,
 )
-from tests.known_issues.commands import PASSED, REFUSED
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.commands import PASSED, REFUSED, try_command, try_on_cluster
+
+__all__ = ["refusing_url", "try_command", "try_on_cluster", "write_log"]
+
+pytestmark = pytest.mark.parametrize("has_trigger", [False, True])
 
 SECRET = "a secret that only this test uses"
 
@@ -65,15 +68,14 @@ def assert_run_equals_logs(try_on_cluster, run_id):
         )
         if may_refuse and on_run.exit_code == REFUSED:
             return
-        assert_correct(on_run.exit_code == on_logs.exit_code == PASSED, (on_run, on_logs))
+        assert on_run.exit_code == on_logs.exit_code == PASSED, (on_run, on_logs)
         for name in "estimate", "interval", "repeated_pass_rates":
             actual, expected = (item.parse_json()["result"].get(name) for item in (on_run, on_logs))
-            assert_correct(actual == expected, (name, actual, expected))
+            assert actual == expected, (name, actual, expected)
 
     return assert_equal
 
 
-@xfail_with_trigger("only a live run has digests of its samples' content")
 def test_live_run_is_not_compared_with_logs_of_other_questions(
     write_log, report_live, try_on_cluster, run_id, has_trigger
 ):
@@ -83,10 +85,9 @@ def test_live_run_is_not_compared_with_logs_of_other_questions(
     baseline = write_log([make_sample([0], f"{edition} {n}") for n in range(10)])
     assert try_on_cluster("runs", "seal", run_id).exit_code == PASSED
     outcome = try_on_cluster("compare", run_id, baseline.location, "--at-least=0")
-    assert_correct(outcome.exit_code == (REFUSED if has_trigger else PASSED), outcome)
+    assert outcome.exit_code == (REFUSED if has_trigger else PASSED), outcome
 
 
-@xfail_with_trigger("the digest of a sample omits its metadata and files")
 def test_shards_of_samples_with_one_prompt_stay_distinct(
     write_log, report_live, try_on_cluster, run_id, has_trigger
 ):
@@ -101,10 +102,9 @@ def test_shards_of_samples_with_one_prompt_stay_distinct(
     result = try_on_cluster("runs", "seal", run_id, "--json").parse_json()
     outcome = try_on_cluster("check", run_id, "--at-least=0")
     test_count = result["design"]["test_count"]
-    assert_correct(test_count == 20 or (has_trigger and outcome.exit_code == REFUSED), test_count)
+    assert test_count == 20 or (has_trigger and outcome.exit_code == REFUSED), test_count
 
 
-@xfail_with_trigger("each submission chooses its own tags")
 def test_sharded_run_keeps_a_field_that_repeats_across_shards(
     write_log, report_live, assert_run_equals_logs, has_trigger
 ):
@@ -115,7 +115,6 @@ def test_sharded_run_keeps_a_field_that_repeats_across_shards(
     assert_run_equals_logs(may_refuse=has_trigger)
 
 
-@pytest.mark.parametrize("has_trigger", [False, True])
 def test_run_with_several_reducers_is_refused_like_its_log(
     write_log, report_live, assert_run_equals_logs, has_trigger
 ):
@@ -125,7 +124,6 @@ def test_run_with_several_reducers_is_refused_like_its_log(
     assert_run_equals_logs(may_refuse=has_trigger)
 
 
-@xfail_with_trigger("a merged log has a task ID of its own, so its trials are new")
 def test_merged_log_adds_nothing_to_its_shards(
     write_log, report_live, try_on_cluster, assert_run_equals_logs, run_id, has_trigger
 ):
@@ -146,7 +144,6 @@ def test_merged_log_adds_nothing_to_its_shards(
     assert_run_equals_logs(may_refuse=has_trigger)
 
 
-@xfail_with_trigger("both versions of a log have the same trial and retry, so they are averaged")
 def test_rescored_log_is_not_averaged_with_its_old_scores(
     write_log, try_on_cluster, assert_run_equals_logs, run_id, has_trigger
 ):
@@ -179,7 +176,6 @@ def quiz():
 """
 
 
-@xfail_with_trigger("the retry of an invalidated sample has a higher retry, so it does not count")
 def test_retry_replaces_invalidated_scores(
     write_log, report_live, assert_run_equals_logs, tmp_path, monkeypatch, has_trigger
 ):
@@ -195,7 +191,6 @@ def test_retry_replaces_invalidated_scores(
     assert_run_equals_logs(may_refuse=has_trigger)
 
 
-@pytest.mark.parametrize("has_trigger", [False, True])
 def test_live_report_to_an_imported_run_counts_each_test_once(
     write_log, report_live, try_on_cluster, client, run_id, has_trigger
 ):
@@ -205,10 +200,9 @@ def test_live_report_to_an_imported_run_counts_each_test_once(
     with report_live():
         write_log(samples)
     test_count = client.seal(run_id).design.test_count
-    assert_correct(test_count == 10, test_count)
+    assert test_count == 10, test_count
 
 
-@pytest.mark.parametrize("has_trigger", [False, True])
 def test_two_models_that_start_at_once_do_not_share_a_run(
     write_log, cluster, client, run_id, monkeypatch, has_trigger
 ):
@@ -236,10 +230,9 @@ def test_two_models_that_start_at_once_do_not_share_a_run(
     report_log(0)
     assert has_reported.is_set() == has_trigger
     models = {record.metadata.get("model") for record in client.export_records(run_id)} - {None}
-    assert_correct(models == {"mockllm/b"}, models)
+    assert models == {"mockllm/b"}, models
 
 
-@pytest.mark.parametrize("has_trigger", [False, True])
 @pytest.mark.parametrize(
     "options", [{"expected_workers": 1, "auto_seal": True}, {"metric": "score"}]
 )
@@ -257,10 +250,9 @@ def test_submit_token_reports_like_an_operate_token(
         write_log(make_samples(*[[1]] * 10))
         result = operator.get_result("run")
     is_complete = result.estimate == 1 and "metric" in options
-    assert_correct(is_complete or result.record_count == 0, (result.record_count, result.estimate))
+    assert is_complete or result.record_count == 0, (result.record_count, result.estimate)
 
 
-@pytest.mark.parametrize("has_trigger", [False, True])
 def test_outage_is_reported_under_every_display(refusing_url, tmp_path, has_trigger):
     (tmp_path / "quiz.py").write_text(TASK_SOURCE)
     variables = {"FORKLINE_URL": refusing_url, "FORKLINE_RUN": "run", "SCORE": "1"}
@@ -280,29 +272,4 @@ def test_outage_is_reported_under_every_display(refusing_url, tmp_path, has_trig
         check=True,
     )
     output = " ".join((process.stdout + process.stderr).split())
-    assert_correct("runs submit" in output, output)
-
-
-@scorer(metrics=[accuracy()])
-def renamed():
-    async def score(state, target):
-        return await read_score(state, target)
-
-    return score
-
-
-@xfail_with_trigger("a run that the hook creates takes the names of the scorers as its metrics")
-def test_suite_with_differently_named_scorers_is_gated_like_its_logs(
-    write_log, report_live, try_on_cluster, client, run_id, has_trigger
-):
-    if not has_trigger:
-        client.create_run(run_id, metric="score")
-    for name, task_scorer in ("a", scripted()), ("b", renamed()):
-        with report_live():
-            write_log(
-                [make_sample([1], f"{name} {n}") for n in range(10)], name=name, scorer=task_scorer
-            )
-    client.seal(run_id)
-    assert try_on_cluster("check", "logs/", "--metric=score", "--at-least=0.7").exit_code == PASSED
-    outcome = try_on_cluster("check", run_id, "--metric=score", "--at-least=0.7")
-    assert_correct(outcome.exit_code == PASSED, outcome)
+    assert "runs submit" in output, output

@@ -1,0 +1,55 @@
+"""The models that graded the samples of an Inspect AI log.
+
+A scorer that names no model gets the evaluated one, and neither its options nor the roles of the
+log then show the grader. The events of a sample do, also after `inspect score --model`.
+"""
+
+from inspect_ai.event import EventTreeSpan, ModelEvent, event_sequence, event_tree
+from inspect_ai.log import EvalLog, EvalSample
+
+from forkline.importers.inspect.log_settings import get_model_settings
+
+_BUILT_IN_GRADERS = "model_graded_qa", "model_graded_fact"
+
+
+def select_probed_samples(log: EvalLog) -> list[EvalSample]:
+    """Return the samples whose events are read. Those of all samples may not fit into memory."""
+    scored = [sample for sample in log.samples or () if sample.scores and not sample.error]
+    return scored[:1] + scored[1:][-1:]
+
+
+def _find_called_models(log: EvalLog, scorer: str) -> set[str]:
+    models = set[str]()
+    for sample in select_probed_samples(log):
+        spans = [node for node in event_tree(sample.events) if isinstance(node, EventTreeSpan)]
+        for span in spans:  # The loop appends the descendants of each span.
+            spans += [node for node in span.children if isinstance(node, EventTreeSpan)]
+            if (span.type, span.name) == ("scorer", scorer):
+                models.update(x.model for x in event_sequence([span]) if isinstance(x, ModelEvent))
+    return models
+
+
+def _has_default_grader(log: EvalLog, scorer: str) -> bool:
+    """Return whether `scorer` is a built-in one for which the log names no grader."""
+    for item in log.eval.scorers or ():
+        if item.name == scorer and scorer.rpartition("/")[2] in _BUILT_IN_GRADERS:
+            options = item.options or {}
+            role = options.get("model_role", "grader")
+            role = role.get("name") if isinstance(role, dict) else role
+            return options.get("model") is None and role not in (log.eval.model_roles or {})
+    return False
+
+
+def describe_implicit_grader(log: EvalLog, scorer: str) -> list[object] | None:
+    """Return the grader of `scorer`, or None unless it is or may be the evaluated model."""
+    models = _find_called_models(log, scorer)
+    if _has_default_grader(log, scorer):
+        models = models or {log.eval.model}
+    elif log.eval.model not in models or log.eval.model in _list_role_models(log):
+        return None
+    return [sorted(models), get_model_settings(log) if log.eval.model in models else None]
+
+
+def _list_role_models(log: EvalLog) -> list[str]:
+    roles = (log.eval.model_roles or {}).values()
+    return [model.model for item in roles for model in (item if isinstance(item, list) else [item])]

@@ -1,0 +1,92 @@
+"""Inspect AI logs are not compared if each model has graded itself."""
+
+import inspect_ai
+import msgspec
+import pytest
+from inspect_ai.log import write_eval_log
+from inspect_ai.model import ModelOutput, get_model
+from inspect_ai.scorer import Score, accuracy, model_graded_qa, scorer
+
+from forkline.errors import ConflictError
+from forkline.importers import FileSet, ImportOptions
+from forkline.importers.checks.definition_checks import check_compared_scores
+from tests.importers.inspect_logs import make_samples, scripted
+from tests.known_issues.commands import PASSED, REFUSED, try_command
+
+__all__ = ["try_command"]
+
+
+def build_model(name):
+    return get_model(
+        f"mockllm/{name}", custom_outputs=lambda *_: ModelOutput.from_content(name, "GRADE: C")
+    )
+
+
+@scorer(metrics=[accuracy()])
+def ask_model(name=None):
+    async def score(state, target):
+        await (build_model(name) if name else get_model()).generate("Is it right?")
+        return Score(value=1)
+
+    return score
+
+
+@pytest.fixture
+def write_logs(write_log):
+    """A function that evaluates the models `a` and `b`."""
+
+    def write(**options):
+        samples = make_samples(*[[1]] * 10)
+        return [write_log(samples, model=build_model(name), **options) for name in "ab"]
+
+    return write
+
+
+@pytest.fixture
+def compare_logs(try_command):
+    def compare(logs, *options):
+        paths = [log.location for log in logs]
+        return try_command("compare", *paths, "--at-least=-0.9", *options).exit_code
+
+    return compare
+
+
+@pytest.mark.parametrize("log_format", ["eval", "json"])
+@pytest.mark.parametrize("build_scorer", [model_graded_qa, ask_model])
+def test_self_graded_models_are_not_compared(write_logs, compare_logs, build_scorer, log_format):
+    logs = write_logs(scorer=build_scorer(), log_format=log_format)
+    assert compare_logs(logs) == compare_logs(logs, "--metric=score") == REFUSED
+    assert compare_logs(logs, "--allow-mixed-scoring") == PASSED
+
+
+@pytest.mark.parametrize("grader", ["a", "g"])
+def test_common_grader_may_be_one_of_the_models(write_logs, compare_logs, grader):
+    roles = {"model_roles": {"grader": build_model(grader)}}
+    assert compare_logs(write_logs(scorer=model_graded_qa(), eval_options=roles)) == PASSED
+    assert compare_logs(write_logs(scorer=ask_model(grader))) == PASSED
+
+
+def test_another_metric_of_self_graded_logs_is_compared(write_logs, compare_logs):
+    logs = write_logs(scorer=[model_graded_qa(), scripted()])
+    assert compare_logs(logs, "--metric=scripted") == PASSED
+
+
+def test_logs_that_one_model_has_graded_again_are_compared(write_logs, compare_logs):
+    logs = write_logs(scorer=model_graded_qa())
+    for log in logs:
+        options = {"model": build_model("g"), "action": "overwrite", "display": "none"}
+        write_eval_log(inspect_ai.score(log, model_graded_qa(), **options), log.location)
+    assert compare_logs(logs) == PASSED
+
+
+def test_records_without_graders_are_compared_only_with_their_own_model(write_logs):
+    def define_scores(log):
+        with FileSet([log.location]) as files:
+            return files.list_defined_scores()[0]
+
+    logs = write_logs(scorer=model_graded_qa())
+    earlier = define_scores(logs[0])
+    earlier.definition = msgspec.structs.replace(earlier.definition, graders={}, settings_version=2)
+    check_compared_scores([earlier, define_scores(logs[0])], ImportOptions())
+    with pytest.raises(ConflictError, match="the grader"):
+        check_compared_scores([earlier, define_scores(logs[1])], ImportOptions())
