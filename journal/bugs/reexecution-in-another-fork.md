@@ -8,8 +8,11 @@ against 1% if they ran again under their own fork.
 **Cause.** Only siblings were merged into one worker, so the estimate with equal weights counted the other shards twice.
 
 **Fix.** A worker whose rarely shared tests ran in m forks counts as 1 / m of a worker in each. Merging them would have moved scores to an arbitrary fork.
-The design misses in 4.0% of 300 runs, and one with 5% of re-executions in 4.3%, down from 26%. The standard error is 1.1 points, so these runs do not show that the limit of 3.5% holds.
+That left 4.0% of 300 runs.
 
-**Cost.** The design's median width goes from 0.23 to 0.29, which it has with re-executions under the same fork. No further query.
+The rest had a second cause. A shard's effect was split between two forks, so the forks agreed too well. If every shard ran in two forks, the bounds missed in 3.8% and 4.2% of 400 runs.
+The shards are now a further factor, unless most of them ran in most branches. In 2,500 runs each, the first design misses in 2.2%, and the second in 1.9% and 2.2%.
 
-**Test.** `test_reexecution_in_another_fork_is_no_further_worker` in `tests/pooling/design/test_worker_shares.py`.
+**Cost.** The design's median width goes from 0.23 to 0.29, which it has with re-executions under the same fork. That of the second design goes from 0.127 to 0.145. Such runs have one more factor to sum.
+
+**Tests.** `test_reexecution_in_another_fork_is_no_further_worker` and `test_executions_in_two_forks_share_the_effect_of_their_shard` in `tests/pooling/design/test_worker_shares.py`.

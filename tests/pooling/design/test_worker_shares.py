@@ -114,3 +114,37 @@ def test_names_do_not_decide_which_executions_are_linked() -> None:
     bounds = [compute_upper_bound(prefix) for prefix in "abcd"]
 
     assert bounds == pytest.approx([bounds[0]] * 4)
+
+
+@pytest.mark.parametrize("fork_step", [0, 1])
+@pytest.mark.parametrize(("omitted_count", "further_count"), [(4, 0), (0, 2), (4, 2)])
+def test_unequal_executions_are_one_worker(
+    omitted_count: int, further_count: int, fork_step: int
+) -> None:
+    records = []
+    for shard, effect in enumerate(draw_effects(400)):
+        for execution in range(3 if effect > 0.7 else 1):
+            private_count = 20 + 5 * effect - omitted_count * execution
+            record = build_worker(shard, effect, private_count, 180, execution)
+            further_tests = list_ids(record["worker_id"], further_count * bool(execution))
+            record["scores"] |= dict.fromkeys(further_tests, float(effect))
+            fork = (shard + fork_step * execution) % 40
+            records.append(record | {"lineage": ["root", f"fork-{fork}"]})
+
+    # The shards' mean is 0, and Student's margin for it is 0.098.
+    assert forkline.pool(records).interval.lower < -0.09
+
+
+def test_executions_in_two_forks_share_the_effect_of_their_shard() -> None:
+    """Each fork has half of the effect of twice as many shards, so the forks agree too well."""
+    forks = np.random.default_rng(1).integers(100, size=(400, 2))
+    records = [
+        build_worker(shard, effect, 20, 180, execution)
+        | {"lineage": ["root", f"fork-{forks[shard, execution]}"]}
+        for shard, effect in enumerate(draw_effects(400))
+        for execution in range(2)
+    ]
+
+    interval = forkline.pool(records).interval
+
+    assert interval.upper - interval.lower > 2 * 0.09

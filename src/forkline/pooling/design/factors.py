@@ -134,6 +134,13 @@ class RecordSet:
             self.derived[key] = _find_lineage_factors(self, includes_workers, test_shares)
         return list(self.derived[key])
 
+    def find_shard_factors(self, test_shares: Array | None) -> list["Factor"]:
+        """Return the factor of the shards, if it adds a term that `tree_factors` lack."""
+        key = "shards", None if test_shares is None else hash_array(test_shares)
+        if key not in self.derived:
+            self.derived[key] = _find_shard_factors(self, test_shares)
+        return list(self.derived[key])
+
     def group_equal_tests(self, is_declared: bool) -> Integers:
         """Number the records of `columns` that may continue each other, and give the others -1.
 
@@ -167,7 +174,7 @@ class Factor:
     relevance: float = 1.0  # multiplies the factor's margin
     is_flat: bool = False  # the groups are the workers of one snapshot, and not its forks
     is_even: bool = False  # sibling lineages have equal attempts and weights on the whole run
-    fork_counts: Integers | None = None  # of each group of workers; see `_count_shard_forks`
+    fork_counts: Integers | None = None  # of each group of workers; see `_count_linked_workers`
     # The cache of `split_groups`, by the digest of the branches.
     _parts: dict[bytes, "FactorParts"] = field(default_factory=dict, init=False, compare=False)
 
@@ -256,7 +263,7 @@ def _find_lineage_factors(
         ):
             factor = replace(records.build_factor("lineages", shards), is_flat=True)
             if test_shares is not None:
-                fork_counts = _count_shard_forks(factor, test_shares[1, positions])
+                fork_counts = _count_linked_workers(factor, test_shares[1:, positions])
                 factor = replace(factor, fork_counts=fork_counts)
             return [factor]
     branches = records.branches
@@ -278,12 +285,12 @@ def _find_lineage_factors(
 def _merge_reexecutions(records: RecordSet, keys: Integers | None = None) -> Integers:
     """Take siblings with one test set for executions of a shard, unless very many have that set.
 
-    Those are replicates of a suite. Records with equal, positive `keys` count as one test set.
+    Those are replicates of a suite. Records with equal `keys` count as one test set.
     """
     columns, positions, rows = records.columns, records.positions, records.distinct_rows
     workers, sets = columns.node_indexes[positions], columns.test_set_indexes[positions]
     if keys is not None:
-        sets = find_first_rows(np.where(keys > 0, -keys, sets))
+        sets = keys
     record_counts = np.bincount(workers[rows], minlength=len(columns.node_parents))
     max_count = math.isqrt(np.count_nonzero(record_counts))
     record_counts[columns.node_parents[1:]] = 0  # A worker that others fork from stays a node.
@@ -297,19 +304,44 @@ def _merge_reexecutions(records: RecordSet, keys: Integers | None = None) -> Int
     return nodes[workers]
 
 
-def _count_shard_forks(workers: Factor, keys: Integers) -> Integers:
-    """Return for each group of `workers` how many have its shard, after siblings were merged.
+def _count_linked_workers(workers: Factor, links: Integers) -> Integers:
+    """Return the inverse of the share of one worker that each group of `workers` counts as.
 
-    Records with equal, positive `keys` have one shard. A group with several keys has the count 1.
+    `links` are the `LinkedExecutions` by record. The shards of a linked group have equal shares,
+    and so have the forks of a shard. A worker with several shards has the count 1.
     """
-    rows = workers.records.distinct_rows
-    rows = rows[list_distinct_rows(workers.record_groups[rows], find_first_rows(keys[rows]))]
-    groups = workers.record_groups[rows]
-    rows = rows[(np.bincount(groups)[groups] == 1) & (keys[rows] > 0)]
-    _, shards, sizes = np.unique(keys[rows], return_inverse=True, return_counts=True)
-    counts = np.ones(len(workers.labels), np.int64)
-    counts[workers.record_groups[rows]] = sizes[shards]
+    (shards, groups), rows = links, workers.records.distinct_rows
+    rows = rows[list_distinct_rows(workers.record_groups[rows], shards[rows])]
+    labels = workers.record_groups[rows]
+    rows = rows[np.bincount(labels)[labels] == 1]
+    shards, groups = shards[rows], groups[rows]
+    shard_counts = np.bincount(groups[list_distinct_rows(shards)])
+    counts, max_count = np.ones(len(workers.labels), np.int64), math.isqrt(len(workers.labels))
+    for sizes in np.bincount(shards)[shards], shard_counts[groups]:
+        counts[workers.record_groups[rows]] *= np.where(sizes <= max_count, sizes, 1)
     return counts
+
+
+def _find_shard_factors(records: RecordSet, test_shares: Array | None) -> list[Factor]:
+    """Return the factor of the shards if some ran again in another branch.
+
+    The executions of a shard may share its effect, as they do under one worker ID. Test sets that
+    most branches run are the parts of a suite instead.
+    """
+    positions, rows, branches = records.positions, records.distinct_rows, records.branches
+    if records.branch_depth == 0 or len(branches.labels) < 2 or records.test_counts.max() < 2:
+        return []
+    shards = records.columns.test_set_indexes[positions]
+    if test_shares is not None:
+        labels = np.zeros(shards.max() + 1, np.int64)
+        labels[shards[rows]] = test_shares[2, positions[rows]]
+        shards = labels[shards]
+    branch_counts = np.bincount(shards[list_distinct_rows(shards, branches.record_groups)])
+    branch_counts = branch_counts[branch_counts > 0]
+    is_suite = 2 * np.median(branch_counts) > len(branches.labels)
+    if len(branch_counts) < _MIN_SHARD_COUNT or branch_counts.max() < 2 or is_suite:
+        return []
+    return [records.build_factor("fork", shards + 1)]
 
 
 def are_siblings_uneven(parents: Integers, leaves: Integers, weights: Floats) -> bool:

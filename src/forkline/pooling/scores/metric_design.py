@@ -21,7 +21,7 @@ from forkline.pooling.design.selection import (
     select_repeats,
 )
 from forkline.pooling.design.tag_clusters import ClusterTags, TaggedTests, find_cluster_tags
-from forkline.pooling.design.worker_shares import sum_test_shares
+from forkline.pooling.design.worker_shares import omit_linked_groups, sum_test_shares
 from forkline.pooling.numerics.arrays import Array
 from forkline.pooling.numerics.table_cache import cache_attribute
 from forkline.pooling.queries.evidence_queries import Rounds, RoundsCache, gather_rounds
@@ -53,7 +53,8 @@ class Hypothesis:
     @cache_attribute
     def factors(self) -> list[Factor]:
         lineages = self.records.find_lineage_factors(self.weighs_workers, self.test_shares)
-        return self.records.tree_factors + self.further_factors + lineages
+        shards = self.records.find_shard_factors(self.test_shares)
+        return self.records.tree_factors + self.further_factors + shards + lineages
 
     @cache_attribute
     def branch_copy_counts(self) -> Array | None:
@@ -221,13 +222,13 @@ def find_hypotheses(
         sum_test_shares(records, scores, may_share_tests) for records in subsets
     )
     min_count = min(len(records.positions) for records in copies.subsets)
-    return [
+    hypotheses = [
         Hypothesis(
             records,
             scores,
             hidden_forks.get(records, []) + contexts[index],
             weighs_workers=records in copies.subsets and len(records.positions) == min_count,
-            test_shares=all_shares[index],
+            test_shares=omit_linked_groups(all_shares[index]),
             retry_bounds=all_bounds[index] if index < len(all_bounds) else None,
             max_copy_counts=copies.max_copy_counts,
             omits_retries=records in first_records,
@@ -235,6 +236,12 @@ def find_hypotheses(
             is_ranked_by_names=any(item.may_have_symmetry for item in rankings),
         )
         for index, records in enumerate(subsets)
+    ]
+    # Shards that share several rare tests may be separate workers, or executions of one shard.
+    return hypotheses + [
+        replace(item, test_shares=shares)
+        for item, shares in zip(hypotheses, all_shares, strict=True)
+        if item.weighs_workers and shares is not None and (shares != item.test_shares).any()
     ]
 
 

@@ -57,7 +57,7 @@ def may_have_copied_attempts(design: MetricDesign, mean: CoveredFit, k: int) -> 
     """Return whether some of a test's `k` attempts may be copies of others."""
     has_undeclared_workers = mean.fit.totals.shared_count and not design.selected.is_declared
     is_mixed = has_undeclared_workers and k > design.scores.traits.min_repeat_count
-    return bool(is_mixed or len(design.hypotheses) > 1)
+    return bool(is_mixed or len({item.records for item in design.hypotheses}) > 1)
 
 
 def list_rate_limits(

@@ -1,0 +1,42 @@
+"""Records are executions of one shard if their rare tests are nested, and not by chance."""
+
+import numpy as np
+import pytest
+
+from forkline.pooling.pool import LocalReduction, encode_records
+from forkline.pooling.structure.linked_executions import link_executions
+from tests.pooling.means.builders import build_record, list_ids
+
+
+def list_links(test_lists: list[str], partition_count: int = 1) -> list[list[list[int]]]:
+    """Return the shards and the groups of several records. Each letter is a rare test."""
+    all_tests = [*map(list, test_lists), *(list_ids(f"other-{n}", 3) for n in range(30))]
+    records = [
+        build_record(f"w{n}", n, evidence={"test_case": list_ids("shared", 9) + tests})
+        for n, tests in enumerate(all_tests)
+    ]
+    reduction = LocalReduction(encode_records(records), partition_count=partition_count)
+    rows = np.argsort(reduction.columns.estimates)
+    links = reduction.run_rounds(link_executions(reduction.columns.test_set_indexes, rows))
+    return [
+        sorted(np.flatnonzero(x == n).tolist() for n in np.flatnonzero(np.bincount(x) > 1))
+        for x in links
+    ]
+
+
+@pytest.mark.parametrize("partition_count", [1, 3])
+@pytest.mark.parametrize(
+    ("test_lists", "shards", "groups"),
+    [
+        (["abcde", "abc", "a"], [[0, 1, 2]], [[0, 1, 2]]),
+        (["ab", "abcde", "de"], [[0, 1, 2]], [[0, 1, 2]]),
+        (["abcdx", "abcdy", "abcdy"], [[1, 2]], [[0, 1, 2]]),
+        (["ab", "bc", "cd"], [], []),
+        (["a", "ab", "ac", "ac"], [[2, 3]], [[2, 3]]),
+    ],
+    ids=["prefixes", "parts", "further_tests", "chain", "test_of_several_shards"],
+)
+def test_links(
+    test_lists: list[str], shards: list[list[int]], groups: list[list[int]], partition_count: int
+) -> None:
+    assert list_links(test_lists, partition_count) == [shards, groups]
