@@ -76,6 +76,39 @@ def test_few_samples_beyond_the_tests_are_no_repeats():
     assert not list_missing_parts(*runs)
 
 
+def build_repeated_means(pass_rate, sample_counts):
+    """Return 20 means of 50 tests each, whose sample counts cycle through `sample_counts`."""
+    return [
+        convert_to_mean(record) | {"sample_count": sample_counts[index % len(sample_counts)]}
+        for index, record in enumerate(draw_tiered_run(pass_rate))
+    ]
+
+
+def test_few_samples_beyond_three_repeats_are_no_attempts():
+    runs = build_repeated_means(0.7, range(151, 154)), build_repeated_means(0.5, range(151, 157))
+    assert not list_missing_parts(*runs)
+    assert not list_missing_parts(runs[0])
+
+
+def test_listed_observations_among_the_samples_are_no_attempts():
+    runs = (
+        build_repeated_means(0.7, range(151, 190, 4)),
+        build_repeated_means(0.5, range(170, 230, 9)),
+    )
+    for records in runs:
+        for index, record in enumerate(records):
+            observations = [f"log-{index}-{n}" for n in range(record["sample_count"] - 150)]
+            record["evidence"] = record["evidence"] | {"observation": observations}
+    assert not list_missing_parts(*runs)
+
+
+@pytest.mark.parametrize("sample_counts", [(150, 162, 151, 161), (197, 198, 199), (149, 151, 152)])
+def test_sample_counts_that_omissions_explain_lack_attempts(sample_counts):
+    assert list_missing_parts(
+        build_repeated_means(0.7, sample_counts), build_repeated_means(0.5, [200])
+    )
+
+
 def test_lost_worker_of_means_shows_no_effect_of_a_common_setting():
     scored = [x | {"trial": x["worker_id"][-1]} for x in draw_replicated_shards(0.75)]
     roster = [

@@ -6,17 +6,22 @@ import numpy as np
 from msgspec.structs import replace
 
 from forkline.pooling.index.metric_columns import MetricColumn
-from forkline.pooling.numerics.arithmetic import sum_by_group, sum_ordered
+from forkline.pooling.numerics.arithmetic import (
+    compute_chi_squared_ratio,
+    sum_by_group,
+    sum_ordered,
+)
 from forkline.pooling.numerics.arrays import Floats, Integers
 from forkline.pooling.numerics.key_groups import find_first_rows
 from forkline.pooling.queries.evidence_queries import KeyedSums, RecordColumns, Rounds
 from forkline.pooling.queries.score_queries import TRIAL_COUNT_BITS
 from forkline.pooling.queries.trial_queries import HolderWeightsQuery
 from forkline.pooling.structure.declared_trials import number_trials
-from forkline.records.record_layout import ALL_KINDS_MASK, TEST_CASE_MASK
+from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, TEST_CASE_MASK
 from forkline.results import MIN_MEAN_REPEAT_COUNT, AttemptCounts
 
 _DECIMALS = 9  # The last bits of a sum depend on the order of the records, and so on their names.
+_OMISSION_TEST_LEVEL = 0.01
 
 
 def list_trial_counts(histogram: KeyedSums) -> list[list[int]]:
@@ -68,7 +73,10 @@ def count_mean_attempts(
     if column:  # The shorter lists of a record are among its missing scores.
         repeats[column.positions] = column.max_repeat_counts
     cells = find_first_rows(number_trials(columns)[rows], columns.test_set_indexes[rows])
-    repeats, sizes = repeats[rows], sizes[rows] / np.bincount(cells)[cells]
+    repeats = repeats[rows]
+    if not (column or is_flat[rows].any()):
+        repeats = _omit_other_samples(columns, rows, repeats)
+    sizes = sizes[rows] / np.bincount(cells)[cells]
     repeat_count = round(sum_ordered(repeats * sizes) / sum_ordered(sizes), _DECIMALS)
     counts = replace(
         counts,
@@ -84,6 +92,30 @@ def count_mean_attempts(
     test_sets = columns.test_set_indexes[rows]
     totals = sum_by_group(test_sets, repeats / np.bincount(cells)[cells])[test_sets]
     return _add_complete_repeats(counts, repeats, sizes, totals.round(_DECIMALS))
+
+
+def _omit_other_samples(columns: RecordColumns, rows: Integers, repeats: Floats) -> Floats:
+    """Return `repeats` without the samples that are no attempts, such as observations.
+
+    The records may list those. Or they all exceed one whole number of repeats by a few samples. For
+    one more repeat, each would lack nearly all of it, and that number would vary far more.
+    """
+    test_counts, observation_counts = (
+        columns.view_sizes[KIND_MASKS[kind]][rows] for kind in ("test_case", "observation")
+    )
+    listed = (columns.sample_counts[rows] - observation_counts) / test_counts
+    if (repeats % 1).any() and not np.ptp(listed) and listed[0] >= 1 and listed[0] % 1 == 0:
+        return listed
+    count = math.floor(repeats.min())
+    excess_counts = (repeats - count) * test_counts
+    if count < 2 or not np.ptp(repeats) or repeats.max() - count >= MIN_MEAN_REPEAT_COUNT - 1:
+        return repeats
+    # Of the binomial distribution, if each of the attempts of one more repeat is omitted by chance.
+    variance = sum_ordered((test_counts - excess_counts) * repeats / (count + 1)) / len(repeats)
+    deviations = excess_counts - test_counts * (sum_ordered(excess_counts) / test_counts.sum())
+    freedom = len(repeats) - 1
+    limit = variance * freedom * compute_chi_squared_ratio(_OMISSION_TEST_LEVEL, freedom)
+    return np.floor(repeats) if sum_ordered(np.square(deviations)) < limit else repeats
 
 
 def _add_complete_repeats(
