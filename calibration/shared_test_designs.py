@@ -36,9 +36,12 @@ class SharedTests:
     execution_count: int = 2
     execution_stddev: float = 0.01
     omitted_count: int = 0  # the most private tests that a further execution lacks
+    further_count: int = 0  # of the tests that a further execution has of its own
+    changes_fork: bool = False  # a further execution runs in a random fork
     keeps_worker_id: bool = False
     prompt_shares: tuple[float, ...] = ()  # of the workers; the rest have no prompt
     prompt_stddev: float = 0.0
+    prompt_counts: tuple[int, int] = (0, 0)  # further prompts of a worker, and of the run
     example_counts: tuple[int, int] = (0, 0)  # of a worker, and of the run; they have no effect
     has_test_prompts: bool = False
     setup_count: int = 0  # observations that all workers share
@@ -46,6 +49,7 @@ class SharedTests:
     observation_count: int = 0
     observation_slope: float = 0.0
     repeat_count: int = 1  # samples of each test, which add no precision
+    has_sample_precisions: bool = False  # the precisions count those samples as independent
     is_flat: bool = False
     is_pass_fail: bool = False
     has_scores: bool = False
@@ -80,7 +84,9 @@ class Layout:
         self.shards = np.r_[np.arange(design.worker_count), repeated]
         omitted_counts = rng.integers(design.omitted_count + 1, size=len(repeated))
         tests += [
-            tests[shard][: len(tests[shard]) - count]
+            np.r_[
+                tests[shard][: len(tests[shard]) - count], self._allocate_ids(design.further_count)
+            ]
             for shard, count in zip(repeated, omitted_counts, strict=True)
         ]
         self.tests = tests
@@ -88,6 +94,13 @@ class Layout:
         shares = np.cumsum(design.prompt_shares)
         self._prompts = np.searchsorted(shares, rng.random(design.worker_count))
         self._traits = traits
+        self._execution_forks = self.forks[self.shards]
+        if design.changes_fork:
+            self._execution_forks[design.worker_count :] = rng.choice(self.forks, len(repeated))
+        self._held_prompts = np.zeros((design.worker_count, 0), np.int64)
+        if design.prompt_counts[0]:
+            keys = rng.random((design.worker_count, design.prompt_counts[1]))
+            self._held_prompts = np.argsort(keys)[:, : design.prompt_counts[0]]
 
     def _allocate_ids(self, count: float) -> Integers:
         return (next(self._counter) << 24) + np.arange(max(0, round(count)))
@@ -120,6 +133,7 @@ class Layout:
             count = design.observation_count + design.observation_slope * self._traits[shard]
             prompts = [f"p{item}" for item in tests.tolist() * design.has_test_prompts]
             prompts += [f"e{item}" for item in held_examples[shard].tolist()]
+            prompts += [f"part{item}" for item in self._held_prompts[shard].tolist()]
             if self._prompts[shard] < len(design.prompt_shares):
                 prompts.append(f"system{self._prompts[shard]}")
             observations = np.concatenate([setup, pairs[shard // 2], self._allocate_ids(count)])
@@ -131,7 +145,10 @@ class Layout:
             }
             evidence = {kind: ids for kind, ids in evidence.items() if ids}
             subtree = shard // (design.fork_count or 1)
-            path = [f"f{self.forks[shard]}", *(str(subtree >> level & 1) for level in range(3))]
+            path = [
+                f"f{self._execution_forks[index]}",
+                *(str(subtree >> level & 1) for level in range(3)),
+            ]
             records.append(
                 values[index]
                 | {
@@ -155,8 +172,10 @@ class Layout:
             )
         )
         prompt_effects = np.r_[rng.normal(0, design.prompt_stddev, len(design.prompt_shares)), 0]
-        effects = worker_effects + fork_effects[self.forks] + prompt_effects[self._prompts]
-        effects = rng.normal(effects[self.shards], design.execution_stddev)
+        effects = worker_effects + prompt_effects[self._prompts]
+        part_effects = rng.normal(0, design.prompt_stddev, design.prompt_counts[1])
+        effects = (effects + part_effects[self._held_prompts].sum(axis=1))[self.shards]
+        effects = rng.normal(effects + fork_effects[self._execution_forks], design.execution_stddev)
         scores = rng.normal(size=self.incidence.shape[1])[self.incidence.indices]
         scores += np.repeat(effects, np.diff(self.incidence.indptr))
         return (scores > 0).astype(np.float64) if design.is_pass_fail else scores
@@ -204,4 +223,29 @@ def draw_design(seed: int) -> SharedTests:
         observation_slope=choose([0, sign * 10]),
         repeat_count=1 if design.is_pass_fail else choose([1, 1, 4]),
         is_flat=generator.random() < 0.7,
+    )
+
+
+def draw_irregular_design(seed: int) -> SharedTests:
+    """Return `draw_design` with unequal executions, overlapping prompts or repeats."""
+    design, choose = draw_design(seed), random.Random(f"irregular {seed}").choice
+    if design.has_scores or seed % 3 == 0:
+        return replace(
+            design,
+            reexecuted_share=choose([-0.3, -0.1, 0.1, 0.3]),
+            execution_count=choose([2, 3, 5]),
+            omitted_count=choose([0, design.private_count // 2, design.private_count - 1]),
+            further_count=choose([0, 0, design.private_count // 5]),
+            changes_fork=choose([False, bool(design.fork_count)]),
+            keeps_worker_id=False,
+        )
+    if seed % 3 == 1:
+        return replace(design, repeat_count=choose([2, 5, 12]), has_sample_precisions=True)
+    counts, shares = choose([((2, 5), ()), ((3, 4), ()), ((4, 12), ()), ((0, 0), (0.3, 0.25))])
+    return replace(
+        design,
+        pool_size=round(design.shared_count * choose([1.5, 2.5, 6])),
+        prompt_shares=shares,
+        prompt_counts=counts,
+        is_flat=True,
     )

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 import forkline
-from calibration.shared_test_designs import Layout, SharedTests, draw_design
+from calibration.shared_test_designs import Layout, SharedTests, draw_design, draw_irregular_design
 from forkline.pooling.means.fit import fit_records
 from forkline.pooling.means.interval import compute_margins
 from forkline.pooling.numerics.arrays import Floats
@@ -21,6 +21,7 @@ MAX_MISS_RATE = 0.035
 # Means of a larger run are indexed once for this many trials.
 _MAX_SMALL_WORKER_COUNT, _TRIALS_PER_LARGE_LAYOUT = 1000, 100
 
+_REEXECUTED: dict[str, Any] = {"reexecuted_share": 0.25, "private_slope": 5}
 _SIZE_DESIGNS: dict[str, dict[str, Any]] = {
     "private_3": {"private_slope": 3},
     "private_minus_6": {"private_slope": -6},
@@ -57,6 +58,10 @@ _SIZE_DESIGNS: dict[str, dict[str, Any]] = {
         "fork_count": 0,
     },
     "reexecuted_all_no_forks": {"reexecuted_share": 1, "fork_count": 0},
+    "reexecuted_unequally": _REEXECUTED | {"execution_count": 4, "omitted_count": 12},
+    "reexecuted_with_further_tests": _REEXECUTED | {"execution_count": 3, "further_count": 3},
+    "reexecuted_in_other_fork": _REEXECUTED | {"changes_fork": True},
+    "reexecuted_all_in_other_fork": {"reexecuted_share": 1, "changes_fork": True},
     "sound": {},
     "sound_without_effects": {"worker_stddev": 0},
     "sound_private": {"private_slope": 5, "correlation": 0},
@@ -77,12 +82,17 @@ _FLAT_DESIGNS: dict[str, dict[str, Any]] = {
 _DILUTED: dict[str, Any] = {"shared_count": 45, "private_count": 5, "worker_stddev": 0.15}
 _SAMPLED: dict[str, Any] = {"shared_count": 100, "private_count": 0, "worker_stddev": 0.05}
 _PROMPTS: dict[str, Any] = {"prompt_shares": (1 / 12,) * 12, "prompt_stddev": 0.3}
+_SAMPLE_PRECISIONS: dict[str, Any] = {"repeat_count": 5, "has_sample_precisions": True}
+_OVERLAPPING: dict[str, Any] = {"pool_size": 250, "prompt_counts": (2, 5), "prompt_stddev": 0.3}
 # Each of these is measured by kind and as flat lists.
 _KIND_DESIGNS: dict[str, dict[str, Any]] = {
     "setup": _DILUTED | {"has_test_prompts": True, "setup_count": 30, "observation_count": 500},
     "sibling_observations": _DILUTED | {"sibling_observation_count": 300},
     "repeats": _DILUTED | {"repeat_count": 5, "observation_count": 250},
     "repeats_few_observations": _DILUTED | {"repeat_count": 8, "observation_count": 130},
+    "sample_precisions": _DILUTED | _SAMPLE_PRECISIONS,
+    "sample_precisions_pass_fail": _DILUTED | _SAMPLE_PRECISIONS | {"is_pass_fail": True},
+    "sample_precisions_observations": _DILUTED | _SAMPLE_PRECISIONS | {"observation_count": 250},
     "prompts_beside_core": _PROMPTS | {"pool_size": 200, "worker_stddev": 0.1},
     "prompts_in_pool": _SAMPLED | _PROMPTS | {"pool_size": 600},
     "prompts_in_large_pool": _SAMPLED | _PROMPTS | {"pool_size": 5000},
@@ -94,6 +104,12 @@ _KIND_DESIGNS: dict[str, dict[str, Any]] = {
     | _PROMPTS
     | {"pool_size": 600, "prompt_shares": (0.92, *[0.02] * 4), "worker_count": 256},
     "optional_prompt": _SAMPLED | _PROMPTS | {"pool_size": 600, "prompt_shares": (0.4,)},
+    "two_optional_prompts": _SAMPLED | _PROMPTS | {"pool_size": 300, "prompt_shares": (0.3, 0.3)},
+    "overlapping_prompts": _SAMPLED | _OVERLAPPING,
+    "overlapping_weak_prompts": _SAMPLED
+    | _OVERLAPPING
+    | {"prompt_stddev": 0.1, "worker_stddev": 0.3},
+    "sound_overlapping_prompts": _SAMPLED | _OVERLAPPING | {"prompt_stddev": 0},
     "examples": _PROMPTS | {"prompt_shares": (1 / 3,) * 3, "example_counts": (16, 24)},
     "sound_pool": _SAMPLED | {"pool_size": 600, "worker_stddev": 0.3},
     "sound_large_pool": _SAMPLED | {"pool_size": 5000, "worker_stddev": 0.3},
@@ -130,6 +146,16 @@ DESIGNS |= {
 DESIGNS["scores_few_tests"] = SharedTests(
     shared_count=27, private_count=3, private_slope=0.3, reexecuted_share=0.05, has_scores=True
 )
+DESIGNS["scores_few_tests_unequal"] = SharedTests(
+    shared_count=6,
+    private_count=4,
+    private_slope=0.7,
+    reexecuted_share=0.05,
+    execution_count=3,
+    omitted_count=2,
+    changes_fork=True,
+    has_scores=True,
+)
 
 
 def _pool_scores(layout: Layout) -> tuple[float, float, float]:
@@ -157,6 +183,7 @@ def _pool_means(layout: Layout, trial_count: int) -> list[tuple[float, float, fl
         means = np.add.reduceat(layout.draw_scores(), layout.incidence.indptr[:-1]) / counts
         rates = (means * counts + 0.5) / (counts + 1)
         precisions = counts / (rates * (1 - rates) if design.is_pass_fail else 1.0)
+        precisions *= design.repeat_count if design.has_sample_precisions else 1
         columns = dataclasses.replace(
             reduction.columns, estimates=means[order], precisions=precisions[order]
         )
@@ -188,10 +215,12 @@ def main() -> None:
     parser.add_argument("--workers", type=int, help="replaces each design's worker count")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--random", type=int, help="use this many random designs, from --seed on")
+    parser.add_argument("--irregular", action="store_true", help="draw irregular random designs")
     args = parser.parse_args()
     named = DESIGNS
     if args.random:
-        named = {str(seed): draw_design(seed) for seed in range(args.seed, args.seed + args.random)}
+        draw = draw_irregular_design if args.irregular else draw_design
+        named = {str(seed): draw(seed) for seed in range(args.seed, args.seed + args.random)}
     designs = {
         name: dataclasses.replace(design, worker_count=args.workers or design.worker_count)
         for name, design in named.items()

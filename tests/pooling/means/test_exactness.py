@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "f8da37d7ee099c7dd47fb1626d799ce930df74c9f1b41f30f59335309c558a60"
+    "forkline/6": "d79d87c0a5032666a2f764567d4d7c467059efe1d6bc69186fafacb5ea41746f"
 }
 
 

@@ -146,3 +146,20 @@ def test_search_depends_on_neither_partitions_nor_names(monkeypatch: pytest.Monk
 
     assert reduction.run_rounds(compute_result(reduction.columns, DEFAULT_OPTIONS)) == expected
     assert get_half_width(forkline.pool(renamed)) == pytest.approx(get_half_width(expected))
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["list_overlapping_prompts", "list_overlapping_weak_prompts", "list_two_optional_prompts"],
+)
+def test_prompts_that_do_not_divide_the_workers_are_covered(name: str) -> None:
+    lower, _, upper = measure_design(DESIGNS[name], 200, seed=0).T
+
+    miss_count = np.count_nonzero((lower > 0) | (upper < 0))
+    assert miss_count <= stats.binom.ppf(0.9, 200, 2 * MAX_MISS_RATE)
+
+
+def test_two_disjoint_prompts_of_some_workers_are_a_factor() -> None:
+    records = build_run(192, 300, lambda n: n % 3 if n % 3 < 2 else None, effects=[0.05, 0.05])
+
+    assert 0.9 < compute_flat_ratio(records) < 1.2

@@ -42,6 +42,7 @@ def build_rates(pass_counts: Sequence[int], formula: Formula, scale: float = 1) 
             f"w{index}",
             scale * count / SAMPLE_COUNT,
             formula(count) / scale**2,
+            evidence=list_ids(f"w{index}", SAMPLE_COUNT),
             sample_count=SAMPLE_COUNT,
         )
         for index, count in enumerate(pass_counts)

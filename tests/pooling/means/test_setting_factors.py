@@ -124,7 +124,7 @@ def test_private_ids_of_a_flat_list_do_not_dilute_its_shared_tests() -> None:
 
     assert get_half_width(forkline.pool(by_kind)) == pytest.approx(expected, rel=0.01)
     # The flat lists are also those of the 50 shared tests alone, with two repeats each.
-    assert get_half_width(forkline.pool(diluted)) == pytest.approx(Z_95 / 10, rel=0.01)
+    assert get_half_width(forkline.pool(diluted)) == pytest.approx(Z_95 / 50**0.5, rel=0.01)
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)

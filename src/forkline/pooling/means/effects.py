@@ -195,7 +195,7 @@ def _search_sample(
     is_incomplete &= bool(has_spare_id.any())
     test_counts = np.minimum(moments.view.sizes, columns.sample_counts[rows])
     measured = measure_set_effects(
-        sampled, is_remaining, is_incomplete, test_counts, design, moments
+        sampled, is_remaining, is_incomplete, test_counts, other_counts, design, moments
     )
     return factors, measured and Effect(measured[0], 0.0, measured[1])
 

@@ -20,9 +20,10 @@ from forkline.pooling.means.effects import (
     measure_sample_effect,
 )
 from forkline.pooling.means.execution_shares import compute_set_shares, estimate_overlap_shares
-from forkline.pooling.means.flat_variance import bound_flat_variance, find_diluted_lists
+from forkline.pooling.means.flat_variance import find_diluted_lists
 from forkline.pooling.means.leveling import level_branches
 from forkline.pooling.means.moments import Design, Moments, compute_moments
+from forkline.pooling.means.repeats import RepeatedMeans
 from forkline.pooling.means.retries import bound_retries
 from forkline.pooling.means.score_model import (
     NamedModel,
@@ -82,7 +83,7 @@ class Fit:
     leveled: Moments  # the weights of the three kinds of effects; usually `moments`
     agreement: Agreement  # its `total_variance` is at least `flat_variance`
     flat_variance: float  # see `bound_flat_variance`
-    score_variance: float  # of one score, averaged with the weights
+    score_variance: float  # of the score of one test, averaged with the weights
     degrees_of_freedom: float  # of `agreement.total_variance`
     relevance: float  # of the effects; below 1 if one branch has all but a few samples
     branch_effect: Effect | None
@@ -138,6 +139,7 @@ class _Setup(NamedTuple):
     shard_shares: Floats
     initial_discounts: Floats
     even_discounts: list[Floats]  # see `list_even_discounts`
+    test_variances: Floats  # of the mean of one test's repeats
 
 
 def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
@@ -220,6 +222,11 @@ def _fit_units(
     if is_declared_fork(np.flatnonzero(is_branch_node), columns.node_parents):
         relevance = 1.0
     design = Design(units.estimates, variances, discounts, branches, views)
+    by_count = normalize_weights(discounts * units.sample_counts)
+    repeats = RepeatedMeans(columns, units, scale, score_variances.used)
+    test_counts = repeats.count_tests(masks)
+    bounded = yield from repeats.bound_variances(design, by_count, test_counts)
+    design = replace(design, variances=bounded)
     setup = _Setup(
         units,
         unit_nodes,
@@ -231,8 +238,8 @@ def _fit_units(
         shares,
         initial_discounts,
         even_discounts,
+        np.where(test_counts < units.sample_counts, bounded * test_counts, score_variances.used),
     )
-    by_count = normalize_weights(discounts * units.sample_counts)
     weights = choose_weights(units, variances, discounts)
     fit = yield from _fit_weights(columns, setup, weights, options)
     # If every record is one sample, only the precisions say how much evidence each has.
@@ -280,9 +287,10 @@ def _fit_weights(
         score_step = 1.0 if scale.model == "pass_fail" else 0.0
         agreement = yield from measure_agreement(columns, units, design, moments, score_step)
     flat_view = build_view(columns, sample_mask, units.rows)
-    flat_variance = yield from bound_flat_variance(columns, flat_view, design.variances, weights)
+    repeats = RepeatedMeans(columns, units, scale, score_variances.used)
+    flat_variance = yield from repeats.bound_diluted_variance(design, moments, flat_view)
     agreement = replace(agreement, total_variance=max(agreement.total_variance, flat_variance))
-    score_variance = compute_mean(weights, score_variances.used)
+    score_variance = compute_mean(weights, setup.test_variances)
     degrees_of_freedom = math.inf
     if not scale.bounds:
         sample_count = score_variance / agreement.total_variance

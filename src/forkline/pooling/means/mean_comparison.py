@@ -12,6 +12,7 @@ from forkline.pooling.means.interval import (
     compute_estimate,
 )
 from forkline.pooling.means.mean_run import FittedRecords, MeanRun
+from forkline.pooling.means.paired_forks import compute_hidden_fork_variance
 from forkline.pooling.means.pairing import Side, compute_covariance
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
@@ -207,7 +208,11 @@ def _compute_pair_covariance(
     union: RecordColumns, runs: Sequence[RecordColumns], fits: Sequence[Fit], confidence: float
 ) -> Rounds[float]:
     side_a, side_b = yield from _build_sides(union, runs, fits)
-    return (yield from compute_covariance(union, side_a, side_b, confidence))
+    covariance = yield from compute_covariance(union, side_a, side_b, confidence)
+    if covariance <= 0:
+        return covariance
+    hidden_variance = yield from compute_hidden_fork_variance(union, side_a, side_b, confidence)
+    return max(0.0, covariance - hidden_variance / 2)
 
 
 def _build_sides(

@@ -60,7 +60,7 @@ class Side:
 def compute_covariance(union: RecordColumns, a: Side, b: Side, confidence: float) -> Rounds[float]:
     """Return a lower confidence bound on the covariance between the means of `a` and `b`."""
     view = build_view(union, KIND_MASKS["test_case"], np.arange(len(union.estimates)))
-    [image] = yield from _multiply_by_correlation(view, a, [a.compute_loadings()])
+    [image] = yield from multiply_by_correlation(view, a, [a.compute_loadings()])
     max_covariance = sum_ordered(b.compute_loadings() * image[b.rows])
     if max_covariance == 0:
         return 0.0
@@ -79,8 +79,8 @@ def _bound_correlation(view: View, a: Side, b: Side, error_rate: float) -> Round
     if degrees_of_freedom < _MIN_DEGREES_OF_FREEDOM or cross <= _MIN_COMMON_FRACTION * own:
         return -1.0
     x, y = a.compute_residuals(), b.compute_residuals()
-    [x_image] = yield from _multiply_by_correlation(view, a, [x])
-    [y_image] = yield from _multiply_by_correlation(view, b, [y])
+    [x_image] = yield from multiply_by_correlation(view, a, [x])
+    [y_image] = yield from multiply_by_correlation(view, b, [y])
     squares = sum_ordered(x * x_image[a.rows]) + sum_ordered(y * y_image[b.rows])
     products = 2 * sum_ordered(y * x_image[b.rows])
     difference = (squares - products) / compute_chi_squared_ratio(error_rate, degrees_of_freedom)
@@ -100,9 +100,9 @@ def _estimate_traces(view: View, side: Side, other: Side) -> Rounds[tuple[float,
     """
     unit_count = len(side.rows)
     probes = [side.center(signs) for signs in generate_signs(side.ranks, _PROBE_COUNT)]
-    images = yield from _multiply_by_correlation(view, side, probes)
+    images = yield from multiply_by_correlation(view, side, probes)
     own_images = [side.center(image[side.rows]) for image in images]
-    second_images = yield from _multiply_by_correlation(view, side, own_images)
+    second_images = yield from multiply_by_correlation(view, side, own_images)
     own = _compute_mean_square(own_images)
     fourth_power = _compute_mean_square([side.center(image[side.rows]) for image in second_images])
     cross = _compute_mean_square([other.center(image[other.rows]) for image in images])
@@ -113,7 +113,7 @@ def _compute_mean_square(vectors: list[Floats]) -> float:
     return sum_ordered(np.square(np.concatenate(vectors))) / len(vectors)
 
 
-def _multiply_by_correlation(view: View, side: Side, vectors: list[Floats]) -> Rounds[list[Floats]]:
+def multiply_by_correlation(view: View, side: Side, vectors: list[Floats]) -> Rounds[list[Floats]]:
     """Multiply `vectors`, given on the units of `side`, by the union's correlation matrix."""
     embedded = np.zeros((len(vectors), view.record_count))
     embedded[:, side.rows] = vectors

@@ -27,6 +27,7 @@ MAX_MEMBER_COUNT = 2**20  # memberships of units in sets that one search reads
 _PIVOT_COUNT = 3
 _MAX_PARTITION_COUNT, _MAX_STEPS_PER_MEMBER = 16, 128
 _MAX_UNCOVERED_FRACTION = 0.1
+MIN_LARGE_FRACTION = 0.1  # of the units, in a set that starts a factor with any coverage
 _MIN_ODDS = 20  # against a partition that sets of these sizes form by chance
 
 
@@ -121,10 +122,8 @@ def find_partitions(sampled: SampledSets, is_seed: Array) -> tuple[list[Integers
     partitions: list[Integers] = []
     remaining_steps, is_incomplete = _MAX_STEPS_PER_MEMBER * len(members), False
 
-    def extend_seed(seed: int, is_by_size: bool) -> tuple[bool, Integers]:
+    def extend_seed(seed: int, is_by_size: bool, uncovered_count: float) -> tuple[bool, Integers]:
         nonlocal remaining_steps
-        # A set of nearly all units is a test that a few lack, unless most of those have other sets.
-        uncovered_count = _MAX_UNCOVERED_FRACTION * min(unit_count, 2 * (unit_count - sizes[seed]))
         limits = int(uncovered_count), remaining_steps
         flags, scratch = np.array([~is_used, is_used & False]), np.zeros((2, unit_count), np.int64)
         is_found, steps = extend_partition(
@@ -137,10 +136,15 @@ def find_partitions(sampled: SampledSets, is_seed: Array) -> tuple[list[Integers
     for seed in dict.fromkeys(seeds[is_seed[seeds]].tolist()):
         if is_used[seed]:
             continue
-        is_found, chosen = extend_seed(seed, is_by_size=True)
+        # A set of nearly all units is a test that a few lack, unless most of those have other sets.
+        uncovered_count = _MAX_UNCOVERED_FRACTION * min(unit_count, 2 * (unit_count - sizes[seed]))
+        is_found, chosen = extend_seed(seed, True, uncovered_count)
         has_alternatives = len(chosen) > 1
         if has_alternatives and not is_found:
-            is_found, chosen = extend_seed(seed, is_by_size=False)
+            is_found, chosen = extend_seed(seed, False, uncovered_count)
+        if not is_found and MIN_LARGE_FRACTION <= sizes[seed] / unit_count <= 1 / 2:
+            # Large sets are seldom disjoint by chance, so many units may have none of them.
+            is_found, chosen = extend_seed(seed, True, unit_count - 1.5 * sizes[seed])
         if is_found:
             partitions.append(chosen)
             is_used[chosen] = True

@@ -50,7 +50,7 @@ def measure_agreement(
     """
     weights = moments.weights
     mean_variance = sum_ordered(weights * design.variances)
-    spread = sum_ordered(weights * (np.square(units.estimates - moments.mean) + units.spreads))
+    spread = measure_spread(units, moments)
     # Kish's effective count. A few heavy units leave the spread few degrees of freedom.
     shares = weights * design.variances / mean_variance
     degrees_of_freedom = max(1.0, 1 / sum_ordered(np.square(shares)) - 1)
@@ -64,19 +64,27 @@ def measure_agreement(
     # Fewer degrees of freedom only lower the threshold, so most runs need no probes.
     if ratio >= compute_chi_squared_ratio(_TEST_LEVEL, len(weights) - 1):
         return declared
-    trace = yield from _estimate_squared_trace(
+    degrees_of_freedom = yield from count_spread_degrees_of_freedom(
         columns, units, design.variances / expected_spread, moments
     )
-    degrees_of_freedom = max(1.0, 1 / max(trace, 1 / (len(weights) - 1)))
     if ratio >= compute_chi_squared_ratio(_TEST_LEVEL, degrees_of_freedom):
         return declared
     return Agreement(mean_variance, spread, degrees_of_freedom, mean_variance - spread)
 
 
-def _estimate_squared_trace(
+def measure_spread(units: Units, moments: Moments) -> float:
+    """Return S."""
+    squares = np.square(units.estimates - moments.mean) + units.spreads
+    return sum_ordered(moments.weights * squares)
+
+
+def count_spread_degrees_of_freedom(
     columns: RecordColumns, units: Units, variances: Floats, moments: Moments
 ) -> Rounds[float]:
-    """Return Hutchinson's estimate of the sum of squared eigenvalues of the spread."""
+    """Invert Hutchinson's estimate of the sum of the squared eigenvalues of S.
+
+    `variances` are scaled so that the expectation of S is 1.
+    """
     weights = moments.weights
     # Neither a change of units nor a clone under a new name changes these ranks.
     distances = np.abs(units.estimates - moments.mean)
@@ -91,4 +99,4 @@ def _estimate_squared_trace(
     trace = 0.0
     for image in images:
         trace += sum_ordered(weights * np.square(image - sum_ordered(weights * image)))
-    return trace / _PROBE_COUNT
+    return max(1.0, 1 / max(trace / _PROBE_COUNT, 1 / (len(weights) - 1)))

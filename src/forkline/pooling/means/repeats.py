@@ -1,0 +1,155 @@
+"""Step 5: bound the variance of means that have more samples than tests.
+
+A precision that is computed from the samples counts each repeat of a test as a further test. A
+record seldom shows whether its precision allows for the repeats, but the spread of the units limits
+the variance of the tests in which they differ.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from forkline.pooling.means.covariance import View, build_view
+from forkline.pooling.means.flat_variance import bound_flat_variance, find_diluted_lists
+from forkline.pooling.means.moments import Design, Moments, compute_moments
+from forkline.pooling.means.score_model import NamedModel, sum_squared_deviations
+from forkline.pooling.means.undeclared import count_spread_degrees_of_freedom, measure_spread
+from forkline.pooling.means.units import Units
+from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT, MIN_TEST_FRACTION
+from forkline.pooling.numerics.arithmetic import (
+    compute_chi_squared_ratio,
+    compute_mean,
+    is_multiple,
+    sum_ordered,
+)
+from forkline.pooling.numerics.arrays import Array, Floats
+from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
+from forkline.records.record_layout import TEST_CASE_MASK
+
+_SPREAD_ERROR_RATE = 0.15  # of the upper bound on the expected spread
+_MIN_SPREAD_FRACTION = 1e-6  # A smaller fraction of the units' variance is rounding error.
+# A precision of samples may be smoothed with these passes and failures, and rounded by this factor.
+_MAX_PSEUDO_COUNT, _MAX_ROUNDING_RATIO = 2, 1.25
+
+
+@dataclass(frozen=True)
+class RepeatedMeans:
+    """The units of a fit, whose precisions may be those of their samples."""
+
+    columns: RecordColumns
+    units: Units
+    scale: NamedModel
+    score_variances: Floats  # of one sample, if the precisions are those of the samples
+
+    def count_tests(self, sample_masks: list[int]) -> Floats:
+        """Return each unit's tests, or its samples if its precision cannot count a test twice.
+
+        The record with the most repeats decides, among a unit's records with test cases if it has
+        any. A few IDs name a suite or a shard, and not its tests.
+        """
+        columns, rows, owners = self.columns, self.units.records, self.units.record_units
+        counts, sample_counts = (
+            columns.view_sizes[TEST_CASE_MASK][rows],
+            columns.sample_counts[rows],
+        )
+        are_tests = counts >= MIN_SAMPLE_ID_COUNT
+        if not counts.all():
+            has_cases = (np.bincount(owners, counts) > 0)[owners]
+            sizes = np.minimum.reduce([build_view(columns, x, rows).sizes for x in sample_masks])
+            are_tests |= ~has_cases & _may_be_tests(sizes, sample_counts)
+            counts = np.where(has_cases, counts, sizes)
+        are_tests &= counts < sample_counts
+        repeat_counts = np.ones(len(self.units.rows))
+        if are_tests.any() and not self._allows_for_repeats():
+            np.maximum.at(
+                repeat_counts, owners[are_tests], sample_counts[are_tests] / counts[are_tests]
+            )
+        return self.units.sample_counts / repeat_counts
+
+    def bound_variances(
+        self, design: Design, weights: Floats, test_counts: Floats
+    ) -> Rounds[Floats]:
+        """Return variances from those of `design` up to those of one sample for each test."""
+        limits = self.score_variances / test_counts
+        if (limits == design.variances).all():
+            return design.variances
+        low, high = yield from gather_rounds(
+            compute_moments(each, weights) for each in (design, replace(design, variances=limits))
+        )
+        fraction = yield from self._fit_spread(
+            high, test_counts, (design.variances, limits), (low.variance, high.variance)
+        )
+        return design.variances + fraction * (limits - design.variances)
+
+    def bound_diluted_variance(self, design: Design, moments: Moments, view: View) -> Rounds[float]:
+        """Return `bound_flat_variance`, if a list's shared IDs may be equally repeated tests."""
+        columns, weights, sample_counts = self.columns, moments.weights, self.units.sample_counts
+        low = yield from bound_flat_variance(columns, view, design.variances, weights)
+        if not low or self._allows_for_repeats():
+            return low
+        shared_counts = (yield from view.sum_holder_range(2, len(view.rows))).id_counts
+        has_tests = find_diluted_lists(columns, view.rows)
+        has_tests &= _may_be_tests(shared_counts, sample_counts)
+        repeat_counts = np.maximum(1, sample_counts // np.maximum(1, shared_counts) * has_tests)
+        test_counts = sample_counts / repeat_counts
+        limits = np.maximum(design.variances, self.score_variances / test_counts)
+        if (limits == design.variances).all():
+            return low
+        high = yield from bound_flat_variance(columns, view, limits, weights)
+        fraction = yield from self._fit_spread(
+            moments, test_counts, (design.variances, limits), (low, high)
+        )
+        return low + fraction * (high - low)
+
+    def _allows_for_repeats(self) -> bool:
+        """Return whether the precisions are too low to be those of samples within the range."""
+        bounds = self.scale.bounds or ((0.0, 1.0) if _are_pass_counts(self.columns) else None)
+        if not bounds:
+            return False
+        counts, width = self.units.sample_counts, bounds[1] - bounds[0]
+        rates = counts * (self.units.estimates - bounds[0]) / width + _MAX_PSEUDO_COUNT
+        rate = compute_mean(counts, rates / (counts + 2 * _MAX_PSEUDO_COUNT))
+        max_variance = _MAX_ROUNDING_RATIO * rate * (1 - rate) * width * width
+        return compute_mean(counts, self.score_variances) > max_variance
+
+    def _fit_spread(
+        self,
+        moments: Moments,
+        test_counts: Floats,
+        variances: tuple[Floats, Floats],
+        mean_variances: tuple[float, float],
+    ) -> Rounds[float]:
+        """Return how far from the lower `variances` to the higher ones the units' spread allows.
+
+        `mean_variances` are those of the mean in both cases.
+        """
+        totals = [sum_ordered(moments.weights * each) for each in variances]
+        low, high = totals[0] - mean_variances[0], totals[1] - mean_variances[1]
+        # Near an end of the range, all tests in which the units differ may have equal scores.
+        spread = sum_ordered(np.square(moments.weights * self.scale.width / test_counts))
+        spread += measure_spread(self.units, moments)
+        if spread >= high or high - low <= _MIN_SPREAD_FRACTION * totals[1]:
+            return 1.0
+        degrees_of_freedom = yield from count_spread_degrees_of_freedom(
+            self.columns, self.units, variances[1] / high, moments
+        )
+        spread /= compute_chi_squared_ratio(_SPREAD_ERROR_RATE, degrees_of_freedom)
+        return min(1.0, max(0.0, (spread - low) / (high - low)))
+
+
+def _may_be_tests(id_counts: Floats, sample_counts: Array) -> Array:
+    return id_counts >= np.maximum(MIN_SAMPLE_ID_COUNT, MIN_TEST_FRACTION * sample_counts)
+
+
+def _are_pass_counts(columns: RecordColumns) -> bool:
+    """Return whether the sums are those of passes, and the precisions not those of other integers.
+
+    Integer scores, such as counts of errors, have an integer sum of squares.
+    """
+    means = columns.estimates
+    totals = means * columns.sample_counts
+    return bool(
+        0 <= means.min() <= means.max() <= 1
+        and is_multiple(totals, 1.0).all()
+        and not is_multiple(totals * means + sum_squared_deviations(columns), 1.0).all()
+    )

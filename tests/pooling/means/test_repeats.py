@@ -1,0 +1,96 @@
+"""The repeats of a test within a mean do not count as further tests."""
+
+import numpy as np
+import pytest
+from scipy import stats
+
+import forkline
+from tests.pooling.means.builders import (
+    Z_95,
+    RecordDict,
+    build_record,
+    flatten_evidence,
+    get_half_width,
+    list_ids,
+)
+
+REPEAT_COUNT = 10
+
+
+def build_run(
+    test_means: np.ndarray,
+    shared_count: int,
+    *,
+    is_pass_fail: bool = False,
+    has_test_precisions: bool = False,
+    observation_count: int = 0,
+) -> list[RecordDict]:
+    """`test_means` has a row for each worker. The shared tests have those of the first row."""
+    rng, records = np.random.default_rng(0), []
+    for index, row in enumerate(test_means):
+        scores = np.tile(np.r_[test_means[0, :shared_count], row[shared_count:]], (REPEAT_COUNT, 1))
+        if is_pass_fail:
+            scores = 1.0 * (rng.random(scores.shape) < scores)
+        error = stats.sem(scores.mean(axis=0) if has_test_precisions else scores.ravel())
+        tests = list_ids("shared", shared_count) + list_ids(f"w{index}", len(row) - shared_count)
+        evidence = {"test_case": tests, "observation": list_ids(f"log{index}", observation_count)}
+        records.append(
+            build_record(
+                f"w{index}",
+                scores.mean(),
+                error**-2,
+                evidence={kind: ids for kind, ids in evidence.items() if ids},
+                lineage=["root", f"fork-{index % 16}"],
+                sample_count=scores.size,
+            )
+        )
+    return records
+
+
+@pytest.mark.parametrize("is_pass_fail", [False, True])
+@pytest.mark.parametrize(("worker_count", "shared_count"), [(1, 40), (32, 40), (32, 36), (32, 20)])
+@pytest.mark.parametrize(("is_flat", "observation_count"), [(False, 0), (True, 0), (True, 400)])
+def test_margin_is_at_least_that_of_the_shared_tests(
+    worker_count: int, shared_count: int, is_pass_fail: bool, is_flat: bool, observation_count: int
+) -> None:
+    rng = np.random.default_rng(1)
+    means = rng.beta(0.3, 0.3, (worker_count, 40)) - 0.5 * (not is_pass_fail)
+    observation_count *= worker_count > 1  # A single flat list does not show its tests.
+    records = build_run(
+        means, shared_count, is_pass_fail=is_pass_fail, observation_count=observation_count
+    )
+
+    result = forkline.pool(map(flatten_evidence if is_flat else dict, records))
+
+    assert get_half_width(result) > 0.85 * Z_95 * means.std() * np.sqrt(shared_count) / 40
+
+
+def test_passes_of_all_repeats_have_the_bound_of_their_tests() -> None:
+    record = forkline.Record.from_scores(
+        [True] * 400, {"test_case": list_ids("t", 40)}, worker_id="w"
+    )
+
+    assert forkline.pool([record]).interval.lower <= stats.binomtest(40, 40).proportion_ci().low
+
+
+def test_pass_rates_with_the_precision_of_their_tests_keep_it() -> None:
+    means = np.random.default_rng(1).beta(0.3, 0.3, (32, 40))
+    records = build_run(means, 36, is_pass_fail=True, has_test_precisions=True)
+
+    assert get_half_width(forkline.pool(records)) < 1.15 * Z_95 * means.std() * 6 / 40
+
+
+def test_workers_that_agree_show_that_their_precisions_hold() -> None:
+    means = np.random.default_rng(1).normal(size=(128, 40))
+    records = build_run(means, 36, has_test_precisions=True)
+
+    expected = forkline.pool(record | {"sample_count": 40} for record in records)
+    assert get_half_width(forkline.pool(records)) < 1.25 * get_half_width(expected)
+
+
+@pytest.mark.parametrize("evidence", [{"test_case": ["suite"]}, list_ids("setting", 5)])
+def test_few_ids_are_not_the_tests(evidence: object) -> None:
+    record = build_record("w", 0.5, 800, evidence=evidence, sample_count=200)
+
+    expected = forkline.pool([record | {"evidence": list_ids("t", 200)}])
+    assert get_half_width(forkline.pool([record])) == pytest.approx(get_half_width(expected))
