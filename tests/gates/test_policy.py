@@ -124,3 +124,10 @@ def test_gate_on_pass_hat_k_refuses_random_nulls_of_an_open_run():
 
     with pytest.raises(forkline.RunIncompleteError, match="of a do not count as random"):
         compute_pass_rate(evidence, options, replace(gated, random_sides=[]))
+
+
+def test_roster_that_is_an_iterator_applies_to_every_check():
+    records = [{"worker_id": "w", "scores": {f"t{n}": 1 for n in range(100)}}]
+    policy = {"check": [{"name": name, "at_least": 0.8} for name in "ab"]}
+    report = forkline.evaluate_policy(policy, records, roster=iter(["w", "lost"]))
+    assert [check.decision for check in report.checks] == ["inconclusive"] * 2

@@ -273,9 +273,7 @@ def test_renaming_tests_changes_no_hidden_fork(rows):
 
 
 def test_renaming_tests_changes_no_design_of_a_run_with_equal_means():
-    designs = [pool(draw_run(2241, "scores", prefix)).design for prefix in "abcd"]
-
-    assert designs == [designs[0]] * 4
+    assert len({pool(draw_run(2241, "scores", prefix)).design for prefix in "abcd"}) == 1
 
 
 def test_renaming_tests_changes_no_difference_whose_readings_have_equal_margins():

@@ -1,6 +1,6 @@
 """Offline comparisons and gates: those of the cluster in one process."""
 
-from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import chain
 from typing import Unpack
@@ -169,6 +169,7 @@ def evaluate_policy(
         for item in (records, baseline_records)
         if item is not None
     ]
+    roster = list(roster) if isinstance(roster, Iterator) else roster
     return evaluate_checks(policy, lambda x: evaluate_gate(*runs, roster=roster, **x.arguments))
 
 

@@ -137,3 +137,12 @@ def test_result_does_not_decode_each_value_of_an_undeclared_tag(compute):
         compute(records)
 
     assert sum(item.callcount for item in profile.getstats() if "'decode'" in str(item.code)) < 5000
+
+
+def test_small_slice_counts_the_repeats_with_which_a_retry_continues_a_list():
+    tags = {f"t{n}": {"language": "go" if n < 19 else "py"} for n in range(50)}
+    records = [
+        {"worker_id": "w", "retry": retry, "scores": dict.fromkeys(tags, scores), "tags": tags}
+        for retry, scores in enumerate(([1, 1, 1], [None, None, None, 0, 0]))
+    ]
+    assert pool(records, where={"language": "go"}).estimate == pytest.approx(0.6)

@@ -18,7 +18,13 @@ from forkline.pooling.index import cell_access as access
 from forkline.pooling.index import entry_sums
 from forkline.pooling.index.cell_access import UNPLACED_PLACEHOLDER, Imputation, Rule
 from forkline.pooling.index.entries import NO_KEY_FACTORS, Entries, EntryState
-from forkline.pooling.index.entry_sums import OMITTED_COUNT, SLOT_COUNT, KeySums
+from forkline.pooling.index.entry_sums import (
+    FULL_SLOT_COUNT,
+    OMITTED_COUNT,
+    SHORTEST_LIST,
+    SLOT_COUNT,
+    KeySums,
+)
 from forkline.pooling.index.kept_tables import (
     KeptTables,
     SnapshotTables,
@@ -188,7 +194,12 @@ class SelectedScores:
                 entry_sums.RepeatTable, scale._replace(magnitude=1.0), metric, entries, labels, name
             )
             with self.tables.open_table(request) as table:
-                return table.convert_counts(self.key_count).round(_COUNT_DECIMALS)
+                counts = table.convert_counts(self.key_count).round(_COUNT_DECIMALS)
+            # Another execution may continue a list. No trial lacks more than all of a test's do.
+            absent_counts = (counts[:, FULL_SLOT_COUNT] - counts[:, SLOT_COUNT]).clip(0)
+            min_lengths = np.floor(entries.rule.max_list_length - absent_counts)
+            counts[:, SHORTEST_LIST] = np.maximum(counts[:, SHORTEST_LIST], min_lengths)
+            return counts
 
         return self.cache.get_or_build(name, count_repeats)
 
@@ -306,7 +317,7 @@ def identify_entries(selection: ScoreSelection) -> Hashable:
 
 def _limit_omitted_counts(counts: Array, column: int, selection: ScoreSelection) -> Array:
     """A repeat that one execution omits is not missing if another of the same trial has it."""
-    max_counts = np.minimum(counts[:, entry_sums.FULL_SLOT_COUNT], selection.max_attempt_count)
+    max_counts = np.minimum(counts[:, FULL_SLOT_COUNT], selection.max_attempt_count)
     limits = (max_counts - counts[:, SLOT_COUNT]).clip(0)
     omitted_counts: Array = np.minimum(counts[:, column], limits)
     return omitted_counts
