@@ -12,7 +12,9 @@ were read only from the first MiB.
 has no format yet, and has a key under which some tool writes long values. In a directory, a name counts only if the content agrees, and a
 renamed log beside other logs is read.
 
-**Cost.** A samples file from which `arguments`, `resps`, `filtered_resps` and `doc_hash` were all removed is read as a table. A large
-table that is one JSON object with a key such as `info` is scanned once more.
+**What failed.** At first a samples file needed a key such as `resps`, and one without its responses became a table. An object as its `doc`
+now suffices, unless the options name a table's columns.
+
+**Cost.** A table with `doc_id` and an object `doc` needs `--test-column` or `--score-column`. A large table that is one JSON object with a key such as `info` is scanned once more.
 
 **Test.** `tests/importers/test_json_formats.py`.

@@ -15,6 +15,7 @@ from tests.importers.table_files import pool_files
     [
         {"doc_id": "d"},
         {"doc_id": "d", "doc": "text"},
+        {"doc_id": "d", "doc": {"title": "text"}},
         {"retrieved": [{"doc_id": "d", "doc": "text"}]},
         {"answer": '{"doc_id": 1, "eval": {"created": 1}}'},
         {"status": "ok", "eval": {"task": "quiz"}, "response": {"created": 1}},

@@ -113,7 +113,7 @@ def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOption
         return delimited_exports.mark_table(table) if is_truncated else table
     if is_inspect_log(keys):
         return _import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)
-    if is_samples_file(keys):
+    if is_samples_file(keys, bool(options.test_columns or options.score_columns)):
         options.check_score_options("harness samples file")
         return [import_samples(_iterate_lines(chunks), find_task_results(path), options)]
     if is_results_file(keys):

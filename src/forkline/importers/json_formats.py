@@ -35,9 +35,15 @@ def is_inspect_log(keys: set[bytes]) -> bool:
     return b"eval/created" in keys and not keys.isdisjoint((b"eval/task", b"eval/dataset"))
 
 
-def is_samples_file(keys: set[bytes]) -> bool:
-    """Return whether `keys` are those of a sample of lm-evaluation-harness."""
-    return {b"doc_id", b"doc"} <= keys and not keys.isdisjoint(_LM_EVAL_SAMPLE_KEYS)
+def is_samples_file(keys: set[bytes], has_table_options: bool = False) -> bool:
+    """Return whether `keys` are those of a sample of lm-evaluation-harness.
+
+    A sample whose prompts and responses were removed still has an object as its `doc`. A table may
+    have that too, and `has_table_options` then says that it is one.
+    """
+    is_object = not has_table_options and any(key.startswith(b"doc/") for key in keys)
+    has_harness_key = not keys.isdisjoint(_LM_EVAL_SAMPLE_KEYS)
+    return {b"doc_id", b"doc"} <= keys and (has_harness_key or is_object)
 
 
 def is_results_file(keys: set[bytes]) -> bool:
