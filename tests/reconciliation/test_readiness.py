@@ -220,6 +220,11 @@ def test_removed_node_is_not_ready_until_it_restarts():
             await progress.run_operation(cluster, ClusterService.remove_node, machine.node_name)
         await asyncio.sleep(10)
         assert "was removed" in await check_ready(machine)
+        machine.kill_replica()
+        machine.start()  # as its supervisor does
+        await asyncio.sleep(10)
+        assert progress.list_nodes(cluster, "removed") == [machine.node_name]
+        assert await check_ready(machine) != "ok"
         await restart_with_settings([machine])
         assert await check_ready(machine) == "ok"
 

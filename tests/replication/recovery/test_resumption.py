@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from forkline.replication.recovery import restart_turns
 from forkline.replication.replica_messages import ListBatches, Listing, ListStreams
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.rpc.transport import Endpoint
@@ -124,6 +125,48 @@ def test_resumed_replica_is_unready_while_it_lacks_records_with_one_holder(is_se
         await progress.finish_run(cluster, client)
 
     run_script(steps)
+
+
+@pytest.mark.parametrize("resumed_count", [2, 3])
+def test_run_is_served_if_the_store_fails_again_during_the_next_start(resumed_count, monkeypatch):
+    begin_epoch = replica_node.begin_epoch
+
+    async def steps(cluster):
+        async def begin_without_store(*arguments):
+            await asyncio.sleep(1)  # long enough for every resumed replica to reach the store
+            disconnect_store(cluster, cluster.machines)
+            return await begin_epoch(*arguments)
+
+        await begin_outage(cluster)
+        for machine in cluster.machines[:resumed_count]:
+            await restart_replica(machine)
+        await asyncio.sleep(SAVE_SECONDS)
+        with monkeypatch.context() as patch:
+            patch.setattr(replica_node, "begin_epoch", begin_without_store)
+            heal_network(cluster)
+            await asyncio.sleep(3 * restart_turns.MAX_WAIT_SECONDS)
+        assert sum(machine.is_listening() for machine in cluster.machines) == 2
+        await submit_records(cluster.machines[0], [1])
+        heal_network(cluster)
+        await progress.wait_for_status(cluster)
+        assert (await seal_run(cluster.machines[0])).record_count == 2
+
+    simulate(steps)
+
+
+def test_resumed_replica_restarts_although_a_resumed_peer_has_died():
+    async def steps(cluster):
+        resumed, dead, third = cluster.machines
+        await begin_outage(cluster)
+        for machine in resumed, dead:
+            await restart_replica(machine)
+        await asyncio.sleep(SAVE_SECONDS)
+        dead.lose_power()
+        heal_network(cluster)
+        await asyncio.sleep(restart_turns.MAX_WAIT_SECONDS + SAVE_SECONDS)
+        assert (await seal_run(third)).record_count == 1
+
+    simulate(steps)
 
 
 def test_replicas_resume_again_if_the_store_answers_only_until_they_exit(monkeypatch):

@@ -1,5 +1,6 @@
 """A replica's start: take the node's name under a new epoch, and classify the disk."""
 
+import asyncio
 import contextlib
 import functools
 import logging
@@ -48,6 +49,8 @@ from forkline.utils.concurrency import retry_until_available
 
 SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
 PROBE_TIMEOUT_SECONDS = 1.0
+REMOVAL_POLL_SECONDS = 1.0
+REMOVAL_MESSAGE = "the node was removed; stop it, or restart it to rejoin"
 # A node that has never started, or has run only 0.1.0, has cast no vote that its disk could lack.
 FIRST_WITNESS_PROTOCOL_VERSION = 2
 UNKNOWN_DIRECTORY_ID = "unknown"  # matches only a disk that is declared current
@@ -112,6 +115,29 @@ async def begin_epoch(
     return Replica(context, checkpoint.epoch, streams, store, archives), checkpointer
 
 
+async def wait_while_removed(context: NodeContext, host: Host) -> None:
+    """Wait for a stop if an operator has removed the node since its supervisor started.
+
+    A new epoch rejoins the cluster, which only a start by the operator may cause.
+    """
+
+    async def is_removed() -> bool:
+        read_node = functools.partial(context.registry.read_node, context.settings.name)
+        return _was_removed_while_running((await retry_until_available(read_node))[0], host)
+
+    if host.commit_memory.get_epoch() and await is_removed():
+        logger.warning("%s", REMOVAL_MESSAGE)
+        while await is_removed():  # the store may be a restored one
+            await asyncio.sleep(REMOVAL_POLL_SECONDS)
+
+
+def _was_removed_while_running(node: Node | None, host: Host) -> bool:
+    if node is None or node.membership != "removed" or node.is_replaced:
+        return False
+    # A recovery of the store also marks nodes as removed, but without a `removal_id`.
+    return bool(node.removal_id) and 0 < node.epoch == host.commit_memory.get_epoch()
+
+
 async def mark_superseded(disk: Disk) -> None:
     """Keep a restart on this directory from taking the node's name back."""
 
@@ -153,6 +179,8 @@ class _Start:
         registry, name = self._context.registry, self._node.name
         await self._require_same_generation()
         previous, node_revision = await registry.read_node(name)
+        if _was_removed_while_running(previous, self._host):
+            raise UnavailableError(REMOVAL_MESSAGE)
         previous = previous or Node(name=name, url="")
         self._last_epoch = previous.epoch
         stored, checkpoint_revision = await read_checkpoint(registry, name)

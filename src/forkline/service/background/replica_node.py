@@ -21,16 +21,21 @@ from forkline.replication.disks.hosts import Host
 from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.recovery.cluster_restore import detect_cluster_restore
 from forkline.replication.recovery.later_files import set_aside_later_files
+from forkline.replication.recovery.restart_turns import RestartTurns
 from forkline.replication.recovery.resumption import (
     ImageSaver,
     ReplicaImage,
     has_outage_ended,
     note_store_answer,
-    probe_store,
     read_image,
     resume_epoch,
 )
-from forkline.replication.recovery.startup import begin_epoch, load_storage, mark_superseded
+from forkline.replication.recovery.startup import (
+    begin_epoch,
+    load_storage,
+    mark_superseded,
+    wait_while_removed,
+)
 from forkline.replication.reducers import Reducers
 from forkline.replication.replica import Replica
 from forkline.replication.witness.handoff import Handoffs
@@ -119,6 +124,9 @@ async def run_replica_node(
     )
     if (witness := await wait_unless_stopped(opening, stop)) is None:
         return
+    await wait_unless_stopped(wait_while_removed(context, host), stop)
+    if stop.is_set():
+        return
     await retry_until_available(
         lambda: set_aside_later_files(context, log, archives, witness, local_checkpoint)
     )
@@ -146,6 +154,7 @@ async def _run_epoch(
     metadata_store = registry.store
     if image:
         registry.store = UnavailableStore()
+    turns = RestartTurns(replica.context, is_resumed=image is not None)
     try:
         async with asyncio.TaskGroup() as group:
             writer = group.create_task(log.run_writer())
@@ -154,13 +163,12 @@ async def _run_epoch(
                 group.create_task(checkpointer.record_attribute_changes(host)),
                 group.create_task(
                     _serve_and_maintain(
-                        replica, host, witness, reducers, object_store, serve, image
+                        replica, host, witness, reducers, object_store, serve, image, turns
                     )
                 ),
             ]
             if image:
-                probes = retry_until_available(lambda: probe_store(metadata_store))
-                await wait_unless_stopped(probes, stop)
+                await wait_unless_stopped(turns.wait_for_turn(metadata_store), stop)
                 logger.info("the resumed epoch ends; the next process begins a new one")
             else:
                 await stop.wait()
@@ -212,6 +220,7 @@ async def _serve_and_maintain(
     object_store: ObjectStore | None,
     serve: Serve,
     image: ReplicaImage | None,
+    turns: RestartTurns,
 ) -> None:
     lifecycle = Lifecycle(replica.context, reducers)
     async with asyncio.TaskGroup() as group:
@@ -240,6 +249,7 @@ async def _serve_and_maintain(
         summaries = SummaryKeeper(replica, archiver.tier)
         reconciler.poller.listeners.append(summaries.track_run)
         services = (
+            turns,
             summaries,
             ChangeFeed(replica, reconciler.poller),
             WitnessService(replica, witness, reconciler.poller),
