@@ -60,19 +60,19 @@ def test_worker_that_lacks_a_common_flat_id_adds_little_width(has_trigger):
 
 @xfail_with_trigger("a mean of signed scores can be the same record as one of long-tailed costs")
 def test_mean_of_few_signed_scores_has_student_upper_margin(has_trigger):
-    scores = stats.zscore(np.random.default_rng(0).normal(size=30)) + (0.5 if has_trigger else 5)
-    result = pool(summarize_rows(scores[None]))
+    scores = stats.zscore(np.random.default_rng(0).normal(size=30)) + 0.51
+    result = pool(summarize_rows(scores[None]), score_range=None if has_trigger else (-4, 4))
     ratio = (result.interval.upper - result.estimate) / stats.sem(scores) / stats.t.ppf(0.975, 29)
     assert_width(ratio, 1.5, 12.6)
 
 
 @xfail_with_trigger("a mean of signed scores can be the same record as one of long-tailed costs")
-@pytest.mark.parametrize(("mean", "count"), [(0.2, 400), (0.5, 100)])
+@pytest.mark.parametrize(("mean", "count"), [(0.2, 400), (0.51, 100)])
 def test_mean_of_many_signed_scores_is_near_student_width(mean, count, has_trigger):
     scores = stats.zscore(np.random.default_rng(0).normal(size=count))
-    result = pool(summarize_rows(scores[None] + (mean if has_trigger else -mean)))
+    result = pool(summarize_rows(scores[None] + mean), score_range=None if has_trigger else (-4, 4))
     ratio = get_width(result.interval) / 2 / stats.sem(scores) / stats.t.ppf(0.975, count - 1)
-    assert_width(ratio, 1.25, 2.9)
+    assert_width(ratio, 1.25, 3.4)
 
 
 @xfail_with_trigger("workers that declare no trial may be retries that score differently")

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "d79d87c0a5032666a2f764567d4d7c467059efe1d6bc69186fafacb5ea41746f"
+    "forkline/6": "c36dad61120a43871742304763cd86943aaa4e5cbf065e83c3b0e0835d899a1a"
 }
 
 

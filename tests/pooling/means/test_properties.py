@@ -187,14 +187,14 @@ def test_reexecutions_with_fresh_ids_add_no_weight(seed: int) -> None:
 @property_settings
 @given(seeds, st.sampled_from([0, -0.4, -1e4, 1e4]), st.sampled_from([1, -1, 100, 1e-3, 1e9]))
 def test_result_follows_a_shift_and_scale(seed: int, shift: float, scale: float) -> None:
-    records = [r | {"estimate": r["estimate"] - 0.5} for r in generate_ordinary_records(seed)]
+    records = [r | {"estimate": r["estimate"] - 500} for r in generate_ordinary_records(seed)]
     transformed = [
         r | {"estimate": (r["estimate"] + shift) * scale, "precision": r["precision"] / scale**2}
         for r in records
     ]
 
-    # Without a negative estimate, the lower margin allows for an unseen zero.
-    assume(all(min(r["estimate"] for r in run) < 0 for run in (records, transformed)))
+    # Positive scores allow for an unseen zero, and negative ones near 0 may be negated costs.
+    assume(max(r["estimate"] for r in transformed) < 0)
 
     original, result = forkline.pool(records), forkline.pool(transformed)
 

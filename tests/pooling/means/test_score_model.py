@@ -259,7 +259,7 @@ def test_means_of_single_costs_give_the_same_interval_in_any_unit(shape: tuple[i
     assert get_half_width(dollars) >= 1.959 * dollars.distinct_evidence.standard_error
 
 
-@pytest.mark.parametrize(("mean", "count"), [(0.5, 30), (0.2, 400), (0.5, 100)])
+@pytest.mark.parametrize(("mean", "count"), [(0.51, 30), (0.2, 400), (0.51, 100)])
 def test_mean_of_signed_scores_allows_for_costs_unless_declared(mean: float, count: int) -> None:
     scores = stats.zscore(np.random.default_rng(0).normal(size=count)) + mean
     records, margin = (

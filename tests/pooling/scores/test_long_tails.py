@@ -143,10 +143,15 @@ def test_signed_scores_with_the_moments_of_costs_are_near_student_width(mean, co
 
 
 @pytest.mark.parametrize(("mean", "count"), [(0.07, 1000), (0.1, 400), (0.2, 100), (0.25, 30)])
-def test_mean_of_signed_scores_is_near_student_width(mean, count):
+def test_means_of_signed_scores_are_near_student_width_if_they_show_no_skewness(mean, count):
     scores = mean + stats.zscore(np.random.default_rng(0).normal(size=count))
 
-    assert_near_student_width(forkline.pool(summarize_rows(scores[None])), scores)
+    assert_near_student_width(
+        forkline.pool(summarize_rows(scores.reshape(10, -1)), branch_depth=0), scores
+    )
+    if count > 30:  # One mean does not show that, so it needs a range.
+        records = summarize_rows(scores[None])
+        assert_near_student_width(forkline.pool(records, score_range=(-4, 4)), scores)
 
 
 @pytest.mark.parametrize("counts", [(80, 10, 10), (30, 10, 10)])

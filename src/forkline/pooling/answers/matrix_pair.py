@@ -282,7 +282,8 @@ def _sum_rate_differences(tests: _PairedTests, query: queries.PairedRatesQuery) 
 def _sum_costs(tests: _PairedTests, side: int, query: queries.CostPowersQuery) -> Array:
     weights = tests.weigh_tests(query.sample, query.centering)[1]
     scales = tuple(map(float, (query.mean, query.highest, query.centering.scale)))
-    sum_cost_powers(tests.own_means[side], weights, scales, sums := np.zeros(COST_SUM_COUNT, int))
+    costs = np.abs(tests.own_means[side] - query.origin)
+    sum_cost_powers(costs, weights, scales, sums := np.zeros(COST_SUM_COUNT, int))
     return sums
 
 

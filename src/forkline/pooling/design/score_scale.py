@@ -53,7 +53,7 @@ class ScoreScale:
         if not self.bounds:
             if (unseen := self.unseen_low if sign > 0 else self.unseen_high) is None:
                 return Position()
-            lowest, highest = min(lowest, unseen), max(highest, unseen)
+            lowest, highest = (unseen, highest) if sign > 0 else (lowest, unseen)
         if not (width := (highest - lowest) / unit) > _MIN_WIDTH:
             return Position()
         distance = mean - lowest if sign > 0 else highest - mean

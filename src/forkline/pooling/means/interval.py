@@ -8,6 +8,15 @@ from dataclasses import astuple, dataclass, replace
 import numpy as np
 
 from forkline.pooling.means.fit import Fit
+from forkline.pooling.means.score_ends import (
+    InferredRange,
+    compute_range_weight,
+    compute_tail_growth,
+    compute_tail_weight,
+    infer_range,
+    may_have_tail,
+    shows_skewness,
+)
 from forkline.pooling.means.skewed_effects import compute_pseudo_weight, compute_skewed_margins
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
@@ -30,8 +39,8 @@ _SHIFT_FACTOR = 1.5
 _MAX_RELATIVE_ERROR = 1.01  # of a mean of non-negative scores, with an allowance for rounding
 _MIN_SKEWNESS_UNIT_COUNT = 30
 _MIN_COST_COUNT = 10  # fewer signed scores often have the moments of costs
-# Of the units' variances with those that a range implies.
-_MIN_RANGE_CORRELATION, _FULL_RANGE_CORRELATION = 0.75, 0.9
+# The long-tail extension of costs is at most this multiple of what their measured skewness needs.
+_MAX_COST_GROWTH_RATIO = 3.2
 # The limit on the long-tail extension, in margins, falls with this slope to its minimum as the
 # coefficient of variation nears this multiple of the fourth root of the sample count.
 _EXTENSION_LIMIT_SLOPE, _MIN_EXTENSION_LIMIT, _OUTLIER_VARIATION = 7.5, 0.45, 1.6
@@ -136,7 +145,7 @@ def _compute_group_margins(fit: Fit, confidence: float) -> Margins:
     width, variance = fit.scale.width, fit.agreement.total_variance
     rate = min(1.0, max(0.0, (fit.leveled.mean - fit.scale.bounds[0]) / width))
     count = min(fit.score_variance / variance, *(1 / effect.square_sum for effect in effects))
-    variance += sum(effect.excess for effect in effects)
+    variance += math.fsum(effect.excess for effect in effects)
     lower, upper = compute_bounded_interval(rate, variance / width / width, count, confidence)
     margins = Margins((rate - lower) * width, (upper - rate) * width)
     margins = _cover_shifted([(0.0, margins), (fit.leveled.mean - fit.moments.mean, margins)])
@@ -218,7 +227,7 @@ def compute_effect_terms(
             fork_term -= forks.share * branch_value * branch_value * fit.branch_effect.observed
         fork_term = max(0.0, fork_term + sample_term)
     kinds = {kind: x.compute_term(values, sample_term) for kind, x in fit.kind_effects.items()}
-    return fork_term + sum(kinds.values()), kinds
+    return fork_term + math.fsum(kinds.values()), kinds
 
 
 def _compute_margins(
@@ -229,7 +238,7 @@ def _compute_margins(
     floor = compute_critical_value(confidence) * fit.floor_error * _FLOOR_MARGIN
     total_variance = variance + (effect_term / (value * value) if effect_term and value else 0.0)
     if fit.scale.bounds:
-        count, width, weight = fit.score_variance / variance, fit.scale.width, 1.0
+        count, width = fit.score_variance / variance, fit.scale.width
         rate = min(1.0, max(0.0, (mean - fit.scale.bounds[0]) / width))
         pseudo_weight = 1.0 if effect_term is None else compute_pseudo_weight(fit, count, rate)
         lower, upper = compute_bounded_interval(
@@ -240,42 +249,56 @@ def _compute_margins(
         shortfall = max(0.0, 2 * floor - below - above)
         share = lower / (lower + 1 - upper) if lower + 1 - upper > 0 else rate
         margins = Margins(below + shortfall * share, above + shortfall * (1 - share))
+        ranges = [InferredRange(*fit.scale.bounds)]
     else:
         margins = _compute_unbounded_margins(fit, confidence, mean, variance, effect_term, floor)
-        width, weight = _infer_range(fit, mean)
-        rate = min(1.0, mean / width)
-    if effect_term is None or not weight:
-        return margins
-    skewed = compute_skewed_margins(fit, confidence, rate, total_variance / width / width, variance)
-    return Margins(
-        margins.below + weight * max(0.0, skewed[0] * width - margins.below),
-        margins.above + weight * max(0.0, skewed[1] * width - margins.above),
-    )
+        ranges = _list_inferred_ranges(fit, mean)
+    hull = [(0.0, margins)]
+    for lowest, highest, weight in ranges:
+        width, count = highest - lowest, fit.score_variance / variance
+        rate = min(1.0, max(0.0, (mean - lowest) / width))
+        below, above, rate_variance = 0.0, 0.0, total_variance / width / width
+        if effect_term is not None:
+            below, above = compute_skewed_margins(fit, confidence, rate, rate_variance, variance)
+        if not fit.scale.bounds and (fit.scale.two_values or max(fit.score_variances.end_shares)):
+            pseudo_weight = 1.0 if effect_term is None else compute_pseudo_weight(fit, count, rate)
+            lower, upper = compute_bounded_interval(
+                rate, rate_variance, count, confidence, pseudo_weight
+            )
+            below, above = max(below, rate - lower), max(above, upper - rate)
+        below = margins.below + weight * max(0.0, below * width - margins.below)
+        above = margins.above + weight * max(0.0, above * width - margins.above)
+        hull.append((0.0, Margins(below, above)))
+    return _cover_shifted(hull)
 
 
-def _may_be_non_negative(fit: Fit, mean: float) -> bool:
-    return bool(fit.degrees_of_freedom < math.inf and mean > 0 <= fit.units.estimates.min())
+def _may_have_one_sign(fit: Fit, mean: float) -> bool:
+    """Return whether the precisions may be estimates, and every unit has the sign of `mean`."""
+    has_one_sign = mean != 0 <= (math.copysign(1, mean) * fit.units.estimates).min()
+    return bool(fit.degrees_of_freedom < math.inf and has_one_sign)
 
 
-def _infer_range(fit: Fit, mean: float) -> tuple[float, float]:
-    """Return the highest score of unbounded scores that may lie in a range from 0, and a weight.
+def _list_inferred_ranges(fit: Fit, mean: float) -> list[InferredRange]:
+    """Return the ranges in which unbounded scores may lie.
 
-    That score is the least with which each unit can have its variance. The weight rises from 0 to
-    1 as the units' variances follow their means in the way that those of pass/fail scores do.
+    One is from 0 to the least score with which each unit can have its variance. Its weight rises
+    from 0 to 1 as the units' variances follow their means in the way that those of pass rates do.
     """
-    if not _may_be_non_negative(fit, mean):
-        return 1.0, 0.0
-    if fit.scale.is_graded:
-        return 1.0, 1.0
-    if _has_negative_scores(fit, mean, fit.agreement.total_variance):
-        return 1.0, 0.0
-    highest, correlation = fit.range_correlation
-    # One outlier can cause the correlation, but variances in a range also rise toward its middle.
-    correlation *= fit.variance_slope * (highest - 2 * mean) > 0
-    weight = (correlation - _MIN_RANGE_CORRELATION) / (
-        _FULL_RANGE_CORRELATION - _MIN_RANGE_CORRELATION
-    )
-    return highest, min(1.0, max(2 * fit.score_variances.ceiling_share, weight))
+    if fit.scale.two_values:
+        return [InferredRange(*fit.scale.two_values)]
+    if fit.degrees_of_freedom == math.inf:
+        return []
+    is_non_negative = mean > 0 and _may_have_one_sign(fit, mean)
+    if is_non_negative and fit.scale.is_graded:
+        return [InferredRange(0.0, 1.0)]
+    ranges = list(filter(None, [infer_range(fit)]))
+    if is_non_negative and not _has_both_signs(fit, mean, fit.agreement.total_variance):
+        highest, correlation = fit.range_correlation
+        # One outlier can cause the correlation, but variances in a range also rise to its middle.
+        correlation *= fit.variance_slope * (highest - 2 * mean) > 0
+        if weight := compute_range_weight(correlation, fit.score_variances.ceiling_share):
+            ranges.append(InferredRange(0.0, highest, weight))
+    return ranges
 
 
 def _compute_unbounded_margins(
@@ -298,30 +321,45 @@ def _compute_unbounded_margins(
     extension = reach * (offset + math.sqrt(1 + offset * offset) - 1)
     if effect_term:
         margin = math.sqrt(margin * margin + effect_term)
-    below, above = (margin + extension * (sign * fit.variance_slope > 0) for sign in (-1, 1))
-    if not _may_be_non_negative(fit, mean):
-        return Margins(below, above)
-    # Allow for an unseen 0, in the shortest range from 0 that can have this mean and variance.
+    margins = {sign: margin + extension * (sign * fit.variance_slope > 0) for sign in (-1, 1)}
+    count, error_margin = fit.score_variance / variance, value * math.sqrt(variance)
+    side, has_one_sign = 1 if mean > 0 else -1, _may_have_one_sign(fit, mean)
+    if may_have_tail(fit):
+        for sign in margins:
+            growth = error_margin * compute_tail_growth(fit, sign, count)
+            extension = growth * compute_tail_weight(count)
+            if sign == side and has_one_sign and not _has_both_signs(fit, mean, variance):
+                costs = _compute_tail_margin(fit, confidence, error_margin, abs(mean), count)
+                limit = _MAX_COST_GROWTH_RATIO * growth if shows_skewness(fit) else math.inf
+                extension = max(extension, min(costs, limit))
+            margins[sign] = max(margins[sign], margin + extension)
+    if has_one_sign and (mean > 0 or fit.score_variances.is_unknown):
+        reach = _compute_zero_margin(fit, confidence, abs(mean), variance, has_effects)
+        reach = min(abs(mean), math.sqrt(reach * reach + effect_term))
+        # Equal negative scores may be the failures of signed rewards, which are twice as far apart.
+        margins[-side] = max(margins[-side], reach if mean > 0 else 2 * reach)
+    if has_one_sign and fit.scale.is_graded:  # Allow for an unseen 1.
+        reach = compute_bounded_interval(mean, variance, count, confidence)[1] - mean
+        margins[1] = max(margins[1], math.sqrt(reach * reach + effect_term))
+    return Margins(margins[-1], margins[1])
+
+
+def _compute_zero_margin(
+    fit: Fit, confidence: float, mean: float, variance: float, has_effects: bool
+) -> float:
+    """Allow for an unseen 0, in the shortest range from 0 that can have `mean` and `variance`."""
     highest, count = mean + fit.score_variance / mean, fit.score_variance / variance
-    rate, error = mean / highest, math.sqrt(variance) / highest
+    rate, error, variances = mean / highest, math.sqrt(variance) / highest, fit.score_variances
     # Scores at a ceiling get the lower margin of passes, in which a branch may fail whole.
-    share = min(1.0, 2 * fit.score_variances.ceiling_share) * has_effects
-    weight = compute_pseudo_weight(fit, count, 1.0 if fit.score_variances.is_unknown else rate)
+    share = min(1.0, 2 * variances.end_shares[1]) * has_effects
+    weight = compute_pseudo_weight(fit, count, 1.0 if variances.is_unknown else rate)
     weight = 1 + share * (weight - 1)
     lower, _ = compute_bounded_interval(rate, error * error, count, confidence, weight)
     # They also keep the floor that passes without a failure have at their derived precisions.
     failure_rate = 0.5 / (compute_mean(fit.moments.weights, fit.units.sample_counts) + 1)
     perfect_error = math.sqrt(failure_rate * (1 - failure_rate) / count)
     lower = min(lower, 1 - share * 2 * compute_critical_value(confidence) * perfect_error)
-    reach = (rate - lower) * highest
-    below = max(below, min(mean, math.sqrt(reach * reach + effect_term)))
-    if fit.scale.is_graded:  # Allow for an unseen 1.
-        reach = compute_bounded_interval(mean, variance, count, confidence)[1] - mean
-        above = max(above, math.sqrt(reach * reach + effect_term))
-    elif not _has_negative_scores(fit, mean, variance):
-        extension = _compute_tail_margin(fit, confidence, value * math.sqrt(variance), mean, count)
-        above = max(above, margin + extension)
-    return Margins(below, above)
+    return (rate - lower) * highest
 
 
 def _compute_tail_margin(
@@ -340,21 +378,22 @@ def _compute_tail_margin(
     return min(limit, compute_long_tail_extension(margin, mean, variation, count, confidence, 1.0))
 
 
-def _has_negative_scores(fit: Fit, mean: float, variance: float) -> bool:
-    """Return whether the moments show that some scores are negative.
+def _has_both_signs(fit: Fit, mean: float, variance: float) -> bool:
+    """Return whether the moments show that some scores do not have the sign of `mean`.
 
     Non-negative scores have a standard error of at most their mean, and a skewness of at least
     their coefficient of variation minus its inverse.
     """
     stddev, unit_count = math.sqrt(fit.score_variance), len(fit.units.rows)
+    sign, mean = math.copysign(1, mean), abs(mean)
     if math.sqrt(variance) > _MAX_RELATIVE_ERROR * mean:
         return True
-    is_signed = np.sqrt(fit.units.variances) > _MAX_RELATIVE_ERROR * fit.units.estimates
+    is_signed = np.sqrt(fit.units.variances) > _MAX_RELATIVE_ERROR * sign * fit.units.estimates
     if is_signed.any() and not fit.score_variances.is_placeholder.any():
         return True
     if unit_count < _MIN_SKEWNESS_UNIT_COUNT or not stddev:
         return False
-    max_skewness = fit.variance_slope * stddev + 3 * math.sqrt(2 / unit_count)
+    max_skewness = sign * fit.variance_slope * stddev + 3 * math.sqrt(2 / unit_count)
     return max_skewness < stddev / mean - mean / stddev
 
 

@@ -20,6 +20,11 @@ _MIN_MATCHING_FRACTION = 0.9
 _MAX_EPSILON = 1.001e-3
 _MIN_EPSILON_SAMPLE_COUNT = 10
 _MAX_GRADE_SUM_RATIO = 2.5  # to the sum of squares
+# Continuous scores have the moments of two such values in under one run of a thousand.
+_TWO_VALUE_STEP, _MAX_TWO_VALUE_STEPS, _TWO_VALUE_TOLERANCE = 0.5, 2000, 1e-7
+_MIN_TWO_VALUE_SAMPLE_COUNT, _MAX_RARE_SCORE_COUNT = 3, 5000
+# A guard against a variance of 0 is at most this share of any measured variance.
+_MAX_GUARD_SHARE = 0.1
 
 
 @dataclass(frozen=True)
@@ -30,6 +35,7 @@ class NamedModel:
     bounds: tuple[float, ...] | None
     is_binomial: bool = False  # every score is at a bound, and the precisions follow from the rates
     is_graded: bool = False  # the scores are steps from 0 to 1, and so have no long tail
+    two_values: tuple[float, float] | None = None  # the only ones that the records imply
 
     @property
     def width(self) -> float:
@@ -46,7 +52,9 @@ class ScoreVariances:
     measured: Floats  # within the unit, without Bessel's correction; 0 for a placeholder
     is_placeholder: NDArray[np.bool_]  # of each record: its precision measures no spread
     has_spread: bool  # false if all scores are equal, so that no variance is measured
-    ceiling_share: float  # the weight of the units whose scores all equal the highest such score
+    # The weights of the units whose scores all equal the lowest such score, and the highest one.
+    end_shares: tuple[float, float]
+    ceiling_share: float  # the second of these, unless that score is negative
     is_unknown: bool = False  # the scores are unbounded and equal, so the placeholders are used
     pooled: float = 0.0  # replaces the placeholders
 
@@ -57,7 +65,7 @@ def select_score_model(columns: RecordColumns, bounds: tuple[float, ...] | None)
         return NamedModel("bounded", bounds, _are_pass_rates(columns, *bounds))
     if _are_pass_rates(columns, 0.0, 1.0):
         return NamedModel("pass_fail", (0.0, 1.0), is_binomial=True)
-    return NamedModel("unbounded", None, is_graded=_are_grades(columns))
+    return NamedModel("unbounded", None, False, _are_grades(columns), _find_two_values(columns))
 
 
 def sum_squared_deviations(columns: RecordColumns) -> Floats:
@@ -78,6 +86,31 @@ def _are_grades(columns: RecordColumns) -> bool:
         and is_multiple(totals, SCORE_STEP).all()
         and is_multiple(squares, SCORE_STEP * SCORE_STEP).all()
     )
+
+
+def _find_two_values(columns: RecordColumns) -> tuple[float, float] | None:
+    """Return two round values, such as -1 and 1, of which the records are the pass rates.
+
+    Each number of rare scores gives the record with the most spread one pair of values. Mirroring
+    a pair about the mean keeps the moments, so of several pairs only one with 0 at an end or in the
+    middle counts.
+    """
+    squares = sum_squared_deviations(columns)
+    row = int(np.argmax(squares))
+    count, mean = int(columns.sample_counts[row]), columns.estimates[row]
+    if count < _MIN_TWO_VALUE_SAMPLE_COUNT or not squares[row]:
+        return None
+    rates = np.arange(1, min(count // 2, _MAX_RARE_SCORE_COUNT) + 1) / count
+    rates = np.r_[rates, 1 - rates]
+    widths = np.sqrt(squares[row] / count / (rates * (1 - rates)))
+    pairs = (mean + np.array([-rates, 1 - rates]) * widths) / _TWO_VALUE_STEP
+    rounded = np.rint(pairs)
+    is_round = (np.abs(pairs - rounded) <= _TWO_VALUE_TOLERANCE * widths).all(axis=0)
+    is_round &= (rounded[0] < rounded[1]) & (np.abs(rounded).max(axis=0) <= _MAX_TWO_VALUE_STEPS)
+    candidates = (rounded[:, is_round].T * _TWO_VALUE_STEP).tolist()
+    matches = sorted({(a, b) for a, b in candidates if _are_pass_rates(columns, a, b)})
+    matches = [(a, b) for a, b in matches if 0 in (a, b, a + b)] or matches
+    return matches[0] if len(matches) == 1 else None
 
 
 def _are_pass_rates(columns: RecordColumns, lowest: float, highest: float) -> bool:
@@ -116,11 +149,16 @@ def estimate_score_variances(
     is_placeholder = _find_derived_precisions(columns, scale.width)
     if scale.bounds:
         is_placeholder |= np.isin(columns.estimates, scale.bounds)
+    else:
+        is_placeholder |= _find_guarded_precisions(columns, ~is_placeholder)
     is_placeholder = is_placeholder[units.records]
     lacks_spread = np.bincount(units.record_units, ~is_placeholder) == 0
     mean, sample_count = compute_mean(sample_weights, estimates), sum_ordered(sample_weights)
-    is_highest = lacks_spread & (estimates == estimates.max(where=lacks_spread, initial=0.0))
-    ceiling_share = compute_mean(sample_weights, 1.0 * (is_highest & (estimates >= mean)))
+    low_share, high_share = (
+        compute_mean(sample_weights, _find_highest(sign * estimates, lacks_spread, sign * mean))
+        for sign in (-1, 1)
+    )
+    shares = (low_share, high_share), high_share * bool((estimates[lacks_spread] >= 0).any())
     observed, measured = reported, units.variances * (counts - 1) * ~lacks_spread
     if scale.bounds and scale.is_binomial:  # The limit then removes only a formula's smoothing.
         lowest, highest = scale.bounds
@@ -140,15 +178,52 @@ def estimate_score_variances(
         if not scale.bounds:
             is_replaced, is_unknown = np.zeros_like(is_placeholder), bool(lacks_spread.all())
             return ScoreVariances(
-                reported, reported, measured, is_replaced, False, ceiling_share, is_unknown
+                reported, reported, measured, is_replaced, False, *shares, is_unknown
             )
         pooled = max(1e-100, scale.width * scale.width * 0.5 / (sample_count + 1))
     # Where some workers' scores are all equal, the other workers' variances are selected upward.
     is_pooled = bool(scale.bounds or (lacks_spread & (counts > 1)).any())
     used = np.where(lacks_spread | is_pooled, pooled, reported)
     return ScoreVariances(
-        used, observed, measured, is_placeholder, has_spread, ceiling_share, pooled=pooled
+        used, observed, measured, is_placeholder, has_spread, *shares, pooled=pooled
     )
+
+
+def _find_highest(estimates: Floats, mask: NDArray[np.bool_], mean: float) -> Floats:
+    """Return 1 for the elements of `mask` with their highest estimate, if it reaches `mean`."""
+    highest = estimates.max(where=mask, initial=-math.inf)
+    return np.where(
+        mask & (estimates == highest) & (highest >= min(mean, estimates.max())), 1.0, 0.0
+    )
+
+
+def _find_guarded_precisions(
+    columns: RecordColumns, is_measured: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return which precisions only guard against a variance of 0, as n / max(variance, 1e-6) does.
+
+    Such records tie at the lowest or the highest estimate, far below the variance of any other.
+    Without others, their estimate is round, and their variance is that of a usual guard.
+    """
+    estimates, counts = columns.estimates, columns.sample_counts
+    variances, is_guarded = counts / columns.precisions, np.zeros(len(counts), np.bool_)
+    ends = [estimates == end for end in (estimates.min(), estimates.max())]
+    is_round = is_multiple(estimates, _TWO_VALUE_STEP)
+    if not np.ptp(estimates):
+        limit = _MAX_EPSILON * min(1.0, float(np.square(estimates[0])) or 1.0)
+        is_guarded = is_measured & is_round & (counts >= _MIN_EPSILON_SAMPLE_COUNT)
+        is_guarded &= variances <= limit
+        return is_guarded
+    for is_end, is_other_end in ends, ends[::-1]:
+        is_candidate = is_end & is_measured & (counts > 1)
+        others = variances[is_measured & ~is_end & ~is_other_end]
+        others = others if len(others) else variances[is_measured & is_other_end]
+        # A clone or a re-execution ties with its original, whatever its scores are.
+        owners = [columns.worker_indexes[is_candidate]]
+        owners += [] if is_round[is_end].all() else [columns.test_set_indexes[is_candidate]]
+        if len(others) and is_candidate.any() and all(map(np.ptp, owners)):
+            is_guarded |= is_candidate & (variances <= _MAX_GUARD_SHARE * others.min())
+    return is_guarded
 
 
 def replace_derived_precisions(

@@ -18,6 +18,12 @@ from forkline.pooling.means.interval import (
 )
 from forkline.pooling.means.recommendations import describe_kind_change
 from forkline.pooling.means.record_subsets import RecordSubset
+from forkline.pooling.means.score_ends import (
+    compute_tail_growth,
+    compute_tail_weight,
+    may_have_tail,
+    shows_skewness,
+)
 from forkline.pooling.means.views import FLAT_KIND
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
@@ -47,6 +53,7 @@ from forkline.schema import MethodOptions
 _MIN_EXPECTED_Q = 1e-7
 _SAME_WEIGHTS_TOLERANCE = 1e-10
 
+_MAX_UNREPORTED_GROWTH = 0.25  # of a margin
 _MAX_UNREPORTED_SHARE = 0.36  # of the squared width; it makes the interval a quarter wider
 
 
@@ -142,8 +149,16 @@ def _build_width_advice(fit: Fit) -> str | None:
             "The interval allows for flat lists whose most shared IDs are their only tests."
             " If they are not, list the evidence by kind."
         )
-    share = compute_variance_shares(fit, 0.95)[1].get(FLAT_KIND, 0.0)
-    return describe_kind_change(FLAT_KIND) if share > _MAX_UNREPORTED_SHARE else None
+    if compute_variance_shares(fit, 0.95)[1].get(FLAT_KIND, 0.0) > _MAX_UNREPORTED_SHARE:
+        return describe_kind_change(FLAT_KIND)
+    if may_have_tail(fit) and not shows_skewness(fit):
+        count = fit.score_variance / fit.agreement.total_variance
+        if compute_tail_weight(count) * compute_tail_growth(fit, 1, count) > _MAX_UNREPORTED_GROWTH:
+            return (
+                "The interval allows for a long tail of the scores, which so few means cannot"
+                " rule out. Declare score_range, or submit per-test scores."
+            )
+    return None
 
 
 def has_informative_sizes(fit: Fit) -> bool:

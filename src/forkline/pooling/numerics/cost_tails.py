@@ -74,6 +74,11 @@ def estimate_excess_tails(
     return tails
 
 
+def compute_cost_stddev(sums: list[int], highest: float) -> float:
+    """Return the standard deviation of the costs behind the `sums` of `sum_cost_powers`."""
+    return highest * math.sqrt(_compute_moments(*(item / sums[0] for item in sums[1:4]))[0])
+
+
 def _compute_moments(first: float, second: float, third: float) -> tuple[float, float]:
     """Return the variance and the skewness, given the raw moments."""
     if (variance := second - first * first) <= 0:

@@ -108,12 +108,15 @@ class Bound(NamedTuple):
     width: float
     run_rates: tuple[float, float]  # that of the mean of each run
     run_widths: tuple[float, float]
-    # The mean of the run whose unbounded non-negative scores may have a long tail on this side.
+    # The distance from the origin of a possible long tail on this side to the mean of its run.
     cost_mean: float
     excess_tail: float = 0.0  # of that run over the other; see `estimate_excess_tails`
     # The most by which one unseen test of some stratum moves the estimate, times `test_count`.
     stratum_distance: float = 0.0
     test_weight_ratio: float = 1.0  # as `FactorTerm.weight_ratio`
+    tail_side: int = 0  # the run of `cost_mean`
+    tail_weight: float = 0.0  # of the allowance for that tail
+    two_value_weight: float = 0.0  # at 1, unbounded runs differ as pass/fail ones do
 
 
 def _build_dtype(*classes: type, **derived_fields: type) -> np.dtype[Any]:
@@ -226,12 +229,13 @@ def _compute_test_margin(bound: Any, groups: Any, reduction: float) -> Any:
     is_difference, margin = bound.is_difference, 0.0
     if (is_difference or not bound.is_bounded) and bound.variance:
         variance = bound.variance
-        if bound.width and bound.is_bounded:
+        range_weight = 1.0 if bound.is_bounded else bound.two_value_weight
+        if bound.width and range_weight:
             squared_step = bound.fourth_power_sum / variance  # of a test that differs
             full_step = bound.width / (2 * bound.test_count)
             share = min(1.0, 2 * squared_step / (full_step * full_step))
             share *= min(1.0, _MAX_SPARSE_DIFFERENCE_COUNT * squared_step / variance)
-            variance += _PSEUDO_DIFFERENCE_COUNT * share * squared_step
+            variance += _PSEUDO_DIFFERENCE_COUNT * range_weight * share * squared_step
         margin = bound.test_critical_value * math.sqrt(variance)
         shift = -bound.sign * bound.johnson_factor * bound.third_moment / bound.variance
         if bound.is_bounded:
@@ -239,7 +243,7 @@ def _compute_test_margin(bound: Any, groups: Any, reduction: float) -> Any:
         elif shift > 0:
             margin += _LONG_TAIL_FACTOR * shift
         else:
-            margin -= _SHORT_TAIL_FACTOR * min(margin, -shift)
+            margin -= (1 - range_weight) * _SHORT_TAIL_FACTOR * min(margin, -shift)
     if not bound.width:
         return margin
     position = _lower_position(bound.rate, bound.width, reduction)
@@ -401,11 +405,11 @@ def _compute_max_rate(bound: Any, terms: Any) -> Any:
 
 @compile_helper
 def _compute_long_tail_margin(bound: Any, terms: Any) -> Any:
-    """Return the upper margin of costs, whose sample may have missed a long tail.
+    """Return the margin of costs, whose sample may have missed a long tail.
 
     Johnson's correction uses the skewness of a log-normal distribution with their coefficient
-    of variation. It does not apply near the least skewness that non-negative scores can have,
-    which is that of two values.
+    of variation. It does not apply near the least skewness that scores from their origin can
+    have, which is that of two values.
     """
     mean, critical_value = bound.cost_mean, bound.normal_critical_value
     if not (mean and bound.variance and critical_value):
@@ -433,13 +437,14 @@ def _compute_long_tail_margin(bound: Any, terms: Any) -> Any:
         # With effects, fewer independent units than tests may have drawn the tail.
         count *= squared_margin / (margin * margin)
         extension = max(extension, _compute_excess_extension(bound, terms, margin, count))
+    extension *= bound.tail_weight
     return math.sqrt(squared_margin + added + extension * (2 * margin + extension))
 
 
 @compile_helper
 def _compute_excess_extension(bound: Any, terms: Any, margin: float, count: float) -> Any:
     """Return what `margin` lacks if the tests or groups of one run have the longer tail."""
-    mean, side, other = bound.cost_mean, int(bound.sign > 0), 0.0
+    mean, side, other = bound.cost_mean, bound.tail_side, 0.0
     extension = compute_excess_extension(margin, mean * bound.excess_tail, count)
     for term in terms:
         other = max(other, _compute_effect_variance(term, 1 - side))

@@ -10,10 +10,11 @@ import numpy as np
 from msgspec import structs
 
 from forkline.pooling.design.score_scale import ScoreScale, compute_unit
+from forkline.pooling.design.score_shape import ScoreShape
 from forkline.pooling.design.strata import weigh_strata
 from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_ordered
 from forkline.pooling.numerics.arrays import Floats
-from forkline.pooling.numerics.cost_tails import estimate_excess_tails
+from forkline.pooling.numerics.cost_tails import compute_cost_stddev, estimate_excess_tails
 from forkline.pooling.numerics.margins import FactorTerm
 from forkline.pooling.paired.run_summary import FactorSummary, HypothesisSummary, IndexRequiredError
 from forkline.pooling.paired.sibling_summary import SiblingSummary
@@ -23,7 +24,7 @@ from forkline.pooling.queries.evidence_queries import Query, Rounds, T, map_quer
 from forkline.pooling.queries.moment_queries import RESIDUAL_SUM, WEIGHT, Centering, Totals
 from forkline.pooling.queries.score_queries import Sample, get_fixed_point_scale
 from forkline.pooling.scores.factor_terms import TermBuilder, Weighting
-from forkline.pooling.scores.fitting import Detail, build_fit
+from forkline.pooling.scores.fitting import Detail, PairedTails, build_fit
 from forkline.pooling.scores.sample_sums import (
     FactorKey,
     FittedRun,
@@ -83,18 +84,17 @@ class HypothesisPair:
         tags = add_test_queries(requests, sample, totals[0], centering, strata)
         self._add_sibling_queries(requests, sample, centering, answer.test_count)
         mirrored = structs.replace(centering, own_mean=centering.own_mean - centering.mean)
-        costs = _list_costs(self.scales, [centering, mirrored], totals)
+        tail_sign, costs = _list_costs(self.scales, [centering, mirrored], totals)
         for side, cost in enumerate(costs):
-            requests.add_query(
-                "costs", side, paired.CostPowersQuery(sample, centering, *cost), side
-            )
+            query = paired.CostPowersQuery(sample, centering, *cost)
+            requests.add_query("costs", side, query, side)
         answers, pairs = yield from self._sum_factors(requests, sample, centering)
         for (side, index), moments in answers["groups"].items():
             for tag in tags:
                 if strata or not are_crossed(moments, answers["tags"][tag.name], centering.scale):
                     fields = tag, index, moments.sums.shape[1]
-                    query = paired.CellJointWeightsQuery(sample, centering, None, *fields)
-                    requests.add_query("joint", ((side, index), tag.name), query, side)
+                    joint = paired.CellJointWeightsQuery(sample, centering, None, *fields)
+                    requests.add_query("joint", ((side, index), tag.name), joint, side)
         yield from requests.send_queries()
         for side, hypothesis in enumerate(self.sides):
             if hypothesis.has_branch_term:
@@ -102,12 +102,18 @@ class HypothesisPair:
                 totals[side] = structs.replace(totals[side], cell_counts=counts)
         sums_by_kind = answers["tests"][None], answers["tags"], answers["groups"], answers["joint"]
         sums = SampleSums(sample, runs, totals, [centering, mirrored], strata, *sums_by_kind)
-        builder, tails = PairedTermBuilder(sums, self.sides, answers, pairs), [0.0, 0.0]
+        builder, tails = PairedTermBuilder(sums, self.sides, answers, pairs), PairedTails()
         if costs:
             powers = [answers["costs"][side].tolist() for side in range(2)]
             margin = compute_critical_value(confidence, math.inf) * centering.unit
             margin *= math.sqrt(builder.test_term.variance)
-            tails = estimate_excess_tails(powers, costs, builder.test_term.effective_count, margin)
+            count, ranges = builder.test_term.effective_count, [cost[1:] for cost in costs]
+            tails = PairedTails(
+                tail_sign,
+                [mean for mean, _ in ranges],
+                estimate_excess_tails(powers, ranges, count, margin),
+                [compute_cost_stddev(row, x[1]) for row, x in zip(powers, ranges, strict=True)],
+            )
         return build_fit(sums, builder, confidence, detail, tails)
 
     def _sum_factors(
@@ -185,12 +191,29 @@ def _select_matrix(item: HypothesisSummary, sample: Sample, test_count: int) -> 
 
 def _list_costs(
     scales: Sequence[ScoreScale], centerings: list[Centering], totals: list[Totals]
-) -> list[tuple[float, float]]:
-    """Return each run's mean and highest score if both are costs, and otherwise nothing."""
+) -> tuple[float, list[tuple[float, float, float]]]:
+    """Return `PairedTails.sign`, and the last three fields of each run's `CostPowersQuery`.
+
+    The list is empty if both runs are bounded or constant.
+    """
     pairs = zip(centerings, totals, strict=True)
-    costs = [(min(x.own_mean, y.highest_cell), y.highest_cell) for x, y in pairs]
-    is_positive = all(0 < _MIN_COST_SHARE * highest < mean for mean, highest in costs)
-    return costs if is_positive and all(scale.unseen_low == 0 for scale in scales) else []
+    shapes = [ScoreShape(x.own_mean, y.lowest_cell, y.highest_cell) for x, y in pairs]
+    count = totals[0].test_count
+    up, down = (
+        [
+            x.measure_origin_distance(sign, scale, count)
+            for x, scale in zip(shapes, scales, strict=True)
+        ]
+        for sign in (1.0, -1.0)
+    )
+    sign, distances = (1.0, up) if up[0] + up[1] <= down[0] + down[1] else (-1.0, down)
+    costs = []
+    for (mean, lowest, highest, _), own_distance in zip(shapes, distances, strict=True):
+        distance = own_distance or max(distances)
+        reach = max(0.0, highest - mean if sign > 0 else mean - lowest)
+        costs.append((mean - sign * distance, distance, distance + reach))
+    is_positive = all(0 < _MIN_COST_SHARE * highest < mean for _, mean, highest in costs)
+    return sign, costs if is_positive and not all(scale.bounds for scale in scales) else []
 
 
 def _split_totals(answer: paired.PairedTotals) -> list[Totals]:

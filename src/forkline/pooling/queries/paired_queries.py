@@ -171,9 +171,10 @@ class PairedRatesQuery(PassRatesQuery, frozen=True):
 
 
 class CostPowersQuery(SampleQuery, frozen=True):
-    """The sums of `sum_cost_powers` for one run's scores, which are not negative."""
+    """The sums of `sum_cost_powers` for the distances of one run's scores from `origin`."""
 
     centering: Centering
+    origin: float
     mean: float
     highest: float
 

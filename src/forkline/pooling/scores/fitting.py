@@ -2,9 +2,12 @@
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 from enum import IntEnum
+from typing import NamedTuple
 
 from forkline.pooling.design.score_scale import ScoreScale, are_equal
+from forkline.pooling.design.score_shape import ScoreShape
 from forkline.pooling.design.strata import measure_stratum_distance
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
 from forkline.pooling.numerics.margins import (
@@ -37,6 +40,24 @@ class Detail(IntEnum):
     BRANCH_EFFECTS = 2
 
 
+class PairedTails(NamedTuple):
+    """The possible long tails in a comparison. Each sequence has an element for each run."""
+
+    sign: float = 1.0  # 1 if they are toward high scores, and otherwise -1
+    origin_distances: Sequence[float] = (0.0, 0.0)
+    excess_tails: Sequence[float] = (0.0, 0.0)  # see `Bound.excess_tail`
+    stddevs: Sequence[float] = (0.0, 0.0)  # of the tests' means
+
+
+class _Scales(NamedTuple):
+    """The scales of a fit, with the unseen values that unbounded scores imply."""
+
+    values: ScoreScale  # of the tests' means, or of their differences
+    runs: list[ScoreScale]
+    tail_weights: Sequence[float] = (0.0, 0.0)  # of each run
+    two_value_weight: float = 0.0
+
+
 def fit_samples(
     samples: Sequence[Sample],
     run: FittedRun,
@@ -66,12 +87,9 @@ def build_fit(
     builder: TermBuilder,
     confidence: float,
     detail: Detail,
-    excess_tails: Sequence[float] = (0.0, 0.0),
+    tails: PairedTails | None = None,
 ) -> ScoreFit:
-    """Return the fit of one run or of a difference, given the terms of its `sums`.
-
-    `excess_tails` has the `Bound.excess_tail` of each run of a difference.
-    """
+    """Return the fit of one run or of a difference, given the terms of its `sums`."""
     scale = sums.runs[0].scale
     if len(sums.runs) > 1:
         scale = scale.subtract(sums.runs[1].scale, *(item.own_mean for item in sums.centerings))
@@ -80,9 +98,8 @@ def build_fit(
     if not scale.bounds and (are_equal(totals.lowest, totals.highest) or not tests.variance):
         tests, min_margin = tests._replace(variance=0.0), _allow_for_unseen_test(sums, confidence)
     estimate = scale.clip(min(max(sums.centerings[0].mean, totals.lowest), totals.highest))
-    rows = (
-        _build_bound(sign, sums, scale, tests, confidence, excess_tails) for sign in (1.0, -1.0)
-    )
+    scales = _infer_scales(sums, scale, tests, tails)
+    rows = (_build_bound(sign, sums, scales, tests, confidence, tails) for sign in (1.0, -1.0))
     bounds = build_bounds(rows, tests)
     details = FitDetails(sums, builder, scale, estimate, tests, bounds, weightings)
     # A width below the spacing of floating-point numbers is rounded outward.
@@ -102,27 +119,71 @@ def build_fit(
     )
 
 
+def _infer_scales(
+    sums: SampleSums, scale: ScoreScale, tests: TestTerm, tails: PairedTails | None
+) -> _Scales:
+    if scale.bounds:
+        return _Scales(scale, [run.scale for run in sums.runs])
+    unit, count = sums.centerings[0].unit, tests.effective_count
+    variance, shapes = tests.variance * count, []
+    for side, (totals, centering) in enumerate(zip(sums.totals, sums.centerings, strict=True)):
+        stddev = tails.stddevs[side] / unit if tails else math.sqrt(variance)
+        # A test's mean over branches hides a part of the variance of one score.
+        branches, hidden_variance = sums.groups.get((side, 0)), 0.0
+        if branches and branches.cell_squares:
+            hidden_variance = max(0.0, branches.noise_squares / branches.cell_squares - variance)
+        stddev = math.sqrt(stddev * stddev + hidden_variance) * unit
+        shapes.append(
+            ScoreShape(centering.own_mean, totals.lowest_cell, totals.highest_cell, stddev)
+        )
+    runs = [
+        x.infer_ends(run.scale, shapes, count) for x, run in zip(shapes, sums.runs, strict=True)
+    ]
+    tail_weights = [
+        x.measure_tail_weight(run.scale, count) for x, run in zip(shapes, sums.runs, strict=True)
+    ]
+    if not tails:
+        return _Scales(runs[0], runs, tail_weights)
+    # As with pass/fail scores, an unseen test of two-valued ones may differ by their whole range.
+    weight = min(shape.measure_two_value_weight(count) for shape in shapes)
+    width = max(x.highest for x in shapes) - min(x.lowest for x in shapes)
+    totals, mean = sums.totals[0], sums.centerings[0].mean
+    low, high = (mean + weight * (end - mean) for end in (-width, width))
+    if scale.unseen_low is not None:
+        low = min(low, scale.unseen_low, totals.lowest)
+    if scale.unseen_high is not None:
+        high = max(high, scale.unseen_high, totals.highest)
+    return _Scales(replace(scale, unseen_low=low, unseen_high=high), runs, tail_weights, weight)
+
+
 def _build_bound(
     sign: float,
     sums: SampleSums,
-    scale: ScoreScale,
+    scales: _Scales,
     tests: TestTerm,
     confidence: float,
-    tails: Sequence[float],
+    tails: PairedTails | None,
 ) -> Bound:
     totals, mean, unit = sums.totals[0], sums.centerings[0].mean, sums.centerings[0].unit
-    position = scale.locate_mean(sign, mean, (totals.lowest, totals.highest), unit)
-    side, cost_mean = int(sign > 0), 0.0  # High scores of run B lower a difference.
-    if side < len(sums.runs) and sums.runs[side].scale.unseen_low == 0:
-        cost_mean = max(0.0, sums.centerings[side].own_mean / unit)
+    scale, side, origin_distance, excess_tail = scales.values, 0, 0.0, 0.0
+    observed = (
+        (totals.lowest, totals.highest) if tails else (totals.lowest_cell, totals.highest_cell)
+    )
+    position = scale.locate_mean(sign, mean, observed, unit)
+    if tails:
+        side = int(sign * tails.sign > 0)  # High scores of run B lower a difference.
+        origin_distance, excess_tail = tails.origin_distances[side], tails.excess_tails[side]
+    elif not scale.bounds:
+        shape = ScoreShape(mean, *observed)
+        origin_distance = shape.measure_origin_distance(
+            -sign, sums.runs[0].scale, totals.test_count
+        )
     a, b, is_difference = position, Position(), len(sums.runs) > 1
     if is_difference:
         a, b = (
-            run.scale.locate_mean(
-                run_sign, own.own_mean, (item.lowest_cell, item.highest_cell), unit
-            )
+            run.locate_mean(run_sign, own.own_mean, (item.lowest_cell, item.highest_cell), unit)
             for run, run_sign, own, item in zip(
-                sums.runs, (sign, -sign), sums.centerings, sums.totals, strict=True
+                scales.runs, (sign, -sign), sums.centerings, sums.totals, strict=True
             )
         )
     runs = (a.rate, b.rate), (a.width, b.width)
@@ -131,8 +192,18 @@ def _build_bound(
         distances = position.rate * position.width + sign * strata.offsets
         weights = strata.weights / strata.test_counts
         distance = measure_stratum_distance(distances, weights, tests.test_count)
-    fields = *position, *runs, cost_mean, tails[side], distance
-    return Bound(sign, confidence, bool(scale.bounds), is_difference, *fields)
+    fields = (
+        *position,
+        *runs,
+        origin_distance / unit,
+        excess_tail,
+        distance,
+    )
+    return Bound(sign, confidence, bool(scale.bounds), is_difference, *fields)._replace(
+        tail_side=side,
+        tail_weight=scales.tail_weights[side],
+        two_value_weight=scales.two_value_weight,
+    )
 
 
 def _allow_for_unseen_test(sums: SampleSums, confidence: float) -> float:

@@ -1,0 +1,116 @@
+"""Step 10: what means of unbounded scores show of their skewness, in any sign, offset and unit.
+
+journal/bugs/signed-scores-lose-allowances.md has the measurements behind the constants.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from forkline.pooling.means.fit import Fit
+from forkline.pooling.means.weighting import standardize_values
+from forkline.pooling.numerics.arithmetic import compute_mean, round_levels, sum_ordered
+
+# Of the units' variances with those that a range implies.
+_MIN_RANGE_CORRELATION, _FULL_RANGE_CORRELATION = 0.75, 0.9
+_TWO_VALUE_CORRELATION, _FAR_END_FACTOR = 0.9999, 1.6
+_MIN_SKEWNESS_UNIT_COUNT = 3
+# Student's margin for n log-normal scores with a shape of 1.5 must grow by the first number over
+# sqrt(n) of itself, and by the second with a shape of 2.
+_UNKNOWN_TAIL_GROWTH, _MAX_TAIL_GROWTH = 10, 22
+_SKEWNESS_ERROR, _IGNORED_SKEWNESS, _SMALL_SAMPLE_FACTOR = 2, 0.3, 5
+_MIN_TAIL_COUNT, _FULL_TAIL_COUNT = 5, 10
+
+
+class InferredRange(NamedTuple):
+    """A range in which the scores may lie. Its margins count with `weight`."""
+
+    lowest: float
+    highest: float
+    weight: float = 1.0
+
+
+def compute_range_weight(correlation: float, end_share: float) -> float:
+    """Return the weight of a range, at an end of which `end_share` of the units lie."""
+    span = _FULL_RANGE_CORRELATION - _MIN_RANGE_CORRELATION
+    return min(1.0, max(2 * end_share, (correlation - _MIN_RANGE_CORRELATION) / span))
+
+
+def infer_range(fit: Fit) -> InferredRange | None:
+    """Return the shortest range that the units' variances follow, as those of pass rates do.
+
+    Scores with the values a and b have the mean square (a + b) x - a b at the mean x. So the line
+    through the units' mean squares meets the parabola of x at the two values.
+    """
+    weights, variances = fit.moments.weights, fit.score_variances
+    stddev, end_share = math.sqrt(fit.score_variance), max(variances.end_shares)
+    means = (fit.units.estimates - fit.moments.mean) / stddev
+    spread = compute_mean(weights, np.square(means))
+    if not spread or not (end_share or shows_skewness(fit)):
+        return None
+    measured = variances.measured / fit.score_variance
+    squares = np.square(means) + measured
+    center = compute_mean(weights, means * (squares - compute_mean(weights, squares))) / spread / 2
+    radius = math.sqrt(float((np.square(means - center) + measured).max()))
+    expected, observed = (
+        standardize_values(values, weights) for values in (-np.square(means - center), measured)
+    )
+    correlation = compute_mean(weights, expected * observed)
+    weight, ends = compute_range_weight(correlation, end_share), [center - radius, center + radius]
+    if correlation < _TWO_VALUE_CORRELATION:  # Other scores vary less than their range allows.
+        ends[center > 0] *= 1 + (_FAR_END_FACTOR - 1) * abs(center) / radius
+    lowest, highest = (fit.moments.mean + end * stddev for end in ends)
+    return InferredRange(lowest, highest, weight) if weight and lowest < highest else None
+
+
+def compute_tail_growth(fit: Fit, tail_sign: float, count: float) -> float:
+    """Return the share of itself by which the margin of `count` scores must grow for a long tail.
+
+    The tail is toward high scores if `tail_sign` is 1. The units' variances bound the skewness on
+    that side. One or two units show none, so their scores may be costs with any sign and offset.
+    """
+    unit_count, growth = _count_distinct_units(fit), float(_UNKNOWN_TAIL_GROWTH)
+    if unit_count >= _MIN_SKEWNESS_UNIT_COUNT:
+        skewness = tail_sign * fit.variance_slope * math.sqrt(fit.score_variance)
+        skewness += _SKEWNESS_ERROR / math.sqrt(unit_count - 2) - _IGNORED_SKEWNESS
+        skewness = max(0.0, skewness)
+        # A small sample that lacks its tail understates a large skewness most.
+        # The skewness is that of the samples in which the units differ.
+        own_share = 1 - fit.moments.variance / fit.agreement.mean_variance
+        sample_count = own_share * sum_ordered(fit.units.sample_counts)
+        factor = 1 + _SMALL_SAMPLE_FACTOR * skewness / math.sqrt(max(count, sample_count))
+        growth = min(_MAX_TAIL_GROWTH, skewness * factor)
+    elif all(map(_is_stated_variance, np.unique(fit.score_variances.used).tolist())):
+        return 0.0
+    return growth / math.sqrt(count)
+
+
+def may_have_tail(fit: Fit) -> bool:
+    """Return whether the precisions may be estimates from scores without a range."""
+    has_range = fit.scale.two_values or fit.scale.is_graded or fit.score_variances.is_unknown
+    return fit.degrees_of_freedom < math.inf and not has_range
+
+
+def shows_skewness(fit: Fit) -> bool:
+    """Return whether enough units differ for their variances to show the scores' skewness."""
+    return _count_distinct_units(fit) >= _MIN_SKEWNESS_UNIT_COUNT
+
+
+def compute_tail_weight(count: float) -> float:
+    """Return the weight of `compute_tail_growth` for `count` scores of an unknown origin."""
+    return min(1.0, max(0.0, (count - _MIN_TAIL_COUNT) / (_FULL_TAIL_COUNT - _MIN_TAIL_COUNT)))
+
+
+def _is_stated_variance(variance: float) -> bool:
+    """Return whether `variance` or its root has one significant digit, which no estimate has."""
+    return any(abs(float(f"{x:.0e}") - x) <= 1e-9 * x for x in (variance, math.sqrt(variance)))
+
+
+def _count_distinct_units(fit: Fit) -> float:
+    """Return Kish's effective number of units, or the number of their distinct estimates."""
+    distances = fit.units.estimates - fit.units.estimates.min()
+    count = len(np.unique(round_levels(distances))) if distances.any() else 1
+    # Discrete scores repeat their estimates without being clones.
+    limit = count if count < _MIN_SKEWNESS_UNIT_COUNT else math.inf
+    return min(limit, 1e-6 + 1 / sum_ordered(np.square(fit.moments.weights)))

@@ -1,0 +1,113 @@
+"""Coverage does not depend on the sign, the offset or the unit of the scores."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from calibration.one_sided import MAX_MISS_RATE
+from calibration.score_units import UnitDesign, draw_design, measure_case
+from forkline import pool
+from tests.pooling.means.builders import list_ids
+from tests.pooling.means.coverage import summarize_rows
+
+
+def assert_rare_misses(miss_count, run_count):
+    assert miss_count <= stats.binom.isf(0.001, run_count, MAX_MISS_RATE)
+
+
+@pytest.mark.parametrize("report", ["scores", "means"])
+@pytest.mark.parametrize("seed", range(20))
+def test_each_encoding_contains_the_interval_that_no_encoding_changes(seed, report):
+    """Far below 0, no rule reads the origin. Other encodings then miss at most as often."""
+    rng, design = np.random.default_rng(seed), draw_design(seed)
+    design = replace(design, kind="grades") if design.kind == "passes" else design
+    runs = design.draw_runs(rng)
+    lower, upper = design.compute_bounds(runs, report, 1.0, -1e4)
+    tolerance = 1e-4 * (upper - lower)
+    # One run's wider margin also changes what pairing cancels of the other's.
+    slack = 0.05 * (upper - lower) if design.is_compared else tolerance
+
+    for sign in 1, -1:
+        factor = sign * 10 ** rng.uniform(-3, 3)
+        bounds = design.compute_bounds(runs, report, factor, -1e4 * abs(factor))
+        assert bounds == pytest.approx((lower, upper), abs=tolerance)
+        for offset in 0, rng.normal(), 10:
+            bounds = design.compute_bounds(runs, report, factor, offset * abs(factor))
+            assert bounds[0] <= lower + slack
+            assert bounds[1] >= upper - slack
+
+
+@pytest.mark.parametrize("report", ["scores", "means"])
+@pytest.mark.parametrize("seed", range(12))
+def test_two_values_have_about_the_margins_of_passes_and_failures(seed, report):
+    rng = np.random.default_rng(seed)
+    rate, fork_count = rng.choice([0.06, 0.5, 0.9]), int(rng.choice([1, 4, 8, 16]))
+    design = UnitDesign("passes", rate, fork_count, 120, fork_stddev=0.5 * (fork_count > 1))
+    design = replace(design, has_noise=True, is_compared=seed % 3 == 0)
+    runs = design.draw_runs(rng)
+    lower, upper = design.compute_bounds(runs, report, 1.0, 0.0)
+
+    for encoding in (2.0, -1.0), (-1.0, 0.0), (100.0, 0.0), (-4.0, 5.0):
+        bounds = design.compute_bounds(runs, report, *encoding)
+        assert bounds[0] <= lower + 0.1 * (upper - lower)
+        assert bounds[1] >= upper - 0.1 * (upper - lower)
+
+
+@pytest.mark.parametrize("report", ["scores", "means"])
+@pytest.mark.parametrize(
+    ("design", "encoding"),
+    [
+        (UnitDesign("passes", 0.95, 8, 200, fork_stddev=0.8), "2x-1"),
+        (UnitDesign("passes", 0.04, 4, 100, fork_stddev=0.8), "4x+1"),
+        (UnitDesign("passes", 0.95, 8, 100, 0, 0.8, has_noise=True, is_compared=True), "-x"),
+        (UnitDesign("costs", 1.5, 1, 40), "-x"),
+        (UnitDesign("costs", 1.5, 1, 40), "x+10"),
+    ],
+    ids=str,
+)
+def test_each_bound_misses_rarely(design, encoding, report):
+    assert_rare_misses(max(measure_case((design, report, encoding), 200, seed=0)[:2]), 200)
+
+
+@pytest.mark.parametrize("unit", [100, -1, 0.37])
+def test_guarded_precisions_of_perfect_workers_do_not_narrow_shared_tests(unit):
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(60):
+        shared_scores, records = rng.random(90) < 0.99, []
+        for worker in range(64):
+            scores = unit * np.r_[shared_scores, rng.random(10) < 0.99]
+            records.append(
+                {"worker_id": f"w{worker}", "lineage": ["root", f"f{worker % 16}"]}
+                | {"estimate": float(scores.mean()), "sample_count": 100}
+                | {"precision": 100 / max(float(scores.var(ddof=1)), 1e-6)}
+                | {"evidence": {"test_case": list_ids("all", 90) + list_ids(f"w{worker}", 10)}}
+            )
+        interval = pool(records).interval
+        miss_count += min(interval.lower / unit, interval.upper / unit) > 0.99
+
+    assert_rare_misses(miss_count, 60)
+
+
+@pytest.mark.parametrize("mean", [0.3, -0.3])
+def test_signed_scores_of_many_workers_are_not_taken_for_costs(mean):
+    rng = np.random.default_rng(0)
+    runs = [rng.normal(mean, 1, (12, 50)) for _ in range(15)]
+
+    intervals = [pool(summarize_rows(rows), branch_depth=0).interval for rows in runs]
+
+    widths = [interval.upper - interval.lower for interval in intervals]
+    assert np.median(widths) < 1.15 * 2 * 1.96 / math.sqrt(600)
+
+
+@pytest.mark.parametrize(("variance", "has_allowance"), [(1, False), (0.16, False), (1.0173, True)])
+def test_one_mean_allows_for_a_tail_unless_its_variance_is_stated(variance, has_allowance):
+    record = {"worker_id": "w", "estimate": -50, "precision": 100 / variance, "sample_count": 100}
+
+    result = pool([record | {"evidence": list_ids("w", 100)}])
+
+    margin = stats.t.ppf(0.975, 99) * math.sqrt(variance / 100)
+    assert result.interval.upper + 50 == pytest.approx(margin * (1 + has_allowance), rel=1e-3)
+    assert ("score_range" in (result.width_advice or "")) == has_allowance
