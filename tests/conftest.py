@@ -18,9 +18,10 @@ from forkline.node.local_cluster import LocalCluster
 from forkline.settings import TlsSettings
 from forkline.storage.disk import LocalDisk
 from tests.cli.command_fixtures import open_client, run_command, run_on_cluster, write_records
+from tests.float_sums import ban_float_sums
 from tests.node_fork_server import fork_or_spawn_process
 
-__all__ = ["open_client", "run_command", "run_on_cluster", "write_records"]
+__all__ = ["ban_float_sums", "open_client", "run_command", "run_on_cluster", "write_records"]
 
 # These test a node's start, depend on its duration, or need a different hash seed in each node.
 NEW_INTERPRETER_PATHS = ("tests/node/", "tests/faults/", "tests/cluster/test_reproducibility.py")

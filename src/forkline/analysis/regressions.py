@@ -214,14 +214,16 @@ class _RegressionSearch:
     def _predict_ratio(self, contrast: _Contrast, bounds_missing_scores: bool) -> float:
         """Return the fall of `contrast` over its margin, if it has only noise."""
         baseline, compared = contrast.baseline, contrast.compared
-        fall = sum(self._levels[x] for x in baseline) - sum(self._levels[x] for x in compared)
+        fall = math.fsum(self._levels[x] for x in baseline) - math.fsum(
+            self._levels[x] for x in compared
+        )
         if fall > 0 and bounds_missing_scores:
             for block, sign in (baseline, -self._options.sign), (compared, self._options.sign):
                 shifts = filter(None, (self._reports[index].missing for index in block))
-                fall -= sum(x.upper_shift if sign > 0 else -x.lower_shift for x in shifts)
+                fall -= math.fsum(x.upper_shift if sign > 0 else -x.lower_shift for x in shifts)
         if fall <= 0:
             return 0.0
-        error = math.sqrt(sum(self._variances[index] for index in (*baseline, *compared)))
+        error = math.sqrt(math.fsum(self._variances[index] for index in (*baseline, *compared)))
         return fall / (_compute_z(contrast.confidence) * error) if error else math.inf
 
     def _compare_pairs(

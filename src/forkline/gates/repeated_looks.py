@@ -53,7 +53,7 @@ def compute_sequential_interval(
     widened = _widen_interval(estimate, interval, progress, _project_drift(estimate, results))
     lowest, highest = value_range or (-math.inf, math.inf)
     below, above = estimate - widened.lower, widened.upper - estimate
-    if value_range and (unseen_share := sum(map(_bound_unseen_share, results))):
+    if value_range and (unseen_share := math.fsum(map(_bound_unseen_share, results))):
         below = math.hypot(below, unseen_share * (estimate - lowest))
         above = math.hypot(above, unseen_share * (highest - estimate))
     return Interval(
@@ -96,7 +96,11 @@ def _project_drift(estimate: float, results: Sequence[Result]) -> tuple[float, f
             final += layout.private_shift * (final_share - share) / (1 - share)
             errors.append(layout.private_error * math.sqrt(max(0, final_share**2 - share**2)))
         finals.append(final)
-    return (finals[0] - sum(finals[1:]) - estimate, math.hypot(*errors)) if errors else (0.0, 0.0)
+    return (
+        (finals[0] - math.fsum(finals[1:]) - estimate, math.hypot(*errors))
+        if errors
+        else (0.0, 0.0)
+    )
 
 
 def _widen_interval(

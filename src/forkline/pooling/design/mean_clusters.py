@@ -48,7 +48,9 @@ def add_cluster_margins(
 
     def compute_margins(names: list[str]) -> tuple[float, float]:
         variance = math.fsum(max(0.0, tags.variances[x] - sampling_variance) for x in names)
-        return _skew_margin(compute_critical_value(options.confidence) * variance**0.5, result)
+        return _skew_margin(
+            compute_critical_value(options.confidence) * math.sqrt(variance), result
+        )
 
     margins = ClusterMargins(
         drawn=compute_margins(tags.drawn), with_fixed=compute_margins(tags.drawn + tags.fixed)

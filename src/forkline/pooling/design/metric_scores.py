@@ -1,5 +1,6 @@
 """What the root knows about the scores that count in one metric."""
 
+import math
 import sys
 
 import numpy as np
@@ -73,7 +74,7 @@ class MetricScores(Struct, frozen=True):
 
 def compute_sum_scale(*runs: ScoreTraits) -> float:
     """Return a factor with which the tests' scores, or their differences, add in int64."""
-    magnitude = sum(max(map(abs, traits.observed_range)) for traits in runs) or 1.0
+    magnitude = math.fsum(max(map(abs, traits.observed_range)) for traits in runs) or 1.0
     test_count = max(traits.scored_test_count for traits in runs)
     return min(get_fixed_point_scale(test_count) / magnitude, sys.float_info.max)
 

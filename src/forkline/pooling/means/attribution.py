@@ -1,5 +1,6 @@
 """Attributes an interval's width to its causes."""
 
+import math
 from dataclasses import replace
 from typing import Any
 
@@ -25,7 +26,7 @@ def compute_variance_shares(fit: Fit, confidence: float) -> tuple[VarianceShares
     evidence_share = ratio * ratio
     total, terms = compute_effect_terms(fit, confidence)
     kind_shares = {kind: (1 - evidence_share) * x / total for kind, x in terms.items() if x}
-    kind_share = sum(kind_shares.values())
+    kind_share = math.fsum(kind_shares.values())
     declared_variance = max(fit.moments.variance, fit.flat_variance)
     declared_share = evidence_share * declared_variance / fit.agreement.total_variance
     worker_counts = fit.units.worker_counts

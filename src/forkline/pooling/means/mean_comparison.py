@@ -1,5 +1,6 @@
 """The difference between two runs that are pooled as means."""
 
+import math
 from collections.abc import Sequence
 from functools import partial
 
@@ -105,7 +106,7 @@ def _subtract_estimates(
         critical_value = compute_critical_value(a.confidence)
         ratio = critical_value * critical_value * covariance / half_widths[0] / half_widths[1]
         # The shift by imputation has a standard error of at most its size, and any correlation.
-        loss = critical_value * sum(
+        loss = critical_value * math.fsum(
             abs(item.estimate - fit.moments.mean) / half_width
             for item, fit, half_width in zip((a, b), fits, half_widths, strict=True)
         )

@@ -1,5 +1,7 @@
 """Lists the changes to a run that would narrow its interval."""
 
+import math
+
 import numpy as np
 
 from forkline.pooling.means.attribution import name_fork_cause
@@ -23,7 +25,7 @@ def list_recommendations(
 ) -> Rounds[list[Recommendation]]:
     """Return a change for each cause of at least 5% of the squared width, largest first."""
     attempt_share = min(attempt_share, shares.fork_effects)
-    sample_share = shares.shared_evidence - sum(kind_shares.values())
+    sample_share = shares.shared_evidence - math.fsum(kind_shares.values())
     prompt_share = sample_share * (yield from _measure_prompt_fraction(columns, fit))
     kind_shares = kind_shares | {"prompt": kind_shares.get("prompt", 0.0) + prompt_share}
     candidates: list[tuple[Action, float, str]] = [

@@ -132,7 +132,7 @@ def list_distances(
         distances += [
             shift - sign * x for sign, x in zip(signs, margins[-len(signs) :], strict=True)
         ]
-    assert not math.isnan(sum(distances))
+    assert not any(map(math.isnan, distances))
     return distances
 
 
