@@ -342,6 +342,16 @@ class ReferenceIntervals(msgspec.Struct, frozen=True, kw_only=True):
     naive: ReferenceInterval
 
 
+class ScoreSpread(msgspec.Struct, frozen=True, kw_only=True):
+    """How the tests of a run vary, beyond their standard error. A plan needs it."""
+
+    weight_effect: float  # the number of tests, over Kish's effective number
+    skewness: float  # of the tests' means
+    cluster_count: float | None  # the effective number, for the tag that has fewest
+    # An 80% upper bound on the factor by which clusters raise the variance of the estimate.
+    cluster_effect: float
+
+
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     """Why `result` has its width. Every list is ordered from most to least important."""
 
@@ -362,6 +372,7 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     private_tests: ScoreSummary | None = None  # the tests that one worker holds
     # An 80% upper bound on the standard deviation of the branches' effects, given replicates.
     max_branch_stddev: float | None = None
+    score_spread: ScoreSpread | None = None
     slice_count: int = 0
     slices: list[Slice] = []  # the 32 with the most tests, by tag and value
 

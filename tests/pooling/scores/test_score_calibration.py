@@ -60,18 +60,21 @@ def test_planned_runs_detect_the_difference():
     assert measurement.min_coverage <= measurement.coverage < 0.97
 
 
-def test_plan_does_not_depend_on_the_allowance_for_skewness(monkeypatch):
-    def plan_test_count(seed):
+def test_plan_does_not_depend_on_the_past_allowance_for_skewness(monkeypatch):
+    def explain_clusters(seed):
         rows = draw_passes(np.random.default_rng(seed), 0.97, 0.4)
         scores = {f"t{index}": passed for index, passed in enumerate(rows.ravel().tolist())}
         tags = {test: {"repo": str(index // rows.shape[1])} for index, test in enumerate(scores)}
         records = [{"worker_id": "w", "scores": scores, "tags": tags}]
-        return plan(explain(records, cluster_by="repo"), 0.02).sizes[0].test_count
+        return explain(records, cluster_by="repo")
 
-    test_counts = np.array(list(map(plan_test_count, range(20))))
-    monkeypatch.setattr(score_fit, "compute_margins", score_fit.compute_margins.py_func)
-    monkeypatch.setattr(margins, "_compute_skew_allowance", lambda *_: 0.0)
-    assert np.median(test_counts / list(map(plan_test_count, range(20)))) < 1.25
+    explanations = list(map(explain_clusters, range(20)))
+    with monkeypatch.context() as patch:
+        patch.setattr(score_fit, "compute_margins", score_fit.compute_margins.py_func)
+        patch.setattr(margins, "_compute_skew_allowance", lambda *_: 0.0)
+        others = list(map(explain_clusters, range(20)))
+    assert explanations != others
+    assert [plan(x, 0.02) for x in explanations] == [plan(x, 0.02) for x in others]
 
 
 @pytest.mark.parametrize("is_paired", [False, True])

@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from forkline.pooling.design.score_scale import compute_unit
 from forkline.pooling.design.tag_clusters import ClusterTags
+from forkline.pooling.numerics.arithmetic import compute_chi_squared_ratio
+from forkline.pooling.numerics.margins import TermKind
 from forkline.pooling.queries.evidence_queries import DistinctQuery, RecordColumns, Rounds
 from forkline.pooling.queries.moment_queries import InfluenceQuery
 from forkline.pooling.queries.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
@@ -24,11 +26,13 @@ from forkline.results import (
     Explanation,
     InfluentialRecord,
     Recommendation,
+    ScoreSpread,
     Slice,
 )
 
 _MAX_SLICE_COUNT, _MAX_RECORD_COUNT = 32, 10
 _MIN_VARIANCE_SHARE = 0.05
+_CLUSTER_EFFECT_LEVEL = 0.2
 _MIN_REMAINING_WEIGHT = 1e-9  # any less is a rounding error
 
 
@@ -63,6 +67,7 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
         shared_evidence_count=int(shared_evidence_count),
         deviating_branches=list(map(_trim_path, branches.deviating)),
         max_branch_stddev=branches.max_stddev,
+        score_spread=_describe_spread(pooled.covered.widest_fit),
         shared_tests=shared,
         private_tests=private,
         slice_count=slice_count,
@@ -93,6 +98,24 @@ def select_slices(
     ranked = dict.fromkeys(row[1:3] for row in chain(largest, *zip(lowest, highest, strict=True)))
     names = sorted([*ranked][:_MAX_SLICE_COUNT])
     return len(rows), [replace(sample, slice_tags={tag: value}) for tag, value in names]
+
+
+def _describe_spread(fit: ScoreFit) -> ScoreSpread:
+    tests, terms = fit.details.tests, fit.details.weightings[0].terms
+    clusters = [term for term in terms if term.kind == TermKind.clusters]
+    skewness, cluster_effect = 0.0, 1.0
+    if variance := tests.variance:
+        skewness = tests.third_moment / variance * math.sqrt(tests.effective_count / variance)
+        for term in clusters:
+            ratio = compute_chi_squared_ratio(_CLUSTER_EFFECT_LEVEL, term.degrees_of_freedom)
+            excess = max(0.0, term.variance / ratio - term.noise_variance)
+            cluster_effect += term.relevance * term.relevance * excess / variance
+    return ScoreSpread(
+        weight_effect=max(1.0, fit.test_count / tests.effective_count),
+        skewness=skewness,
+        cluster_count=min((1 / term.square_sum for term in clusters), default=None),
+        cluster_effect=cluster_effect,
+    )
 
 
 def _trim_path(branch: Branch) -> Branch:

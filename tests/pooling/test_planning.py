@@ -1,14 +1,13 @@
-"""`plan` names too few tests for the power that it was asked for."""
+"""Runs of the size that `plan` names find the difference with the requested power."""
 
 import math
 from dataclasses import dataclass, field
 
 import numpy as np
-from scipy import special
+import pytest
+from scipy import special, stats
 
 from forkline import compare, explain, plan
-from tests.known_issues.expected_failures import xfail_with_trigger
-from tests.known_issues.interval_coverage import assert_rare_misses
 from tests.pooling.scores.score_builders import build_record, name_scores
 
 
@@ -20,6 +19,8 @@ class PlannedDesign:
     pilot_repeat_count: int = 1
     cluster_size: int = 1
     options: dict = field(default_factory=dict)
+    pilot_test_count: int = 3200
+    has_repository_tag: bool = False  # without `cluster_by`
 
     def draw_rates(self, rng, test_count):
         stddev = 0.5 * (self.cluster_size > 1)
@@ -34,15 +35,18 @@ class PlannedDesign:
             {"weight": "1" if n % 10 else "20", "repo": str(n // self.cluster_size)}
             for n in range(len(rates))
         ]
-        tags = name_scores([{name: tag[name] for name in self.options.values()} for tag in tags])
-        fields = {"tags": tags} if self.options else {}
+        names = [*self.options.values(), *["repo"] * self.has_repository_tag]
+        tags = name_scores([{name: tag[name] for name in names} for tag in tags])
+        fields = {"tags": tags} if names else {}
         return [build_record(0, name_scores(passes.tolist()), **fields)]
 
 
 def assert_planned_power(design):
     rng, difference = np.random.default_rng(1), design.pass_rates[1] - design.pass_rates[0]
     correlation = np.corrcoef(design.draw_rates(rng, 20_000))[0, 1]
-    pilot = design.draw_records(rng, design.draw_rates(rng, 3200)[0], design.pilot_repeat_count)
+    pilot = design.draw_records(
+        rng, design.draw_rates(rng, design.pilot_test_count)[0], design.pilot_repeat_count
+    )
     size = plan(explain(pilot, **design.options), difference, correlation=float(correlation)).sizes[
         0
     ]
@@ -54,21 +58,41 @@ def assert_planned_power(design):
         expected = "a_higher" if difference > 0 else "b_higher"
         return compare(second, first, **design.options).verdict != expected
 
-    assert_rare_misses(is_missed, 48, max_rate=0.2)
+    rng = np.random.default_rng(0)
+    assert sum(is_missed(rng) for _ in range(48)) <= stats.binom.ppf(0.999, 48, 0.2)
 
 
-@xfail_with_trigger("a pilot with repeats omits the variance of the weights")
-def test_plan_from_repeats_allows_for_weights(has_trigger):
-    repeat_count = 4 if has_trigger else 1
+@pytest.mark.parametrize("repeat_count", [1, 4])
+def test_plan_allows_for_weights(repeat_count):
     assert_planned_power(PlannedDesign((0.6, 0.7), repeat_count, options={"weight_by": "weight"}))
 
 
-@xfail_with_trigger("a plan has neither a minimum nor Student's t for clusters")
-def test_plan_allows_for_few_clusters(has_trigger):
-    pass_rates = 0.6, 0.75 if has_trigger else 0.65
+@pytest.mark.parametrize("pass_rates", [(0.6, 0.75), (0.6, 0.65)])
+def test_plan_allows_for_few_clusters(pass_rates):
     assert_planned_power(PlannedDesign(pass_rates, 4, 40, {"cluster_by": "repo"}))
 
 
-@xfail_with_trigger("both runs get the variance of the pilot, which is lower near 1")
-def test_plan_near_a_perfect_score_allows_for_the_other_variance(has_trigger):
-    assert_planned_power(PlannedDesign((0.98, 0.93) if has_trigger else (0.6, 0.55)))
+@pytest.mark.parametrize("pass_rates", [(0.98, 0.93), (0.02, 0.07), (0.6, 0.55)])
+def test_plan_allows_for_the_variance_of_the_other_run(pass_rates):
+    assert_planned_power(PlannedDesign(pass_rates))
+
+
+def test_plan_allows_for_a_fixed_tag_that_becomes_clusters():
+    design = PlannedDesign((0.6, 0.66), 1, 40, pilot_test_count=600, has_repository_tag=True)
+    assert_planned_power(design)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_plan_is_finite_for_any_pilot(seed):
+    rng = np.random.default_rng(seed)
+    shape, unit = (rng.choice([1, 3, 9]), rng.choice([2, 30])), 10.0 ** rng.choice([-9, 0, 0, 9])
+    rows = [rng.random(shape) < 0.97, rng.random(shape), rng.lognormal(0, 2, shape) - 1][seed % 3]
+    records = [
+        build_record(n, name_scores((unit * row).tolist(), 30 * n), "s", f"f{n}")
+        for n, row in enumerate(rows)
+    ]
+    explanation = explain(records, score_range=(0, unit) if seed % 3 < 2 else None)
+
+    counts = [plan(explanation, x * unit).sizes[0].test_count for x in (1e-3, -0.1, 1, 1e6)]
+
+    assert counts[0] > counts[1] >= counts[2] >= counts[3] >= 10
