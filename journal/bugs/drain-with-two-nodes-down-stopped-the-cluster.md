@@ -10,6 +10,13 @@
 
 **What failed.** The first test pinned a run, and failed whenever that run's own replicas were the two stopped nodes.
 
-**Cost.** One more round of requests for each handoff. Such a drain waits until one of the two nodes returns or is removed, and the status names the handoff. A target that loses its quorum after that vote still stops its slots.
+**Cost.** One more round of requests for each handoff. Such a drain waits until one of the two nodes returns or is removed, and the status names the handoff.
+
+**Open.** A target that loses its quorum after that vote still stops its slots, as it would just after the handoff (`tests/known_issues/test_interrupted_handoffs.py`). Nothing is lost. Neither remedy was built:
+
+| Option | Obstacle |
+|---|---|
+| Store a layout that returns the slots to the source | If etcd is restored to the middle of a handoff that has ended, the source cannot tell. With the target down, it would answer without what the target has confirmed since |
+| The same, once a quorum of the source has promised to give no final audit | Safe, but each node must store that promise and its final audits, and a recovery must order two successors of one layout |
 
 **Test.** `test_handoff_does_not_begin_while_its_target_has_no_quorum` in `tests/replication/witness/test_homes.py`.

@@ -20,6 +20,6 @@ A segment's number alone is no evidence, because the numbers of freed segments a
 
 **Cost.** Two more reads of the store at some starts. Such a start reads every run of the node, and restarts once.
 
-**Limit.** The evidence lasts for one start, so it does not help if an earlier release starts first, as in a downgrade, or if the copy is not of a clean stop.
+**Limit.** The evidence lasts for one start, so it does not help if an earlier release starts first, as in a downgrade, or if the copy is not of a clean stop (`tests/known_issues/test_overwritten_directories.py`).
 
 **Tests.** `tests/replication/recovery/test_later_files.py`, and `test_copy_of_a_cluster_over_its_newer_files_has_no_later_records` in `tests/cluster/test_restored_files.py`.
