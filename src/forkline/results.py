@@ -240,6 +240,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     unscored_record_count: int = 0  # if positive, every record is pooled as a mean
     warnings: tuple[_AnyWarning, ...] = ()
     missing_scores: MissingScores | None = None
+    null_score_count: int = 0  # the records' nulls, if `missing_score` is a number; 0 with `where`
     # With `missing_scores` of known share and a `score_range`: at its lowest and its highest value.
     filled_estimates: tuple[FilledEstimate, ...] = ()
     worker_layout: WorkerLayout | None = None  # only if workers are missing

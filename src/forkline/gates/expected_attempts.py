@@ -12,7 +12,7 @@ from typing import NamedTuple
 from forkline.gates.completeness import count_missing_workers
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
-from forkline.gates.worker_sizes import MIN_WHOLE_SHARE, WorkerSizes, find_median
+from forkline.gates.size_distribution import MIN_WHOLE_SHARE, WorkerSizes, find_median
 from forkline.results import MIN_MEAN_REPEAT_COUNT, Comparison
 
 # From so many workers on the average test, workers replicate tests and are not overlapping shards.

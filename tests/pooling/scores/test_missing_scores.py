@@ -203,3 +203,12 @@ def test_repeat_that_another_execution_has_is_not_also_omitted(last_score, expec
     records += [{"worker_id": name, "scores": {"t60": [1, 1]}} for name in "abc"]
     missing = pool(records).missing_scores
     assert (missing.count if missing else 0) == expected_count
+
+
+@pytest.mark.parametrize("extra_records", [[], [MEAN_ONLY]])
+def test_nulls_that_a_number_replaces_are_counted(extra_records):
+    records = build_records({"a": [1, None], "b": [None, None], "c": [0, 1]}, {"d": None})
+    assert pool([*records, *extra_records]).null_score_count == 0
+    if extra_records:  # Means need the weight of each null.
+        records = build_records({"a": 1, "b": None, "c": None, "d": None}, {"e": None})
+    assert pool([*records, *extra_records], missing_score=0).null_score_count == 4

@@ -10,7 +10,7 @@ from rich.filesize import decimal as format_size
 from forkline.cli.views.result_views import NumberFormat
 from forkline.cli.views.terminal import Cell, build_table, build_text
 from forkline.cluster_schema import ClusterStatus, NodeStatus
-from forkline.schema import OptionArguments, RunInfo
+from forkline.schema import DEFAULT_CONFIDENCE, OptionArguments, RunInfo
 
 
 def format_progress(run: RunInfo) -> str:
@@ -128,6 +128,8 @@ def _format_score(run: RunInfo) -> str:
         return "-"
     numbers = NumberFormat(run.interval)
     score = f"{numbers.format_value(run.estimate)} {numbers.format_interval(run.interval)}"
+    if run.interval.confidence != DEFAULT_CONFIDENCE:
+        score += f" at {100 * run.interval.confidence:g}%"
     return f"{score} ({run.result_metric})" if run.result_metric else score
 
 

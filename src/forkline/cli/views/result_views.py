@@ -125,6 +125,8 @@ def list_warnings(result: Result) -> list[str]:
     if missing := result.missing_scores:
         share = "" if missing.share is None else f" ({format_share(missing.share)} of the weight)"
         warnings.append(f"the run lacks {format_count(missing.count, 'score')}{share}")
+    if result.null_score_count:
+        warnings.append(f"--missing-score replaces {format_count(result.null_score_count, 'null')}")
     if result.lost_disks:
         warnings.append(
             f"records on the lost disks of {', '.join(result.lost_disks)} may be missing"

@@ -1,6 +1,6 @@
 // The leaderboard and the trend by step. The node computes both for the runs that match the filters.
 
-import { createReduceFetcher, getRunVersion } from "./api.js";
+import { createReduceFetcher, fetchVerdictVersion } from "./api.js";
 import {
   createBadge,
   createCard,
@@ -26,22 +26,29 @@ import {
 import { ANALYSIS_OPTIONS, METHOD_OPTIONS, convertFlags } from "./options.js";
 import { renderIntervalPlot, renderStepPlot } from "./plots.js";
 import { formatQuery, getComparisonLink, getLink, getRunLink } from "./routes.js";
-import { TREND_SIZE, createFilters, fetchRuns, listFilterEntries } from "./run_list_view.js";
+import { createFilters, fetchRuns, listFilterEntries } from "./run_list_view.js";
 import { UNNAMED_METRIC, renderWarningBadges } from "./run_summary.js";
 import { createSelection } from "./scores.js";
 
 const OPTIONS = [...METHOD_OPTIONS, ...ANALYSIS_OPTIONS];
+const LIST_PAGE_SIZE = 1000;
+const MAX_LISTED_RUN_COUNT = 5000; // far more than an analysis takes, even with amendments
 
-const renderRunLink = (name) => createElement("a", { href: getRunLink(name) }, name);
+function renderRunLink(name, selection) {
+  const entries = selection.entries.filter(([option]) => METHOD_OPTIONS.includes(option));
+  return createElement("a", { href: getRunLink(name, entries) }, name);
+}
+
 const describeMetric = ({ metric, lower_is_better }) =>
   `${metric ?? UNNAMED_METRIC}${lower_is_better ? ", lower is better" : ""}`;
 const renderNotes = (notes) => notes.map((note) => createWarning(convertFlags(`Note: ${note}.`)));
 const formatChange = ({ difference, interval }) =>
   formatSigned(formatEstimate({ estimate: difference, interval }));
 
-function renderProblems(runs) {
+function renderProblems(runs, selection) {
   const renderProblem = ({ name, problem }) =>
-    problem && createWarning(renderRunLink(name), ` is not compared: ${convertFlags(problem)}.`);
+    problem &&
+    createWarning(renderRunLink(name, selection), ` is not compared: ${convertFlags(problem)}.`);
   return runs.map(renderProblem);
 }
 
@@ -59,14 +66,14 @@ function renderRunBadges(run) {
 /** Returns a link that compares two runs with those of the selected options that a gate has. */
 function renderComparisonLink(text, a, b, selection) {
   const entries = selection.entries.filter(([name]) => name !== "lower_is_better");
-  return createElement("a", { href: getComparisonLink(a, b, entries) }, text);
+  return createElement("a", { href: getComparisonLink(a, b, [...entries, ["one_of_many", "1"]]) }, text);
 }
 
 function renderRanking(ranking, selection) {
   const [best] = ranking.entries;
   const rows = ranking.entries.map((entry) => ({
     ...entry,
-    label: [renderRunLink(entry.name), " ", renderRunBadges(entry)],
+    label: [renderRunLink(entry.name, selection), " ", renderRunBadges(entry)],
     className: entry.rank.lower === 1 ? "thin best" : "thin",
     notes: [
       [...new Set([entry.rank.lower, entry.rank.upper])].join(" to "),
@@ -81,7 +88,7 @@ function renderRanking(ranking, selection) {
   ];
   const resolution = Math.min(...rows.map((row) => getResolution(row.interval)));
   return [
-    renderProblems(ranking.excluded),
+    renderProblems(ranking.excluded, selection),
     renderNotes(ranking.notes),
     createCard(
       `Ranks by ${describeMetric(ranking)}`,
@@ -93,15 +100,16 @@ function renderRanking(ranking, selection) {
 
 function renderRegression(regression, heading, trend, selection) {
   const { baseline, compared, interval, recovered_at } = regression;
+  const renderLink = (name) => renderRunLink(name, selection);
   const renderBlock = (names) =>
     names.length > 1
-      ? ["the mean of ", renderRunLink(names[0]), " to ", renderRunLink(names.at(-1))]
-      : renderRunLink(names[0]);
+      ? ["the mean of ", renderLink(names[0]), " to ", renderLink(names.at(-1))]
+      : renderLink(names[0]);
   const note = [
     ["Before: ", renderBlock(baseline), ". After: ", renderBlock(compared), ". Change: "],
     createElement("strong", {}, formatChange(regression)),
     ` ${formatInterval(interval)}. `,
-    recovered_at ? ["Recovered at ", renderRunLink(recovered_at), ". "] : "Not recovered. ",
+    recovered_at ? ["Recovered at ", renderLink(recovered_at), ". "] : "Not recovered. ",
     renderComparisonLink("Compare two of them", compared.at(-1), baseline[0], selection),
   ];
   const sliceColumns = [
@@ -134,20 +142,29 @@ function renderTrend(trend, selection) {
         findIndex(name) <= findIndex(run.name) &&
         (!recovered_at || findIndex(run.name) < findIndex(recovered_at)),
     );
+  const describeStep = ({ step }) => `${trend.order_by}=${step}`;
+  const renderBadges = (run) => [
+    isRegressed(run) && createBadge("regressed"),
+    possible_regressions.some(({ name }) => name === run.name) && createBadge("possible_regression"),
+    renderRunBadges(run),
+  ];
   const note = [
-    regressions.length > 0 ? "Red points are at a worse level." : "No regression was found.",
+    regressions.length > 0 && "Red points are at a worse level. ",
+    possible_regressions.length > 0 &&
+      `Possible regression at ${possible_regressions.map(describeStep).join(" and ")}.`,
+    regressions.length + possible_regressions.length === 0 && "No regression was found.",
     !trend.is_conclusive && " Some checkpoints lack data, which may hide a regression.",
     ` The chance of any false alarm is at most ${formatConfidence(1 - trend.confidence)}.`,
   ];
   const columns = [
     [trend.order_by, (run) => createIdentifier(run.step ?? MISSING)],
-    ["Run", (run) => renderRunLink(run.name), "name"],
+    ["Run", (run) => renderRunLink(run.name, selection), "name"],
     ["Estimate", (run) => (run.interval ? formatEstimate(run) : MISSING), "number"],
     ["Interval", (run) => run.interval && formatInterval(run.interval), "number"],
-    ["", (run) => [isRegressed(run) && createBadge("regressed"), renderRunBadges(run)]],
+    ["", renderBadges],
   ];
   return [
-    renderProblems(checkpoints),
+    renderProblems(checkpoints, selection),
     renderNotes(trend.notes),
     createCard(`Trend of ${describeMetric(trend)}`, note, renderStepPlot(checkpoints, isRegressed)),
     regressions.map((item) => renderRegression(item, "Regression", trend, selection)),
@@ -156,6 +173,17 @@ function renderTrend(trend, selection) {
     ),
     createCard("Checkpoints", null, createTable(columns, checkpoints, (run) => run.name)),
   ];
+}
+
+async function fetchAllRuns(parameters, signal) {
+  const runs = [];
+  let cursor = null;
+  do {
+    const page = await fetchRuns(parameters, { limit: LIST_PAGE_SIZE, cursor }, signal);
+    runs.push(...page.runs);
+    cursor = page.next_cursor;
+  } while (cursor && runs.length < MAX_LISTED_RUN_COUNT);
+  return runs;
 }
 
 function createAnalysisView(title, section, parameters, render) {
@@ -169,14 +197,15 @@ function createAnalysisView(title, section, parameters, render) {
   async function refresh(signal) {
     if (!parameters.has("label") && !parameters.get("prefix"))
       return region.update(createNote("Choose the runs of one benchmark by a label or a prefix."));
-    const { runs } = await fetchRuns(parameters, { limit: TREND_SIZE }, signal);
+    const runs = await fetchAllRuns(parameters, signal);
     if (runs.length === 0) return region.update(createNote("No run matches."));
     if (!hasReport) region.update(createNote("Comparing the runs…"));
     // An open run is only listed, so its further records change nothing.
-    const versions = runs.map((run) => [
-      [run.run_id, run.labels, run.has_late_records],
-      run.state === "sealed" ? getRunVersion(run) : run.state,
-    ]);
+    const fetchVersion = async (run) => [
+      run.run_id,
+      run.state === "sealed" ? await fetchVerdictVersion(run, signal) : [run.state, run.labels],
+    ];
+    const versions = await Promise.all(runs.map(fetchVersion));
     const query = formatQuery([
       ...listFilterEntries(parameters),
       ["order_by", section === "trend" && parameters.get("order_by")],

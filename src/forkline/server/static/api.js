@@ -9,6 +9,10 @@ export const REDUCE_TIMEOUT_MS = 130000;
 // Of every node that a reply has named. The page links to them when its own node stops answering.
 export const nodeUrls = new Set();
 
+let pendingReduceCount = 0;
+/** Returns whether a request waits for a reduce, which may take long on a healthy node. */
+export const isAwaitingReduce = () => pendingReduceCount > 0;
+
 export class ApiError extends Error {
   constructor(status, detail) {
     super(detail);
@@ -53,10 +57,13 @@ export function createReduceFetcher() {
   let last = {};
   return async (path, version, signal) => {
     if (last.path !== path || last.version !== version) {
-      const reply = await fetchJson(path, signal, REDUCE_TIMEOUT_MS).catch((error) => {
-        if (error.status === 409 || error.status === 422) return error;
-        throw error;
-      });
+      pendingReduceCount += 1;
+      const reply = await fetchJson(path, signal, REDUCE_TIMEOUT_MS)
+        .catch((error) => {
+          if (error.status === 409 || error.status === 422) return error;
+          throw error;
+        })
+        .finally(() => (pendingReduceCount -= 1));
       last = { path, version, reply };
     }
     if (last.reply instanceof ApiError) throw last.reply;
@@ -70,6 +77,14 @@ export const getRunVersion = (run) => `${run.state} ${run.received_count} ${run.
 export async function fetchLateRecordCount(runId, signal) {
   const path = `${getRunPath(runId)}/late_records/count`;
   return (await fetchJson(path, signal, REDUCE_TIMEOUT_MS)).record_count;
+}
+
+/** Returns values that change whenever a verdict on `run` can. */
+export async function fetchVerdictVersion(run, signal) {
+  // If the count fails, the reply of the comparison or analysis says why it has no verdict.
+  const lateRecordCount =
+    run.has_late_records && (await fetchLateRecordCount(run.run_id, signal).catch(() => null));
+  return [getRunVersion(run), run.labels, lateRecordCount];
 }
 
 export function rememberNodes(urls) {

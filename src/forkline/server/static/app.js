@@ -6,6 +6,7 @@ import {
   fetchCluster,
   getToken,
   getTokenRunId,
+  isAwaitingReduce,
   nodeUrls,
   setToken,
 } from "./api.js";
@@ -73,7 +74,9 @@ async function startPolling(view) {
   let updatedAt = null;
   while (!signal.aborted) {
     const showStale = (cause) => signal.aborted || showStaleView(view, cause, updatedAt);
-    const timer = setTimeout(showStale, STALE_AFTER_MS, "The node has not answered yet.");
+    const describeDelay = () =>
+      isAwaitingReduce() ? "The result is being computed." : "The node has not answered yet.";
+    const timer = setTimeout(() => showStale(describeDelay()), STALE_AFTER_MS);
     try {
       await view.refresh(signal);
       updatedAt = new Date();
@@ -119,6 +122,8 @@ function showRefusal({ status, message }) {
   showError(message, runId && [" ", createElement("a", { href: getRunLink(runId) }, "Open it")]);
   errorBanner.hidden = status === 401 && !getToken();
   main.className = "refused";
+  // A filter that is being typed can leave the token's prefix.
+  if (status === 403 && main.querySelector("input:focus")) return;
   // Polling continues otherwise: a run may be opened before it is created, or a filter corrected.
   if ([401, 403, 410].includes(status)) {
     main.replaceChildren();

@@ -3,9 +3,8 @@
 import {
   createReduceFetcher,
   fetchJson,
-  fetchLateRecordCount,
+  fetchVerdictVersion,
   getRunPath,
-  getRunVersion,
   rememberNodes,
 } from "./api.js";
 import {
@@ -32,7 +31,7 @@ import {
 import { GATE_OPTIONS, METHOD_OPTIONS, convertFlags } from "./options.js";
 import { renderIntervalPlot } from "./plots.js";
 import { formatQuery, getComparisonLink, getRunLink } from "./routes.js";
-import { renderLabels } from "./run_summary.js";
+import { listDeclarations, renderLabels } from "./run_summary.js";
 import { createSelection } from "./scores.js";
 import { describeFixedTags, listWarnings } from "./warnings.js";
 
@@ -103,7 +102,11 @@ function renderSummary(runs, comparison, selection) {
       createElement("a", { href: getRunLink(run.run_id, selection.entries) }, run.run_id),
     ],
     formatEstimate(result),
-    [formatInterval(result.interval), createElement("div", {}, renderLabels(run.labels))],
+    [
+      formatInterval(result.interval),
+      createElement("div", {}, renderLabels(run.labels)),
+      createElement("div", {}, listDeclarations(run, selection.entries).join(". ")),
+    ],
   ];
   return createStatistics(
     [
@@ -134,17 +137,19 @@ function createRow(label, item, className = "thin") {
 
 function renderDifferences(comparison, selection) {
   const { test_counts: counts, all_tests, slices, slice_count } = comparison;
+  // A slice with all common tests would repeat the first row, with a simultaneous interval.
+  const parts = slices.filter((slice) => slice.test_count < counts.common);
   const rows = isPaired(comparison)
     ? [
         createRow("Common tests", { ...comparison, test_count: counts.common }, "honest"),
         hasUnsharedTests(comparison) && createRow("All tests", all_tests),
-        ...slices.map((slice) => createRow(selection.createSliceLink(slice), slice)),
+        ...parts.map((slice) => createRow(selection.createSliceLink(slice), slice)),
       ]
     : [createRow("Overall", comparison, "honest")];
   const note = [
     "The runs' own intervals can overlap although their difference excludes 0.",
     describeFixedTags(comparison),
-    slices.length > 0 && "The intervals of the slices hold simultaneously.",
+    parts.length > 0 && "The intervals of the slices hold simultaneously.",
     slice_count > slices.length &&
       `Of ${formatCount(slice_count)} slices, these ${slices.length} are the largest or changed most.`,
   ];
@@ -216,6 +221,8 @@ function renderComparison(runs, comparison, selection, testPage) {
   return [
     listComparisonWarnings(runs, comparison).map((text) => createWarning(text)),
     renderSummary(runs, comparison, selection),
+    runs.some((run) => listDeclarations(run, selection.entries).length > 0) &&
+      createNote("A run's strata, weights, clusters and score range apply to both runs."),
     renderDifferences(comparison, selection),
     renderMetrics(comparison, selection),
     isPaired(comparison) && renderTestPage(comparison, testPage),
@@ -248,14 +255,6 @@ function createRunForm(a, b, selection) {
     inputs,
     createElement("button", {}, "Compare"),
   );
-}
-
-/** Returns values that change whenever a verdict on `run` can. */
-async function fetchVerdictVersion(run, signal) {
-  // If the count fails, the comparison's reply says why it has no verdict.
-  const lateRecordCount =
-    run.has_late_records && (await fetchLateRecordCount(run.run_id, signal).catch(() => null));
-  return [getRunVersion(run), run.labels, lateRecordCount];
 }
 
 export function createComparisonView(parameters, restartPolling) {
@@ -300,7 +299,9 @@ export function createComparisonView(parameters, restartPolling) {
     const path = `${getRunPath(a)}/${route}/${encodeURIComponent(b)}${query}`;
     const versions = await Promise.all(runs.map((run) => fetchVerdictVersion(run, signal)));
     const reply = await fetchComparison(path, JSON.stringify(versions), signal);
-    region.update(runs, isGated ? reply.comparison : reply, page);
+    const comparison = isGated ? reply.comparison : reply;
+    const freeInterval = parameters.get("distribution_free") === "true" && reply.gate_interval;
+    region.update(runs, { ...comparison, interval: freeInterval || comparison.interval }, page);
     shownPage = page;
   }
 
@@ -312,6 +313,8 @@ export function createComparisonView(parameters, restartPolling) {
     createRunForm(a, b, selection),
     suggestions,
     selection.element,
+    parameters.has("one_of_many") &&
+      createNote("A ranking or trend allows for all of its pairs, and so decides less than this comparison of one."),
     region.element,
   );
   const view = { title: a && b ? `${a} against ${b}` : "Compare", element, refresh };

@@ -1,6 +1,7 @@
 // Numbers and times as text.
 
 export const MISSING = "–";
+const DEFAULT_CONFIDENCE = 0.95;
 
 export function formatCount(count) {
   return count?.toLocaleString("en-US") ?? MISSING;
@@ -8,7 +9,7 @@ export function formatCount(count) {
 
 export function formatPercent(fraction) {
   if (fraction > 0 && fraction < 0.001) return "<0.1%";
-  return `${(100 * fraction).toFixed(1)}%`;
+  return `${formatFixed(100 * fraction, 1)}%`;
 }
 
 export function formatConfidence(confidence) {
@@ -23,13 +24,25 @@ export function formatSignificant(value, digitCount = 3) {
   return value.toLocaleString("en-US", { maximumSignificantDigits });
 }
 
+/** Rounds the exact `value`, and a tie to the even digit, as the command line does. */
+function formatFixed(value, digitCount) {
+  const format = new Intl.NumberFormat("en-US", {
+    minimumFractionDigits: digitCount,
+    maximumFractionDigits: digitCount,
+    roundingMode: "halfEven",
+    signDisplay: "negative",
+    useGrouping: false,
+  });
+  return format.format(value.toFixed(100));
+}
+
 const getLastDigitExponent = (resolution) => Math.floor(Math.log10(resolution) + 1e-9);
 
 /** Formats `value` so that a difference of `resolution` shows in its last digit. */
 export function formatAtResolution(value, resolution) {
   const exponent = getLastDigitExponent(resolution);
   if (exponent >= -8 && Math.abs(value) < 1e9)
-    return value.toFixed(Math.max(0, -exponent)).replace(/^-([0.]+)$/, "$1");
+    return formatFixed(value, Math.max(0, -exponent));
   if (value === 0) return "0";
   const digitCount = Math.floor(Math.log10(Math.abs(value))) - exponent;
   return value.toExponential(Math.min(16, Math.max(0, digitCount)));
@@ -54,6 +67,10 @@ function formatBound(bound, direction, resolution) {
 export function formatInterval({ lower, upper }, resolution = getResolution({ lower, upper })) {
   return `[${formatBound(lower, -1, resolution)}, ${formatBound(upper, 1, resolution)}]`;
 }
+
+/** Returns the confidence of `interval` for a place that does not name it, unless it is the default. */
+export const describeConfidence = ({ confidence }) =>
+  confidence === DEFAULT_CONFIDENCE ? "" : ` at ${formatConfidence(confidence)}`;
 
 export function formatEstimate({ estimate, interval }) {
   return formatAtResolution(estimate, getResolution(interval));

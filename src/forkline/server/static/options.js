@@ -42,7 +42,7 @@ export function convertFlags(message) {
   return message.replace(/(pass )?--([a-z-]+)/g, (text, verb, flag) => {
     const name = flag.replaceAll("-", "_");
     if (![...METHOD_OPTIONS, ...GATE_OPTIONS, "order_by"].includes(name)) return text;
-    return verb ? `set the option ${name}` : name;
+    return `${verb ? "set " : ""}the option ${name}`;
   });
 }
 
@@ -61,7 +61,10 @@ export function createOptionForm(names, getOptionLink) {
   });
   function submit(event) {
     event.preventDefault();
-    location.hash = getOptionLink(nameInput.value, valueInput.value.trim());
+    const [name, value] = [nameInput.value, valueInput.value.trim()];
+    // The command line takes LOW,HIGH, and the API takes JSON.
+    const isBareRange = name === "score_range" && !/^[[{]/.test(value);
+    location.hash = getOptionLink(name, isBareRange ? `[${value}]` : value);
   }
   const button = createElement("button", {}, "Set");
   return createElement("form", { class: "toolbar", submit }, nameInput, valueInput, button);

@@ -2,6 +2,7 @@
 
 import { createElement, createSvgElement } from "./dom.js";
 import {
+  describeConfidence,
   formatAtResolution,
   formatEstimate,
   formatInterval,
@@ -92,9 +93,15 @@ export function renderIntervalPlot(rows, reference, [heading, ...noteHeadings], 
   );
 }
 
+export const lacksData = (run) => run.is_incomplete || run.missing_scores?.count > 0;
+
 /** Returns the sealed intervals of `runs`, which are newest first, over their creation times. */
 export function renderTrendPlot(runs) {
-  const points = runs.map((run) => ({ ...run, position: run.created_at }));
+  const points = runs.map((run) => ({
+    ...run,
+    position: run.created_at,
+    is_incomplete: lacksData(run),
+  }));
   const times = [runs.at(-1), runs[0]].map((run) => formatTime(run.created_at));
   return renderSeriesPlot(points, times);
 }
@@ -149,7 +156,7 @@ function renderSeriesPlot(runs, endLabels) {
       run.is_regressed && "regressed",
     ];
     const title = [
-      `${formatEstimate(run)} ${formatInterval(run.interval)}`,
+      `${formatEstimate(run)} ${formatInterval(run.interval)}${describeConfidence(run.interval)}`,
       run.is_incomplete && "(incomplete)",
       run.is_regressed && "(regressed)",
       run.has_earlier_method && `(by ${run.result_method})`,

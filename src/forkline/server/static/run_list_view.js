@@ -10,19 +10,21 @@ import {
   createTable,
   createWarning,
 } from "./dom.js";
-import { MISSING, formatEstimate, formatInterval, formatTime } from "./format.js";
-import { renderTrendPlot } from "./plots.js";
+import { MISSING, describeConfidence, formatEstimate, formatInterval, formatTime } from "./format.js";
+import { METHOD_OPTIONS } from "./options.js";
+import { lacksData, renderTrendPlot } from "./plots.js";
 import { formatQuery, getComparisonLink, getLink, getRunLink } from "./routes.js";
 import { renderLabels, renderProgress, renderStates, renderWarningBadges } from "./run_summary.js";
 import { getMetric, listSeries } from "./trend_series.js";
 
 const PAGE_SIZE = 25;
-export const TREND_SIZE = 200;
+const TREND_SIZE = 200;
 const DAY_MS = 86400000;
 
 function renderEstimate(run) {
   if (!run.interval) return run.state === "sealed" ? "No estimate" : MISSING;
-  return [createElement("strong", {}, formatEstimate(run)), ` ${formatInterval(run.interval)}`];
+  const interval = ` ${formatInterval(run.interval)}${describeConfidence(run.interval)}`;
+  return [createElement("strong", {}, formatEstimate(run)), interval];
 }
 
 /** Returns the link to the first page of `section` with `labels` and the other `parameters`. */
@@ -63,8 +65,7 @@ export function fetchRuns(parameters, options, signal) {
   const query = formatQuery([
     ...listFilterEntries(parameters),
     ["order", "newest"],
-    ["cursor", parameters.getAll("cursor").at(-1)],
-    ...Object.entries(options),
+    ...Object.entries({ cursor: parameters.getAll("cursor").at(-1), ...options }),
   ]);
   return fetchJson(`v1/runs${query}`, signal);
 }
@@ -201,7 +202,7 @@ export function createTrendView(parameters, restartPolling) {
       isFiltered
         ? "Runs that share tests can differ although their intervals overlap. Compare them to decide."
         : "These are all runs. Choose labels to follow one model on one benchmark.",
-      runs.some((run) => run.is_incomplete) && " An incomplete run has a dashed line.",
+      runs.some(lacksData) && " A run that lacks workers or scores has a dashed line.",
       runs.some((run) => run.has_earlier_method) &&
         " A hollow point was sealed by an earlier method, whose interval can differ for equal records.",
       runs.some((run) => !run.interval) && " A cross marks a run without a sealed estimate.",
@@ -218,7 +219,14 @@ export function createTrendView(parameters, restartPolling) {
   }
   function render(runs) {
     if (runs.length === 0) return createNote("No run matches.");
-    return listSeries(runs).map((entry) => renderTrend(...entry));
+    const ignored = [...parameters].filter(([name]) => METHOD_OPTIONS.includes(name));
+    return [
+      ignored.length > 0 &&
+        createWarning(
+          `These are the sealed results, without ${ignored.map((entry) => entry.join(": ")).join(", ")}. Order the runs by a label to apply options.`,
+        ),
+      listSeries(runs).map((entry) => renderTrend(...entry)),
+    ];
   }
   return createFilteredView("Trend", "trend", parameters, restartPolling, fetchPage, render);
 }

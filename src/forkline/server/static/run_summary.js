@@ -1,7 +1,7 @@
 // The parts of a run's description that the list, the run's own page and a comparison share.
 
 import { createBadge, createBar, createElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatPercent } from "./format.js";
 import { formatAssignment, getLink } from "./routes.js";
 import { describeMissingScores, describeWarning, listWarningNames } from "./warnings.js";
 
@@ -16,6 +16,35 @@ export function renderProgress(run) {
     run.state !== "sealed" && createBar(run.reported_worker_count / run.expected_workers),
     `${reported} / ${formatCount(run.expected_workers)}`,
   ];
+}
+
+/** Formats the value of an option, which may be a range, or an object of values by name. */
+function formatDeclaration(value) {
+  if (Array.isArray(value)) return value.join(" to ");
+  if (typeof value !== "object") return String(value);
+  return Object.entries(value).map(([name, item]) => `${name}=${formatDeclaration(item)}`).join(", ");
+}
+
+const DECLARATION_FORMATS = {
+  fixed_kinds: (kinds) => kinds.length > 0 && `Fixed kinds: ${kinds.join(", ")}`,
+  cluster_by: (tag) => `Clustered by ${tag}`,
+  stratify_by: (tag) => `Stratified by ${tag}`,
+  stratum_weights: (weights) => `Stratum weights: ${formatDeclaration(weights)}`,
+  weight_by: (tag) => `Weighted by ${tag}`,
+  score_range: (range) => `Score range: ${formatDeclaration(range)}`,
+  branch_depth: (depth) => `Branch depth: ${depth}`,
+  missing_score: (score) => `Missing scores: ${typeof score === "number" ? "each counts as " : ""}${formatDeclaration(score)}`,
+  max_missing_share: (share) => `At most ${formatPercent(share)} at random`,
+  repeats: (repeats) => `Repeats: ${repeats}`,
+  precisions: (precisions) => `Precisions: ${precisions}`,
+};
+
+/** Describes the options that `run` declares, except those that the query `entries` override. */
+export function listDeclarations(run, entries = []) {
+  return Object.entries(DECLARATION_FORMATS)
+    .filter(([name]) => run[name] !== null && !entries.some(([other]) => other === name))
+    .map(([name, format]) => format(run[name]))
+    .filter(Boolean);
 }
 
 export function renderStates(run) {

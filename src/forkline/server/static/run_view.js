@@ -20,9 +20,15 @@ import {
   handleActions,
 } from "./dom.js";
 import { renderExplanation } from "./explanation.js";
-import { MISSING, formatCount, formatPercent, formatSignificant, formatTime } from "./format.js";
+import { MISSING, formatCount, formatSignificant, formatTime } from "./format.js";
 import { formatQuery, getComparisonLink, getRunLink } from "./routes.js";
-import { UNNAMED_METRIC, renderLabels, renderProgress, renderStates } from "./run_summary.js";
+import {
+  UNNAMED_METRIC,
+  listDeclarations,
+  renderLabels,
+  renderProgress,
+  renderStates,
+} from "./run_summary.js";
 import { createSelection } from "./scores.js";
 
 const INITIAL_LIST_LENGTH = 20;
@@ -40,25 +46,29 @@ const computeMean = (values) => values.reduce((sum, value) => sum + value, 0) / 
 
 /**
  * Returns the mean of a record in `metric`, or null, and the number of samples that it is over.
- * Only tests with all of the [tag, value] pairs in `where` count.
+ * Only tests with all of the [tag, value] pairs in `where` count. If the record leaves those tags
+ * to other records, all of its tests count, and it `ignoresSlice`. A null scores `nullScore`.
  */
-function summarizeRecord({ scores, estimate, sample_count, tags }, metric, where) {
-  if (!scores) return { mean: estimate, count: sample_count };
+function summarizeRecord({ scores, estimate, sample_count, tags = {} }, { metric, where, nullScore }) {
+  const hasTag = ([tag]) => Object.values(tags).some((byName) => Object.hasOwn(byName, tag));
+  const ignoresSlice = !where.every(hasTag);
+  if (!scores) return { mean: estimate, count: sample_count, ignoresSlice };
   const testMeans = Object.entries(scores)
-    .filter(([testId]) => where.every(([tag, value]) => tags?.[testId]?.[tag] === value))
+    .filter(([testId]) => ignoresSlice || where.every(([tag, value]) => tags[testId]?.[tag] === value))
     .map(([, value]) => (hasMetrics(value) ? value : { [DEFAULT_METRIC]: value }))
-    .map((byMetric) => (Object.hasOwn(byMetric, metric) ? [byMetric[metric]].flat() : []))
-    .map((repeats) => repeats.filter((score) => score !== null))
+    .map((byMetric) => (Object.hasOwn(byMetric, metric) ? [byMetric[metric]].flat() : [null]))
+    .map((repeats) => repeats.map((score) => score ?? nullScore).filter((score) => score !== null))
     .filter((repeats) => repeats.length > 0)
     .map(computeMean);
-  return { mean: testMeans.length > 0 ? computeMean(testMeans) : null, count: testMeans.length };
+  const mean = testMeans.length > 0 ? computeMean(testMeans) : null;
+  return { mean, count: testMeans.length, ignoresSlice };
 }
 
-/** Formats the value of an option, which may be a range, or an object of values by name. */
-function formatDeclaration(value) {
-  if (Array.isArray(value)) return value.join(" to ");
-  if (typeof value !== "object") return String(value);
-  return Object.entries(value).map(([name, item]) => `${name}=${formatDeclaration(item)}`).join(", ");
+/** Returns the number that a null in `metric` scores, or null. `text` overrides the run's option. */
+function findNullScore(run, text, metric) {
+  const option = text ? (text.startsWith("{") ? JSON.parse(text) : Number(text)) : run.missing_score;
+  const score = hasMetrics(option) ? option[metric] : option;
+  return Number.isFinite(score) ? score : null;
 }
 
 function renderHeading(run, selection) {
@@ -66,17 +76,7 @@ function renderHeading(run, selection) {
     [renderProgress(run), " workers"],
     `Created ${formatTime(run.created_at)}`,
     run.sealed_at !== null && `Sealed ${formatTime(run.sealed_at)}`,
-    run.fixed_kinds.length > 0 && `Fixed kinds: ${run.fixed_kinds.join(", ")}`,
-    run.cluster_by && `Clustered by ${run.cluster_by}`,
-    run.stratify_by && `Stratified by ${run.stratify_by}`,
-    run.stratum_weights && `Stratum weights: ${formatDeclaration(run.stratum_weights)}`,
-    run.weight_by && `Weighted by ${run.weight_by}`,
-    run.score_range && `Score range: ${formatDeclaration(run.score_range)}`,
-    run.branch_depth !== null && `Branch depth: ${run.branch_depth}`,
-    run.missing_score !== null && `Missing scores: ${formatDeclaration(run.missing_score)}`,
-    run.max_missing_share !== null && `At most ${formatPercent(run.max_missing_share)} at random`,
-    run.repeats && `Repeats: ${run.repeats}`,
-    run.precisions && `Precisions: ${run.precisions}`,
+    ...listDeclarations(run),
     run.planned_cell_count > 0 && `Roster of ${formatCount(run.planned_cell_count)} scores`,
     Object.keys(run.labels).length > 0 && renderLabels(run.labels),
   ];
@@ -157,8 +157,12 @@ function renderRoster(roster) {
   ];
 }
 
-function renderLateRecords(totalCount, records, metric, meansMetric, where) {
-  const rows = records.map((record) => ({ ...record, ...summarizeRecord(record, metric, where) }));
+function renderLateRecords(totalCount, records, method, meansMetric) {
+  const rows = records.map((record) => ({ ...record, ...summarizeRecord(record, method) }));
+  const renderMetric = (row) => [
+    createIdentifier(row.scores ? method.metric : meansMetric),
+    row.ignoresSlice && ", on all of its tests",
+  ];
   const declarationColumns = [
     ["Trial", (row) => createIdentifier(row.trial ?? MISSING)],
     ["Retry", (row) => String(row.retry ?? 0), "number"],
@@ -167,7 +171,7 @@ function renderLateRecords(totalCount, records, metric, meansMetric, where) {
     ["Worker", (row) => createIdentifier(row.worker_id)],
     ["Lineage", (row) => createIdentifier((row.lineage ?? []).join(" / "))],
     ...(rows.some((row) => row.trial || row.retry) ? declarationColumns : []),
-    ["Metric", (row) => createIdentifier(row.scores ? metric : meansMetric)],
+    ["Metric", renderMetric],
     ["Estimate", (row) => (row.mean === null ? MISSING : formatSignificant(row.mean, 4)), "number"],
     ["Samples", (row) => formatCount(row.count), "number"],
   ];
@@ -223,7 +227,9 @@ export function createRunView(runId, parameters, restartPolling) {
     if (run.has_late_records && performance.now() >= nextLateRecordsTime) {
       const records = await fetchFirstLines(`${path}/late_records`, limits.lateRecords, signal);
       const recordCount = await fetchLateRecordCount(runId, signal);
-      lateRecords.update(recordCount, records, metric, run.metric ?? UNNAMED_METRIC, where);
+      const nullScore = findNullScore(run, parameters.get("missing_score"), metric);
+      const method = { metric, where, nullScore };
+      lateRecords.update(recordCount, records, method, run.metric ?? UNNAMED_METRIC);
       nextLateRecordsTime = performance.now() + LATE_RECORDS_POLL_MS;
     }
   }

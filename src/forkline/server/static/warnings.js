@@ -59,6 +59,8 @@ export function listWarnings(run, result) {
       `Planned scores that no record has reported: ${formatCount(result.missing_cell_count)}.`,
     run.labels[GAP_LABEL] && `Marked as partial: ${run.labels[GAP_LABEL]}`,
     result.missing_scores?.count > 0 && describeMissingScores(result.missing_scores),
+    result.null_score_count > 0 &&
+      `Null scores that count as the value of missing_score: ${formatCount(result.null_score_count)}.`,
     result.unscored_record_count > 0 &&
       result.unscored_record_count < result.record_count &&
       `Records without per-test scores: ${formatCount(result.unscored_record_count)}. All records are therefore pooled as means.`,
