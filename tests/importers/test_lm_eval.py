@@ -466,3 +466,15 @@ def test_field_of_a_document_does_not_replace_the_tag_of_its_task(tmp_path):
         "task": {"quiz"},
         "doc.task": {"algebra"},
     }
+
+
+def test_log_of_an_excluded_task_need_not_have_the_metric(tmp_path):
+    _, path = write_harness_output(tmp_path, {"quiz": [1] * 20, "math": [0] * 20})
+    path.write_text(path.read_text().replace('"acc"', '"exact_match"'))
+    notices = []
+    files = FileSet([tmp_path], ImportOptions(metric="acc", where={"task": "quiz"}), notices.append)
+    assert ([log.task for log in files.logs], files.gaps) == (["quiz"], [])
+    assert ["excludes its task 'math'" in notice for notice in notices] == [True]
+    for where in {"task": "math"}, {}:
+        with pytest.raises(InvalidRecordError, match="exact_match"):
+            open_files(tmp_path, metric="acc", where=where)

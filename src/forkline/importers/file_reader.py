@@ -24,7 +24,7 @@ from forkline.importers.json_formats import (
 )
 from forkline.importers.lm_eval.results_file import find_task_results
 from forkline.importers.lm_eval.samples_file import import_samples
-from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.file_errors import mark_excluded_task, name_file_in_errors
 from forkline.importers.model.import_options import ImportOptions
 from forkline.importers.model.imported_log import ImportedLog
 from forkline.importers.tables.cells import PARQUET_MAGIC, Table
@@ -115,7 +115,9 @@ def _read_text(chunks: Iterator[bytes], path: Path | None, options: ImportOption
         return _import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)
     if is_samples_file(keys, bool(options.test_columns or options.score_columns)):
         options.check_score_options("harness samples file")
-        return [import_samples(_iterate_lines(chunks), find_task_results(path), options)]
+        results = find_task_results(path)
+        with mark_excluded_task(results.task if results.is_task_certain else None, options.where):
+            return [import_samples(_iterate_lines(chunks), results, options)]
     if is_results_file(keys):
         raise ResultsFileError(
             "an lm-evaluation-harness results file has no per-sample scores; "

@@ -31,7 +31,7 @@ from forkline.importers.file_reader import (
 )
 from forkline.importers.inspect.manifests import is_manifest, read_manifest
 from forkline.importers.log_records import encode_logs
-from forkline.importers.model.file_errors import name_file_in_errors
+from forkline.importers.model.file_errors import ExcludedLogError, name_file_in_errors
 from forkline.importers.model.import_options import (
     ArrowTable,
     ImportOptions,
@@ -285,6 +285,9 @@ class FileSet:
                 if len(self.paths) == 1:
                     raise
                 self._results_file_names.append(get_file_name(path))
+                return
+            except ExcludedLogError as error:
+                self._on_notice(f"{error}; the log is left out")
                 return
             is_reopenable = str(path) != "-" and Path(path).is_file()
             if isinstance(content, ArchiveRecords):

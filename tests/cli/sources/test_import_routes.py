@@ -136,3 +136,18 @@ def test_run_id_selects_a_run_whose_table_had_such_a_column(try_on_cluster, run_
     assert try_on_cluster("runs", "export", "--prefix", run_id, "-o", "runs.csv")[0] == PASSED
     command = "check", "runs.csv", f"--where=run_id={run_id}a", "--at-least=0.5", "--json"
     assert read_estimate(try_on_cluster(*command)) == 1
+
+
+def write_timed_table(hour, score, tests=range(20)):
+    rows = [(f"t{test}", f"w{hour}", f"2026-01-01T{hour}:00:00", score) for test in tests]
+    return write_table(f"{hour}.csv", "test_id worker started score", rows)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_retry_times_of_another_submission_are_refused(try_on_cluster, run_id, order):
+    first, second = [write_timed_table(10, 0), write_timed_table(11, 1, range(5))][::order]
+    submit = "runs", "submit", run_id, "--create", "--retry-column=started"
+    for path in first, first, write_timed_table(12, 0, range(20, 40)):
+        assert try_on_cluster(*submit, path).exit_code == PASSED
+    outcome = try_on_cluster(*submit, second)
+    assert (outcome.exit_code, "orders times only within one" in outcome.stderr) == (REFUSED, True)

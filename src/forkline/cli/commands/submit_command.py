@@ -194,6 +194,7 @@ def _check_against_records(
     """Refuse logs that contradict the run's first records. A gate checks all of its records."""
     from forkline.cli.sources.run_imports import probe_run_imports
     from forkline.importers.checks.definition_checks import check_pooled_scores, check_worker_jobs
+    from forkline.importers.log_records import encode_logs
 
     parts = source.files.list_defined_scores()
     imports = probe_run_imports(client, run)
@@ -201,6 +202,14 @@ def _check_against_records(
     check_pooled_scores([*summary.list_scores(imports.name, parts[0].metric), *parts], options)
     if not options.has_planned_repeats:
         check_worker_jobs(summary, source.files.logs)
+    has_times = any(log.first_retry_time is not None for log in source.files.logs)
+    if has_times and not imports.tables.unordered_worker_id:
+        for stored in encode_logs(source.files.logs, options):
+            imports.add_stored_record(stored)
+        if imports.tables.unordered_worker_id:
+            raise ConflictError(
+                f"with these files, {imports.name} {imports.tables.describe_conflict()}"
+            )
 
 
 def _label_run(

@@ -14,6 +14,7 @@ import msgspec
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.checks.attempt_versions import AttemptVersions
+from forkline.importers.checks.submitted_tables import SubmittedTables
 from forkline.importers.checks.submitted_workers import SubmittedWorkers
 from forkline.importers.model.field_sketches import FieldSketch, list_lost_tags
 from forkline.importers.model.identities import (
@@ -178,6 +179,8 @@ def _describe_scores(log: ImportedLog, options: ImportOptions) -> ImportDescript
         definition=_remove_waived_fields(definition, options),
         shard_hash=None if log.is_worker_named else hash_content(shard)[:16],
         trial_hashes=trial_hashes,
+        first_retry_time=log.first_retry_time,
+        may_be_summary=log.may_be_summary,
         field_sketches=list(log.field_sketches),
         has_planned_repeats=options.has_planned_repeats or log.has_planned_repeats,
         manifest_keys=log.manifest_keys if log.kind == "Inspect AI log" else [],
@@ -315,7 +318,7 @@ class ImportedRecords:
         self._surplus_counts: set[int] = set()
         # By encoded definition: the definition, its first worker, its tests and their digests.
         self._groups: dict[bytes, tuple[ScoreDefinition, str, set[str], set[tuple[str, str]]]] = {}
-        self._workers = SubmittedWorkers()
+        self._workers, self.tables = SubmittedWorkers(), SubmittedTables()
         self._absent_logs: set[AbsentLog] = set()
         self._start_times: dict[str, int] = {}  # of the latest log with each manifest key
         self._versions = AttemptVersions()
@@ -351,6 +354,7 @@ class ImportedRecords:
         all_test_ids.update(scores)
         digests.update(description.sample_digests.items(), further_digests)
         self._workers.add_record(worker_id, scores, description, trial, retry)
+        self.tables.add_record(worker_id, scores, description, trial, retry)
         self._absent_logs.update(description.absent_logs)
         self._versions.add_record(worker_id, scores, description, trial, retry)
         self._field_sketches.update(description.field_sketches)
@@ -373,7 +377,7 @@ class ImportedRecords:
     @property
     def needs_scores(self) -> bool:
         """Whether a check depends on the scores, and not only on the test IDs."""
-        return self._workers.needs_scores or self._versions.needs_scores
+        return any(item.needs_scores for item in (self._workers, self._versions, self.tables))
 
     def list_scores(self, metric: str) -> list[DefinedScores]:
         """Return `ImportSummary.list_scores`."""
@@ -391,7 +395,9 @@ class ImportedRecords:
             for (worker_id, count), found in self._executions.items()
             if len(found) < count
         ]
-        if worker_ids := self._workers.unnumbered_worker_ids:
+        if conflict := self.tables.describe_conflict():
+            gaps.append(conflict)
+        elif worker_ids := self._workers.unnumbered_worker_ids:
             gaps.append(
                 f"has the tables {format_names(worker_ids)}, which score the same "
                 "test and trial differently. If they are repeats, submit them to a new run with "

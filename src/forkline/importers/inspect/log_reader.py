@@ -18,6 +18,7 @@ from forkline.importers.inspect.log_scores import LogScores, get_tag_name, list_
 from forkline.importers.inspect.log_settings import get_scoring, get_seeds, get_settings
 from forkline.importers.inspect.manifests import build_manifest_keys
 from forkline.importers.inspect.trials import LogTrials, get_start_milliseconds, get_task_id
+from forkline.importers.model.file_errors import mark_excluded_task
 from forkline.importers.model.import_options import ImportOptions
 from forkline.importers.model.imported_log import (
     Attempt,
@@ -269,7 +270,9 @@ def import_log(
     source: Path | IO[bytes], log_format: Literal["eval", "json"], options: ImportOptions
 ) -> ImportedLog:
     """Return the scores of one log. Each sample is one test, whatever its epoch count."""
-    return convert_log(_read_log(source, log_format), options)
+    log = _read_log(source, log_format)
+    with mark_excluded_task(log.eval.task, options.where):
+        return convert_log(log, options)
 
 
 def _convert_header(log: EvalLog, options: ImportOptions) -> ImportedLog:

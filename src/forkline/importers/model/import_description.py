@@ -89,3 +89,6 @@ class ImportDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults
     manifest_keys: list[str] = []  # by which this log meets an `AbsentLog` of another record
     # Of a part of a run. Only the records of a file's first worker have them.
     field_sketches: list[FieldSketch] = []
+    # Of a table whose retry column has times: the earliest one of its command.
+    first_retry_time: float | None = None
+    may_be_summary: bool = False  # a small table, whose command had no other to check it against

@@ -81,6 +81,8 @@ class ImportedLog:
     is_worker_named: bool = False  # by a column or the caller; otherwise the ID is derived
     # What tells jobs with the same tests apart: a log's seeds, or the repeat cells of a table.
     replicate_keys: Collection[object] = ()
+    first_retry_time: float | None = None  # this and the next are as in `ImportDescription`
+    may_be_summary: bool = False
     has_planned_repeats: bool = False  # the source says so, as the option of that name does
     source_metrics: dict[str, str] = field(default_factory=dict)  # names in the file, by alias
     offered_metrics: Collection[str] = ()  # the metrics of a log, or the columns of a table

@@ -26,11 +26,12 @@ from forkline.importers.tables.coded_columns import (
 )
 from forkline.importers.tables.columns import ExportDetails, TableHeader
 from forkline.importers.tables.export_details import DetailedExport
+from forkline.importers.tables.repeat_order import are_counters
 from forkline.importers.tables.repeats import check_repeats
 from forkline.importers.tables.row_attempts import TableAttempts, arrange_attempts
 from forkline.importers.tables.row_scores import RowScores
 from forkline.importers.tables.row_selection import has_match, select_rows
-from forkline.importers.tables.summary_tables import check_summary_files
+from forkline.importers.tables.summary_tables import check_summary_files, list_possible_summaries
 from forkline.importers.tables.table_logs import build_logs
 from forkline.importers.tables.table_rows import TableRows, join_keys
 from forkline.importers.tables.table_scores import TableScores
@@ -160,7 +161,12 @@ def _import_plain_tables(all_rows: Sequence[TableRows]) -> list[ImportedLog]:
     tables = _remove_copies(list(map(RowScores, all_rows)))
     check_repeats([table.rows for table in tables])
     check_summary_files(tables)
-    return build_logs(TableScores(arrange_attempts(tables), {}))
+    attempts, summary_names = arrange_attempts(tables), list_possible_summaries(tables)
+    times = [] if are_counters(attempts.retry_numbers) else filter(None, attempts.retry_numbers)
+    first_retry_time = min(map(float, times), default=None)
+    for log in (logs := build_logs(TableScores(attempts, {}))):
+        log.first_retry_time, log.may_be_summary = first_retry_time, log.file_name in summary_names
+    return logs
 
 
 def _is_needed(table: Table, selected: TableRows) -> bool:

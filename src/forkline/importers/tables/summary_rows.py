@@ -5,6 +5,12 @@ import re
 
 import numpy as np
 
+from forkline.importers.checks.summary_scores import (
+    HALF_CREDIT,
+    MIN_SUMMARIZED_ROW_COUNT,
+    compute_rounding_tolerance,
+    is_summary,
+)
 from forkline.importers.tables.coded_columns import Array, Column, find_first_row
 
 _SUMMARY_WORD = r"(sub|grand)?totals?|average|avg|mean|overall|summary"
@@ -18,15 +24,7 @@ SUMMARY_LABEL = re.compile(
 _DIGIT = re.compile(r"\d")
 _MAX_SUMMARY_ROW_COUNT = 8  # at each end of a table, for rows without a known label
 _MAX_UNUSUAL_SHARE = 0.2
-_MIN_SUMMARIZED_ROW_COUNT = 5
 _MIN_SUBTOTAL = 5
-_MAX_CHANCE_OF_MEAN = 0.05
-_HALF_CREDIT = 0.5  # a common score, which the mean of pass/fail rows often equals by chance
-
-
-def _sum_scores(scores: Array) -> float:
-    """Add from left to right, as the tool that wrote an unrounded summary probably did."""
-    return float(scores.cumsum()[-1])
 
 
 def _find_subtotal_row(scores: Array) -> int | None:
@@ -36,17 +34,13 @@ def _find_subtotal_row(scores: Array) -> int | None:
         block = scores[start + 1 : index]
         block = block[~np.isnan(block)]
         # Among small counts, a 2 or 3 often equals the sum of a few rows above it.
-        if len(block) < 2 * _MIN_SUMMARIZED_ROW_COUNT or 1 < scores[index] < _MIN_SUBTOTAL:
+        if len(block) < 2 * MIN_SUMMARIZED_ROW_COUNT or 1 < scores[index] < _MIN_SUBTOTAL:
             return None
         aggregates = (total := block.sum(), total / len(block), 100 * total / len(block))
         tolerance = 0.051 if scores[index] > 1 else 0.0051
         if not any(abs(scores[index] - item) < tolerance for item in aggregates):
             return None
-    return int(indexes[0]) if (scores[indexes] != _HALF_CREDIT).any() else None
-
-
-def _compute_rounding_tolerance(score: float) -> float:
-    return 0.51 * 10.0 ** -len(repr(score).partition(".")[2].rstrip("0"))
+    return int(indexes[0]) if (scores[indexes] != HALF_CREDIT).any() else None
 
 
 def _find_graded_subtotal_row(scores: Array, is_unusual: Array) -> int | None:
@@ -55,7 +49,7 @@ def _find_graded_subtotal_row(scores: Array, is_unusual: Array) -> int | None:
     if not (unusual_count or (scores > 1).any()):
         return None
     indexes = np.flatnonzero(~np.isnan(scores))
-    present, start = scores[indexes], _MIN_SUMMARIZED_ROW_COUNT
+    present, start = scores[indexes], MIN_SUMMARIZED_ROW_COUNT
     if len(present) <= start:
         return None
     # Each array has an element for each row from `start` on. These are of the rows above it.
@@ -69,7 +63,7 @@ def _find_graded_subtotal_row(scores: Array, is_unusual: Array) -> int | None:
     for row in np.flatnonzero(is_total | is_unusual):
         score, total, rest = scores.item(row), totals[row], rests[row]
         if is_unusual[row]:
-            tolerance = _compute_rounding_tolerance(score)
+            tolerance = compute_rounding_tolerance(score)
             is_sum = min(abs(score - total), abs(score - rest)) < min(tolerance, 0.051)
             means = total / counts[row], rest / (len(present) - 1)
             is_mean = min(abs(score - mean) for mean in means) < tolerance
@@ -79,28 +73,6 @@ def _find_graded_subtotal_row(scores: Array, is_unusual: Array) -> int | None:
         elif math.isclose(score, total):
             return int(indexes[row])
     return None
-
-
-def _is_summary(score: float, others: Array, has_unusual_id: bool, offset: int) -> bool:
-    """Return whether `score`, `offset` rows from the table's edge, is an aggregate of `others`."""
-    if score in (0, 1) or math.isnan(score) or score in others:
-        return False
-    if len(others := others[~np.isnan(others)]) < _MIN_SUMMARIZED_ROW_COUNT:
-        return False
-    total, lowest, highest = _sum_scores(others), others.min(), others.max()
-    are_binary = bool(((others == 0) | (others == 1)).all())
-    is_pass_fail = are_binary and score != _HALF_CREDIT
-    tolerance = _compute_rounding_tolerance(score)
-    if abs(score - total) < tolerance and score > highest + 2 * tolerance and lowest >= 0:
-        return True
-    mean = total / len(others)
-    is_mean = abs(score - mean) < min(tolerance, 0.051) or abs(score - 100 * mean) < tolerance
-    # Each sign also occurs by chance. The more rows are tried, the closer a lone match must be.
-    is_exact_mean = is_mean and 1000 * tolerance * (1 + offset) ** 2 < highest - lowest
-    # A graded test has the mean score by chance if few values of its precision lie in the range.
-    if is_mean and not are_binary and lowest < score < highest:
-        is_mean = 2 * tolerance < _MAX_CHANCE_OF_MEAN * (highest - lowest)
-    return bool(is_exact_mean or int(is_mean) + is_pass_fail + has_unusual_id >= 2)
 
 
 def classify_ids(ids: Column) -> tuple[Array, Array]:
@@ -134,7 +106,7 @@ def find_summary_row(codes: Array, is_plain: Array, is_label: Array, scores: Arr
     for indexes in (range(last_index, -1, -1), range(last_index + 1)):
         for offset, index in enumerate(indexes[:_MAX_SUMMARY_ROW_COUNT]):
             others = scores[:index] if indexes.step < 0 else scores[index + 1 :]
-            if _is_summary(scores.item(index), others, bool(is_unusual[index]), offset):
+            if is_summary(scores.item(index), others, bool(is_unusual[index]), offset):
                 return index
             if not is_unusual[index] and (scores[index] in (0, 1) or not is_plain.any()):
                 break  # Summary rows are adjacent to the edge.

@@ -5,17 +5,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from forkline.importers.checks.submitted_tables import MAX_SUMMARY_TEST_COUNT
 from forkline.importers.model.file_errors import name_file_in_errors
 from forkline.importers.tables.coded_columns import Column, concatenate_columns
 from forkline.importers.tables.columns import FILE_COLUMN
 from forkline.importers.tables.row_scores import RowScores
 from forkline.importers.tables.summary_rows import classify_ids, find_summary_row
 
-_MAX_SUMMARY_TEST_COUNT = 8  # of a file
-
 
 def _is_small(table: RowScores) -> bool:
-    return len(table.rows.test_ids.values) - 1 <= _MAX_SUMMARY_TEST_COUNT
+    return len(table.rows.test_ids.values) - 1 <= MAX_SUMMARY_TEST_COUNT
 
 
 def _find_id_column(table: RowScores) -> int:
@@ -51,6 +50,20 @@ def _check_joined_rows(tables: Sequence[RowScores]) -> None:
         with name_file_in_errors(table.rows.table.file_name):
             row = np.concatenate(all_rows)[found]
             raise table.build_summary_error(row, _find_id_column(table))
+
+
+def list_possible_summaries(tables: Sequence[RowScores]) -> set[str]:
+    """Return the names of the files that may summarize the tables of another submission."""
+    if tables[0].rows.options.no_summary_rows or not all(map(_is_small, tables)):
+        return set()
+    names = set()
+    for table in tables:
+        scores = table.list_selected_scores()[1]
+        is_graded = ~np.isin(scores, (0, 1)) & ~np.isnan(scores)
+        is_test = _is_named_after_tests(table) and not (scores > 1).any()
+        if is_graded.any() and len(scores) <= MAX_SUMMARY_TEST_COUNT and not is_test:
+            names.add(table.rows.table.file_name)
+    return names
 
 
 def check_summary_files(tables: Sequence[RowScores]) -> None:
