@@ -1,5 +1,6 @@
 """A client opens few TLS connections to busy nodes, and still passes dead and hung ones."""
 
+import asyncio
 import contextlib
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -7,7 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import forkline
-from forkline.client import handshake_budget
+from forkline.client import connection_pool, handshake_budget
+from forkline.client.handshake_budget import HandshakeBudget, PendingConnection
+from forkline.client.http_connection import NodeConnection
 from forkline.client.node_selector import NodeSelector
 from tests.server.harness import compute_record_id, make_record, run_server
 from tests.server.http.test_tls import AUTHORITY, SERVER_CONTEXT
@@ -103,3 +106,75 @@ def test_dead_hosts_do_not_use_the_budget(listeners, submit_past, monkeypatch):
             listener.listen(0)
             stack.enter_context(socket.create_connection(listener.getsockname()))
         submit_past(listeners[:2])
+
+
+@pytest.mark.parametrize(
+    ("url_count", "hung_count"),
+    [(1, 4), (3, 2), (4, 3), (7, 6)],
+    ids=["load_balancer", "two_hung_nodes", "three_hung_nodes", "six_hung_nodes"],
+)
+def test_hung_handshakes_are_passed_without_a_refill(monkeypatch, url_count, hung_count):
+    start_tls, hung_addresses, open_counts = NodeConnection.start_tls, [], []
+    hung_connections = set()
+
+    async def hang_first_handshakes(connection, *arguments):
+        address = connection._transport.get_extra_info("peername")
+        open_counts.append(len(hung_connections) + 1)
+        is_known = url_count > 1 and address in hung_addresses  # a hung node stays so
+        if is_known or len(hung_addresses) < hung_count:
+            hung_addresses.extend([] if is_known else [address])
+            hung_connections.add(connection)
+            try:
+                await asyncio.Event().wait()
+            finally:
+                hung_connections.remove(connection)
+        await start_tls(connection, *arguments)
+
+    monkeypatch.setattr(NodeConnection, "start_tls", hang_first_handshakes)
+    monkeypatch.setattr(handshake_budget, "REFILL_SECONDS", (3600, 3600))
+    monkeypatch.setattr(handshake_budget, "PROMPT_HANDSHAKE_CREDIT", 0)
+    monkeypatch.setattr(connection_pool, "READ_TIMEOUT_SECONDS", 0.5)
+    with contextlib.ExitStack() as stack:
+        servers = [
+            stack.enter_context(run_server(tls_context=SERVER_CONTEXT)) for _ in range(url_count)
+        ]
+        urls = [f"https://localhost:{server.port}" for server in servers]
+        ca_file = stack.enter_context(AUTHORITY.cert_pem.tempfile())
+        with forkline.Client(urls, ca_file=ca_file) as client:
+            assert client.submit("r1", make_record(0)) == compute_record_id(make_record(0))
+    assert len(hung_addresses) == hung_count
+    assert max(open_counts[: hung_count + 1]) == 2
+
+
+def test_oldest_handshake_outlasts_its_replacements(monkeypatch):
+    """A busy node, or a slow link, can take longer than the timeout for every handshake."""
+    start_tls, connections, is_replaced = NodeConnection.start_tls, [], asyncio.Event()
+
+    async def complete_only_first_handshake(connection, *arguments):
+        connections.append(connection)
+        if len(connections) == 4:
+            is_replaced.set()
+        await (is_replaced if connection is connections[0] else asyncio.Event()).wait()
+        await start_tls(connection, *arguments)
+
+    monkeypatch.setattr(NodeConnection, "start_tls", complete_only_first_handshake)
+    monkeypatch.setattr(handshake_budget, "REFILL_SECONDS", (3600, 3600))
+    monkeypatch.setattr(connection_pool, "READ_TIMEOUT_SECONDS", 0.5)
+    with (
+        run_server(tls_context=SERVER_CONTEXT) as server,
+        AUTHORITY.cert_pem.tempfile() as ca_file,
+        forkline.Client(f"https://localhost:{server.port}", ca_file=ca_file) as client,
+    ):
+        assert client.submit("r1", make_record(0)) == compute_record_id(make_record(0))
+
+
+@pytest.mark.parametrize("has_connected", [False, True])
+def test_cancelled_connection_is_charged_only_if_tcp_has_connected(monkeypatch, has_connected):
+    monkeypatch.setattr(handshake_budget, "REFILL_SECONDS", (3600, 3600))
+    budget = HandshakeBudget(prompt_seconds=1)
+    expected_balance = budget.get_balance() - has_connected
+    with socket.socket() as unconnected, contextlib.suppress(asyncio.CancelledError):
+        pending = PendingConnection([unconnected], has_connected=has_connected, url="https://a")
+        with budget.charge_connection(pending):
+            raise asyncio.CancelledError
+    assert budget.get_balance() == expected_balance

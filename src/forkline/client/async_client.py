@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import importlib
 import itertools
 import tempfile
 import time
@@ -47,10 +48,14 @@ from forkline.client.batches import (
 )
 from forkline.client.client_options import ClientArguments, ClientOptions, parse_urls
 from forkline.client.connection_pool import ApiReply
+from forkline.client.daemon_threads import run_in_thread
 from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest, build_options_query, build_query, build_run_path
+from forkline.client.fork_guard import FORK_LOCK
+from forkline.client.record_spool import build_spool_error
 from forkline.cluster_schema import AcceptedLosses, ClusterStatus, LossAcceptance
 from forkline.errors import (
+    ConfigurationError,
     ForklineError,
     InvalidRequestError,
     RunDeletedError,
@@ -189,7 +194,7 @@ class AsyncClient:
     async def create_run(self, run_id: str, **config: Unpack[RunArguments]) -> RunInfo:
         """Create a run. Raises `RunExistsError` if it exists with a different configuration."""
         if (entries := config.get("roster")) is not None:
-            roster = await asyncio.to_thread(pack_roster, entries)
+            roster = await run_in_thread(pack_roster, entries)
             config["roster"] = roster if roster.entries else roster.worker_ids
         body = msgspec.json.encode(convert_document(config, RunRequest))
         is_long = config.get("roster") is not None
@@ -534,7 +539,9 @@ class AsyncClient:
     ) -> PolicyReport:
         """Call `evaluate_gate` for each check of `policy`, which is TOML text or a mapping."""
         reports = {}
-        for check in parse_policy(policy):
+        with FORK_LOCK:  # It imports the TOML parser.
+            checks = parse_policy(policy)
+        for check in checks:
             with name_check_in_errors(check.name):
                 gate = self.evaluate_gate(run_id, baseline_run_id, **check.arguments)
                 reports[check.name] = await gate
@@ -548,7 +555,8 @@ class AsyncClient:
         Raises:
             NotFoundError: A run does not exist, or none matches.
         """
-        from forkline.analysis.run_selection import check_matches, check_selection
+        with FORK_LOCK:
+            from forkline.analysis.run_selection import check_matches, check_selection
 
         check_selection(run_ids, any(filters.values()))
         if run_ids:
@@ -589,6 +597,7 @@ class AsyncClient:
         **filters: Unpack[RunSetArguments],
     ) -> TestReport:
         """Download the runs, and return `forkline.summarize_tests` of them."""
+        await run_in_thread(_import_analysis_modules)
         from forkline.analysis.outcome_counts import OutcomeCounter
         from forkline.analysis.run_selection import remove_amended_runs
 
@@ -599,7 +608,7 @@ class AsyncClient:
         for run in runs:
             async with self._spool_exports([run]) as spool:
                 [(_, read_lines)] = spool.exports
-                await asyncio.to_thread(counter.add_run, run.run_id, read_lines(), run.metric)
+                await run_in_thread(counter.add_run, run.run_id, read_lines(), run.metric)
         return counter.build_report()
 
     async def export_scores(
@@ -609,25 +618,29 @@ class AsyncClient:
 
         It has the columns of `forkline runs export` for several runs. Missing data is a warning.
         """
+        await run_in_thread(_import_analysis_modules)
         from forkline.analysis.table_export import join_run_tables
         from forkline.analysis.table_files import build_arrow_table
 
         runs = await self.find_runs([run_ids] if isinstance(run_ids, str) else run_ids, **filters)
         async with self._spool_exports(runs) as spool:
-            table = await asyncio.to_thread(join_run_tables, spool.exports, warnings.warn)
-            return await asyncio.to_thread(build_arrow_table, table)
+            table = await run_in_thread(join_run_tables, spool.exports, warnings.warn)
+            return await run_in_thread(build_arrow_table, table)
 
     @contextlib.asynccontextmanager
     async def _spool_exports(self, runs: Sequence[RunInfo]) -> AsyncIterator["ExportSpool"]:
         from forkline.analysis.table_export import ExportSpool
 
-        with tempfile.TemporaryFile() as file:
-            spool = ExportSpool(file)
-            for run in runs:
-                with spool.add_run(run) as write:
-                    async for chunk in self.export_ndjson(run.run_id):
-                        write(chunk)
-            yield spool
+        try:
+            with tempfile.TemporaryFile() as file:
+                spool = ExportSpool(file)
+                for run in runs:
+                    with spool.add_run(run) as write:
+                        async for chunk in self.export_ndjson(run.run_id):
+                            write(chunk)
+                yield spool
+        except OSError as error:
+            raise build_spool_error(error) from error
 
     async def export_ndjson(
         self, run_id: str, *, late: bool = False, raw: bool = False, for_gate: bool = False
@@ -785,10 +798,25 @@ def decode_records(ndjson: bytes) -> list[Record]:
     return [Record.from_dict(fields) for fields in msgspec.json.Decoder().decode_lines(ndjson)]
 
 
+def _import_analysis_modules() -> None:
+    """Import all that `summarize_tests` and `export_scores` need, which takes about a second."""
+    try:
+        with FORK_LOCK:
+            for name in "outcome_counts", "run_selection", "table_export", "table_files":
+                importlib.import_module(f"forkline.analysis.{name}")
+            importlib.import_module("arro3.core")
+    except ModuleNotFoundError as error:
+        raise ConfigurationError(
+            "summarize_tests and export_scores need the package forkline, not forkline-client: "
+            f"{error}"
+        ) from None
+
+
 def _build_analysis_request(
     path: str, run_ids: Sequence[str], arguments: Mapping[str, Any], **parameters: str | None
 ) -> ApiRequest:
-    from forkline.analysis.run_selection import check_selection
+    with FORK_LOCK:
+        from forkline.analysis.run_selection import check_selection
 
     others = dict(arguments)
     filters = build_run_filter(labels=others.pop("labels", None), prefix=others.pop("prefix", None))

@@ -103,10 +103,10 @@ class ClientOptions:
     def tls_context(self) -> ssl.SSLContext:
         """Created on first use, because loading the system's authorities takes tens of ms."""
         try:
-            with FORK_LOCK:
-                if self._tls_context is None:
+            if self._tls_context is None:
+                with FORK_LOCK:
                     self._tls_context = ssl.create_default_context(cafile=self.ca_file)
-                return self._tls_context
+            return self._tls_context
         except OSError as error:
             raise InvalidRequestError(
                 f"ca_file {str(self.ca_file)!r} is not a readable PEM file: {error}"

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import random
 import time
 import weakref
 from collections import deque
@@ -13,6 +15,7 @@ from urllib.parse import SplitResult, quote, urlsplit
 import msgspec
 
 from forkline.client.client_options import ClientOptions, normalize_url, select_proxy
+from forkline.client.dialing import dial_host
 from forkline.client.exchange import (
     ApiRequest,
     AttemptFailure,
@@ -25,7 +28,6 @@ from forkline.client.exchange import (
     is_expected_success,
 )
 from forkline.client.handshake_budget import LONG_REQUEST_CREDIT, HandshakeBudget, PendingConnection
-from forkline.client.host_resolver import HostResolver
 from forkline.client.http_connection import NodeConnection
 from forkline.errors import (
     ConflictError,
@@ -39,11 +41,14 @@ from forkline.utils.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 
 T = TypeVar("T")
 
-# Not of a node's TLS handshake: a new connection would lose its position in the node's queue.
+# Of each of TCP, a proxy's TLS handshake and its tunnel. `delivery` limits a node's handshake.
 CONNECT_TIMEOUT_SECONDS = 5.0
 # An attempt without progress for this long is reported as silent, and stays open. This is longer
 # than a node's default request deadline, so its 503 normally arrives first.
 READ_TIMEOUT_SECONDS = 15.0
+# The range of the fraction of that after which an attempt that waits for a handshake or a lookup is
+# replaced: 3 to 4 s. Sandboxes that start together must not all connect again at one instant.
+HANDSHAKE_TIMEOUT_FRACTIONS = (3 / 15, 4 / 15)
 UNKNOWN_URL_TIMEOUT_SECONDS = 1.0  # of a probe, beyond `failover_seconds`
 MAX_IDLE_SECONDS = 60.0  # A node closes a connection that is idle for 75 s.
 _CLUSTER_ID_NAME = CLUSTER_ID_HEADER.lower().encode()
@@ -103,6 +108,8 @@ class _NodeRoute:
         self.proxy = select_proxy(self.base) if options.use_proxy else None
         self.is_tls = self.base.scheme == "https"
         self.idle: deque[tuple[NodeConnection, float]] = deque()  # oldest first
+        self.connections: weakref.WeakSet[NodeConnection] = weakref.WeakSet()
+        self.resolved_at = math.inf  # when the first lookup of the host ended
         self._target_prefix = self.base.path
         self._headers = f"Host: {self.base.netloc}\r\nUser-Agent: forkline-python\r\n"
         if options.token:
@@ -129,6 +136,12 @@ class _NodeRoute:
             self.idle.pop()[0].abort()
         return False
 
+    def count_silent_connections(self, address: str, min_seconds: float) -> int:
+        return sum(c.address == address and c.is_silent(min_seconds) for c in self.connections)
+
+    def record_lookup(self) -> None:
+        self.resolved_at = min(self.resolved_at, time.monotonic())
+
     def take_idle_connection(self) -> NodeConnection | None:
         return self.idle.pop()[0] if self.has_idle_connection() else None
 
@@ -150,18 +163,19 @@ class ConnectionPool:
         handshakes: HandshakeBudget | None = None,
     ) -> None:
         self.handshakes = handshakes or HandshakeBudget(options.failover_seconds)
+        fraction = random.SystemRandom().uniform(*HANDSHAKE_TIMEOUT_FRACTIONS)
+        self.handshake_timeout_seconds = fraction * READ_TIMEOUT_SECONDS
         self.cluster_id = ""
         self._unchecked_urls = urls if len(urls) > 1 else ()
         self._identity_probes: dict[str, asyncio.Task[ApiReply | None]] = {}  # by URL
         self._options = options
-        self._connections: weakref.WeakSet[NodeConnection] = weakref.WeakSet()
         self._routes: dict[str, _NodeRoute] = {}
-        self._resolver = HostResolver()
+        self._pending: dict[object, PendingConnection] = {}  # by the task that opens it
 
     async def close(self) -> None:
         """Close every connection."""
-        self._routes.clear()
-        for connection in list(self._connections):
+        routes, self._routes = self._routes, {}
+        for connection in [item for route in routes.values() for item in route.connections]:
             connection.abort()
         await asyncio.sleep(0)  # The loop closes the sockets in its next iteration.
 
@@ -178,6 +192,14 @@ class ConnectionPool:
     def can_afford_probe(self, url: str) -> bool:
         """Return whether a probe of `url` leaves enough for the hedge that it may call for."""
         return self.handshakes.get_balance() >= 2 or not self._needs_handshake(url)
+
+    def is_waiting_to_send(self, attempt: "asyncio.Task[Any]") -> bool:
+        """Return whether the task `attempt` waits for a lookup, or for a TLS handshake."""
+        return (pending := self._pending.get(attempt)) is not None and pending.is_waiting
+
+    def get_resolution_time(self, url: str) -> float:
+        """Return when the first lookup for `url` ended, or infinity until then."""
+        return route.resolved_at if (route := self._routes.get(url)) else math.inf
 
     async def probe(self, url: str, path: str, timeout_seconds: float) -> ApiReply | None:
         """Return the 2xx reply to one GET request, or None for any failure.
@@ -363,10 +385,22 @@ class ConnectionPool:
         self, url: str, route: _NodeRoute
     ) -> NodeConnection | AttemptFailure:
         self._trim_idle_connections()
-        pending, proxy = PendingConnection(url), route.proxy
-        if not route.is_tls:
+        task, pending = (
+            asyncio.current_task(),
+            PendingConnection(url=url, on_resolved=route.record_lookup),
+        )
+        self._pending[task] = pending
+        try:
+            if route.is_tls:
+                return await self._open_tls_connection(route, pending)
             return await self._connect_to_first_hop(route, pending)
-        context, connection = self._options.tls_context, None
+        finally:
+            del self._pending[task]
+
+    async def _open_tls_connection(
+        self, route: _NodeRoute, pending: PendingConnection
+    ) -> NodeConnection | AttemptFailure:
+        url, proxy, context, connection = pending.url, route.proxy, self._options.tls_context, None
         try:
             with self.handshakes.charge_connection(pending):
                 connection = await self._connect_to_first_hop(route, pending)
@@ -388,15 +422,23 @@ class ConnectionPool:
         url = route.proxy.url if route.proxy else route.base
         is_tls = route.proxy is not None and url.scheme == "https"
         context = self._options.tls_context if is_tls else None
+        # A name can lead to several nodes, and the kernel of a paused one accepts connections.
+        seconds = self._options.failover_seconds
+        tcp_socket = await dial_host(
+            str(url.hostname),
+            _get_port(url),
+            CONNECT_TIMEOUT_SECONDS,
+            get_penalty=lambda address: route.count_silent_connections(address, seconds),
+            progress=pending,
+        )
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-            addresses = await self._resolver.resolve_host(str(url.hostname))
             _, connection = await asyncio.get_running_loop().create_connection(
                 NodeConnection,
-                sock=await pending.connect_socket(addresses, _get_port(url)),
+                sock=tcp_socket,
                 ssl=context,
                 server_hostname=url.hostname if is_tls else None,
             )
-        self._connections.add(connection)
+        route.connections.add(connection)
         return connection
 
     async def _open_tunnel(

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+import os
 import time
+from collections import Counter
 from collections.abc import AsyncGenerator, Iterable
 from typing import NamedTuple, NoReturn
 
@@ -44,7 +46,10 @@ SILENT_NODE_HEDGE_FRACTION = 0.5  # of the usual delay, if only other nodes have
 HANDSHAKE_FAILOVER_MULTIPLE = 3
 QUORUM_PROBE_INTERVALS = 2  # the node's round trip to its peers follows the client's own
 NOMINAL_UPLOAD_BYTES_PER_SECOND = 2**20
-PROCESSING_DEADLINE_MULTIPLE = 30  # of `ApiRequest.processing_seconds`; leaves time for two hedges
+# A request may outlast its deadline by this multiple of `ApiRequest.processing_seconds`, which
+# leaves time for two hedges. It does so only until its nodes have been silent for the second value.
+PROCESSING_DEADLINE_MULTIPLE = 30
+PROCESSING_SILENCE_SECONDS = 5.0
 LARGE_BODY_BYTES = 2**16
 MIN_REMAINING_SECONDS = 0.05  # of a call that leaves a queue
 
@@ -164,20 +169,23 @@ class ClientSession:
     async def iterate_chunks(self, reply: ApiReply) -> AsyncGenerator[bytes, None]:
         """Yield a streamed body, or raise `UnavailableError` if its connection breaks."""
         assert reply.stream is not None
-        chunk = reply.body
+        chunk, process_id = reply.body, os.getpid()
         try:
             while chunk:
                 yield chunk
+                if os.getpid() != process_id:
+                    raise ConnectionError("it began before this process was forked")
                 chunk = await self._read_stream(reply.url, reply.stream)
         except OSError as error:
             raise UnavailableError(f"the reply from {reply.url} is incomplete: {error}") from None
         finally:
-            reply.stream.abort()
+            # After `fork`, the connection and its selector are shared with the parent.
+            if os.getpid() == process_id:
+                reply.stream.abort()
 
     def _compute_deadline(self, request: ApiRequest) -> float:
         options = self.options
         seconds = options.reduce_timeout_seconds if request.is_long else options.timeout_seconds
-        seconds += PROCESSING_DEADLINE_MULTIPLE * request.processing_seconds
         return time.monotonic() + seconds
 
     async def _read_stream(self, url: str, stream: NodeConnection) -> bytes:
@@ -229,8 +237,12 @@ class _Delivery:
         self._has_ambiguous_failure = False
         self._repeat_seconds = self._scale_delay(REPEAT_DELAY_SECONDS)
         self._max_silent_periods = 1
+        self._waited_seconds: dict[object, float] = {}  # by attempt that `is_waiting_to_send`
+        self._checked_at = self._started_at
+        self._stall_counts: Counter[str] = Counter()  # by URL, of attempts that waited too long
         self._has_logged_refusal = False
         self._timeout = asyncio.timeout(None)
+        self._extension_seconds = PROCESSING_DEADLINE_MULTIPLE * request.processing_seconds  # left
         self._retry_url: str | None = None  # of an attempt just lost; the next round starts there
         self._round_count = 0
         self._round_failure: AttemptFailure | None = None  # the latest; a reply takes precedence
@@ -265,6 +277,22 @@ class _Delivery:
             self._timeout.reschedule(deadline + seconds)
             self._started_at += seconds
 
+    def _extend_deadline(self) -> None:
+        """Give a request that takes long to process more time, while a node that has it answers."""
+        deadline = self._timeout.when()
+        if self._extension_seconds <= 0 or deadline is None or self._timeout.expired():
+            return
+        for url, sent_at, _ in self._attempts.values():
+            replied_at = max(
+                self._nodes.get_reply_time(url), self._session.outages.get_reply_time(url)
+            )
+            if replied_at > sent_at and url in self._unanswered_urls:
+                remaining_seconds = deadline - asyncio.get_running_loop().time()
+                seconds = replied_at + PROCESSING_SILENCE_SECONDS - time.monotonic()
+                seconds = max(0, min(seconds - remaining_seconds, self._extension_seconds))
+                self._extension_seconds -= seconds
+                self._timeout.reschedule(deadline := deadline + seconds)
+
     async def _run_admitted(self, timeout_seconds: float) -> ApiReply | None:
         """Hold a slot of both windows for as long as any attempt is in flight."""
         reply_seconds = max(self._hedges.unusual_seconds, MIN_REMAINING_SECONDS)
@@ -296,7 +324,7 @@ class _Delivery:
             is_full = len(self._list_busy_urls()) >= MAX_ATTEMPTS_IN_FLIGHT
             if self._is_refused or self._retry_url or is_full:
                 break
-            if self._attempts and not self._session.pool.can_afford_hedge(url):
+            if self._list_busy_urls() and not self._session.pool.can_afford_hedge(url):
                 continue
             if reply := await self._try_node(url):
                 return reply
@@ -316,7 +344,7 @@ class _Delivery:
                 self._raise_deadline_error()
             raise max(failed.values(), key=lambda failure: failure.is_outcome_unknown).error
         busy_urls = self._list_busy_urls()
-        urls.sort(key=lambda url: url != self._retry_url)
+        urls.sort(key=lambda url: (url != self._retry_url, self._stall_counts[url]))
         return [url for url in urls if url not in busy_urls][:MAX_NODES_PER_ROUND]
 
     def _list_busy_urls(self) -> list[str]:
@@ -413,7 +441,10 @@ class _Delivery:
                 timeout=min(deadline - time.monotonic(), CHECK_INTERVAL_SECONDS),
                 return_when=asyncio.FIRST_COMPLETED,
             )
-            if done or self._mark_lost_attempts() or time.monotonic() >= deadline:
+            self._extend_deadline()
+            if done or self._mark_stalled_attempts() or self._mark_lost_attempts():
+                break
+            if time.monotonic() >= deadline:
                 break
         for task in done:
             attempt, outcome = self._attempts.pop(task), task.result()
@@ -422,6 +453,39 @@ class _Delivery:
                 return outcome
             self._handle_failure(attempt, outcome)
         return None
+
+    def _mark_stalled_attempts(self) -> bool:
+        """Presume the attempts that wait to send lost once the newest of them has timed out.
+
+        The request may then open one connection in their place. The oldest stays open, because its
+        node may only be busy, and it has a position in that node's queue of handshakes.
+        """
+        # The time for which this client's own event loop was late says nothing about the nodes.
+        elapsed_seconds = min(time.monotonic() - self._checked_at, CHECK_INTERVAL_SECONDS)
+        self._checked_at = time.monotonic()
+        tasks = list(filter(self._session.pool.is_waiting_to_send, self._attempts))
+        self._waited_seconds = {
+            task: self._waited_seconds.get(task, -elapsed_seconds) + elapsed_seconds
+            for task in tasks
+            if not self._attempts[task].is_lost
+        }
+        timeout_seconds = max(
+            self._session.pool.handshake_timeout_seconds,
+            HANDSHAKE_FAILOVER_MULTIPLE * self._options.failover_seconds,
+        )
+        if min(self._waited_seconds.values(), default=0) < timeout_seconds:
+            return False
+        for task in tasks:
+            if not (attempt := self._attempts[task]).is_lost:
+                self._attempts[task] = attempt._replace(is_lost=True)
+                self._stall_counts[attempt.url] += 1
+                self._nodes.suspect(attempt.url)
+        for task in tasks[1:]:
+            del self._attempts[task]
+            _abandon_attempt(task)
+        urls = self._nodes.order_urls(self._request.run_id)
+        self._retry_url = min(urls, key=self._stall_counts.__getitem__)
+        return True
 
     def _mark_lost_attempts(self) -> bool:
         """Free the nodes of attempts whose connections may be half-open. Return whether any is."""
@@ -507,13 +571,14 @@ class _Delivery:
         return draw_backoff_seconds(self._round_count, min_seconds, MAX_BACKOFF_SECONDS)
 
     def _has_exceeded_connect_timeout(self) -> bool:
-        timeout_seconds = self._options.connect_timeout_seconds
-        return (
-            timeout_seconds is not None
-            and not (self._nodes.has_reached_node or self._is_outcome_unknown)
-            and not any(map(self._session.pool.handshakes.is_handshaking, self._list_busy_urls()))
-            and time.monotonic() - self._started_at >= timeout_seconds
-        )
+        """A handshake shows that its URL leads to a host, and a slow lookup shows nothing."""
+        timeout_seconds, pool = self._options.connect_timeout_seconds, self._session.pool
+        if timeout_seconds is None or self._nodes.has_reached_node or self._is_outcome_unknown:
+            return False
+        urls = [attempt.url for attempt in self._attempts.values()]
+        started_at = max([self._started_at, *map(pool.get_resolution_time, urls)])
+        is_handshaking = any(map(pool.handshakes.is_handshaking, urls))
+        return not is_handshaking and time.monotonic() - started_at >= timeout_seconds
 
     def _has_exceeded_unavailable_timeout(self) -> bool:
         timeout_seconds, failure = self._options.unavailable_timeout_seconds, self._round_failure

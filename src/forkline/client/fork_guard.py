@@ -1,4 +1,4 @@
-"""A lock that delays `fork` while the client's thread holds a lock of OpenSSL or of an import.
+"""A lock that delays `fork` while a thread of the client holds a lock of OpenSSL or of an import.
 
 The child would inherit that lock in its locked state, without the thread that releases it.
 """

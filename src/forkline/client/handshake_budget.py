@@ -9,10 +9,11 @@ journal/tls-overload.md has the measurements.
 import asyncio
 import contextlib
 import random
-import socket
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
+
+from forkline.client.dialing import DialProgress
 
 INITIAL_BALANCE = 2  # a request's first connection, and one hedge
 MAX_BALANCE = 32
@@ -24,37 +25,16 @@ LONG_REQUEST_CREDIT = 3
 REFILL_SECONDS = (8.0, 12.0)
 
 
-@dataclass(eq=False)
-class PendingConnection:
+@dataclass(eq=False, kw_only=True)
+class PendingConnection(DialProgress):
     """A connection that is being opened."""
 
     url: str
-    tcp_socket: socket.socket | None = None  # None while the host name is being resolved
 
     @property
-    def is_accepted(self) -> bool:
-        """Whether TCP has connected. The kernel knows that before a busy event loop does."""
-        try:
-            return bool(self.tcp_socket and self.tcp_socket.getpeername())
-        except OSError:
-            return False
-
-    async def connect_socket(self, addresses: Sequence[str], port: int) -> socket.socket:
-        """Return a socket that is connected to the first of the IP `addresses` that accepts."""
-        address, *other_addresses = addresses
-        try:
-            with contextlib.ExitStack() as cleanup:
-                family = socket.AF_INET6 if ":" in address else socket.AF_INET
-                # asyncio sets TCP_NODELAY only on a socket that names its protocol.
-                tcp_socket = self.tcp_socket = socket.socket(family, proto=socket.IPPROTO_TCP)
-                cleanup.enter_context(tcp_socket).setblocking(False)
-                await asyncio.get_running_loop().sock_connect(tcp_socket, (address, port))
-                cleanup.pop_all()
-        except OSError:
-            if not other_addresses:
-                raise
-            return await self.connect_socket(other_addresses, port)
-        return tcp_socket
+    def is_waiting(self) -> bool:
+        """Whether it waits for a name server or for a host that is up, rather than for TCP."""
+        return self.is_resolving or self.is_accepted
 
 
 class HandshakeBudget:
@@ -63,7 +43,7 @@ class HandshakeBudget:
     Every TLS connection costs 1. Replies, prompt handshakes and long requests earn credit.
 
     A connection that TCP refuses, resets or leaves unanswered is free, so no dead node uses the
-    budget. A request without an attempt in flight may always connect, and does not ask.
+    budget. A request may always connect if it has no attempt in flight but lost ones.
     """
 
     def __init__(self, prompt_seconds: float) -> None:
@@ -77,7 +57,7 @@ class HandshakeBudget:
     def get_balance(self) -> int:
         """Return the number of further connections that the client may open."""
         # Many calls that wait for one hung node count once, so that they can all be hedged.
-        urls = {item.url for item in self._pending if item.is_accepted or not item.tcp_socket}
+        urls = {item.url for item in self._pending if item.is_waiting}
         balance = max(self._balance - len(urls), 0)
         refill_count = int((time.monotonic() - self._connected_at) / self._refill_seconds)
         return max(balance, min(balance + refill_count, INITIAL_BALANCE))
@@ -98,7 +78,8 @@ class HandshakeBudget:
         try:
             yield
         except asyncio.CancelledError:  # such as a probe that timed out in the node's queue
-            self.add_credit(-1)
+            if connection.is_accepted:
+                self.add_credit(-1)
             raise
         finally:
             self._pending.remove(connection)

@@ -1,46 +1,93 @@
-"""Name resolution on daemon threads.
+"""Name resolution that a slow or failed name server does not block.
 
-A lookup cannot be cancelled. In asyncio's executor, lookups that hang would delay all others and
-the exit of the process, and Python shuts that executor down when the main thread returns.
+A lookup cannot be cancelled, so each has a thread of its own, and delays no other host's.
 """
 
 import asyncio
 import contextlib
 import ipaddress
+import math
+import os
 import socket
-import threading
+import time
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+
+from forkline.client.daemon_threads import start_in_thread
+
+# glibc tries up to three name servers twice, for 5 s each.
+LOOKUP_TIMEOUT_SECONDS = 30.0
+# How long a lookup runs before the previous answer is used in its place. The address of an old
+# answer may belong to another host by now, so that waits for all but a failing name server.
+RECENT_ANSWER_SECONDS = 30.0
+RECENT_ANSWER_DELAY_SECONDS = 0.05
+OLD_ANSWER_DELAY_SECONDS = 1.0
+
+
+@dataclass
+class _Host:
+    lookup: Future[list[str]] | None = None  # the latest
+    started_at: float = -math.inf
+    addresses: list[str] = field(default_factory=list)  # of the latest answer
+    answered_at: float = -math.inf
 
 
 class HostResolver:
-    """Keeps at most one lookup in flight for each host, and caches nothing."""
+    """Keeps at most one lookup in flight for each host, and its last answer. It is thread-safe.
+
+    Every call joins a lookup or starts one, so a prompt name server decides the result. The last
+    answer is used only while a lookup is slow, or if no name server replies.
+    """
 
     def __init__(self) -> None:
-        self._lookups: dict[str, asyncio.Future[list[str] | OSError]] = {}
+        self._hosts: dict[str, _Host] = {}
 
     async def resolve_host(self, host: str) -> list[str]:
         """Return the IP addresses of `host`, the preferred first. Raises `OSError`."""
         with contextlib.suppress(ValueError):
             return [str(ipaddress.ip_address(host))]
-        lookup = self._lookups.get(host)
-        if lookup is None or lookup.done():
-            lookup = self._lookups[host] = asyncio.get_running_loop().create_future()
-            try:
-                threading.Thread(target=_look_up_host, args=(host, lookup), daemon=True).start()
-            except RuntimeError:  # The interpreter is exiting, or at its limit of threads.
-                _look_up_host(host, lookup)
-        outcome = await asyncio.shield(lookup)
-        if isinstance(outcome, OSError):
-            raise outcome
-        return outcome
+        state, now = self._hosts.setdefault(host, _Host()), time.monotonic()
+        if (lookup := state.lookup) is None or lookup.done():
+            state.started_at = now
+            lookup = state.lookup = start_in_thread(lambda: _look_up_host(host, state))
+        if state.addresses:
+            is_recent = now - state.answered_at < RECENT_ANSWER_SECONDS
+            delay_seconds = RECENT_ANSWER_DELAY_SECONDS if is_recent else OLD_ANSWER_DELAY_SECONDS
+            seconds = state.started_at + delay_seconds - now
+            if seconds <= 0:
+                return state.addresses
+        else:
+            seconds = LOOKUP_TIMEOUT_SECONDS
+        try:
+            async with asyncio.timeout(seconds):
+                return await asyncio.wrap_future(lookup)
+        except TimeoutError:
+            if addresses := state.addresses:
+                return addresses
+            raise TimeoutError(f"the lookup of {host!r} timed out") from None
+
+    def forget_lookups(self) -> None:
+        """Call this in a forked process, which lacks the threads of the lookups in flight."""
+        for state in self._hosts.values():
+            state.lookup = None
 
 
-def _look_up_host(host: str, lookup: "asyncio.Future[list[str] | OSError]") -> None:
-    outcome: list[str] | OSError
+def _look_up_host(host: str, state: _Host) -> list[str]:
     flags = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV  # keeps the zone of an IPv6 address
     try:
         entries = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
-        outcome = [socket.getnameinfo(entry[4], flags)[0] for entry in entries]
+        addresses = [socket.getnameinfo(entry[4], flags)[0] for entry in entries]
     except (OSError, UnicodeError) as error:
-        outcome = OSError(str(error))
-    with contextlib.suppress(RuntimeError):  # The loop has been closed.
-        lookup.get_loop().call_soon_threadsafe(lookup.set_result, outcome)
+        is_unknown_name = isinstance(error, socket.gaierror) and error.errno != socket.EAI_AGAIN
+        if state.addresses and not is_unknown_name:
+            return state.addresses
+        state.addresses = []
+        raise OSError(str(error)) from None
+    state.addresses, state.answered_at = addresses, time.monotonic()
+    return addresses
+
+
+RESOLVER = HostResolver()  # of all clients and all connections of this process
+
+if hasattr(os, "register_at_fork"):  # Windows has no fork
+    os.register_at_fork(after_in_child=RESOLVER.forget_lookups)

@@ -8,6 +8,7 @@ import asyncio
 import socket
 import ssl
 import sys
+import time
 from typing import cast
 
 import httptools
@@ -32,6 +33,8 @@ class NodeConnection(asyncio.Protocol):
     def __init__(self) -> None:
         self.status = 0  # 0 until the reply's headers are complete
         self.headers: dict[bytes, bytes] = {}  # by lower-case name
+        self.address = ""  # the IP address of the other end
+        self._requested_at = time.monotonic()  # of the latest request, or else of the connection
         self._loop = asyncio.get_running_loop()
         self._parser = httptools.HttpResponseParser(self)
         self._chunks: list[bytes] = []
@@ -54,9 +57,15 @@ class NodeConnection(asyncio.Protocol):
             and not self._count_unsent_bytes()
         )
 
+    def is_silent(self, min_seconds: float) -> bool:
+        """Return whether its handshake or request has had no reply for `min_seconds`."""
+        is_waiting = not (self.status or self._is_lost or self._transport.is_closing())
+        return is_waiting and time.monotonic() - self._requested_at >= min_seconds
+
     def send_request(self, head: bytes, body: bytes) -> None:
         """Start an exchange."""
         self.status, self.headers, self._is_reply_complete = 0, {}, False
+        self._requested_at = time.monotonic()
         if self._transport.is_closing():
             raise ConnectionError("the connection was closed")
         if len(body) <= BODY_SLICE_BYTES:
@@ -131,6 +140,7 @@ class NodeConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self.address = (transport.get_extra_info("peername") or [""])[0]
         tcp_socket = transport.get_extra_info("socket")
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for name, value in _KEEPALIVE_OPTIONS.items():

@@ -104,6 +104,10 @@ class NodeSelector:
         self._health[url].attempt_count += 1
         attempt.add_done_callback(finish_attempt)
 
+    def get_reply_time(self, url: str) -> float:
+        """Return when the node last answered a request or a probe."""
+        return self._health[url].replied_at
+
     def has_served_since(self, url: str, sent_at: float) -> bool:
         """Return whether the node has answered any request after `sent_at`."""
         return self._health[url].served_at > sent_at

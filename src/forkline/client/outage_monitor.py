@@ -50,6 +50,10 @@ class OutageMonitor:
             history.next_probe_at = math.inf
             self._tasks.start(self._probe_node(url, history))
 
+    def get_reply_time(self, url: str) -> float:
+        """Return when the node last answered a probe."""
+        return self._histories[url].answered_at
+
     def has_answered_since(self, url: str, since: float) -> bool:
         """Return whether the node's latest probe succeeded, and did so after `since`."""
         history = self._histories[url]

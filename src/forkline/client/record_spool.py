@@ -1,9 +1,12 @@
 """Holds encoded records in a temporary file, and returns them grouped by worker."""
 
+import contextlib
 import tempfile
 from array import array
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
+
+from forkline.errors import ForklineError
 
 MAX_MEMORY_BYTES = 2**28  # of one spool; a larger one moves to the disk
 
@@ -15,6 +18,11 @@ class EncodedRecord(NamedTuple):
     is_json: bool  # False: `content` is a stored record
 
 
+def build_spool_error(error: OSError) -> ForklineError:
+    """Return the error for a temporary file that cannot be created, written or read."""
+    return ForklineError(f"cannot keep records in a temporary file: {error}; check TMPDIR")
+
+
 class ByteSpool:
     """A list of byte strings that can exceed the memory. Close it after use."""
 
@@ -24,18 +32,25 @@ class ByteSpool:
 
     def append(self, content: bytes) -> None:
         """Add an item. No append may follow a `read`."""
-        self._offsets.append(self._offsets[-1] + self._file.write(content))
+        try:
+            self._offsets.append(self._offsets[-1] + self._file.write(content))
+        except OSError as error:
+            raise build_spool_error(error) from error
 
     def read(self, index: int) -> bytes:
-        self._file.seek(self._offsets[index])
-        return self._file.read(self._offsets[index + 1] - self._offsets[index])
+        try:
+            self._file.seek(self._offsets[index])
+            return self._file.read(self._offsets[index + 1] - self._offsets[index])
+        except OSError as error:
+            raise build_spool_error(error) from error
 
     @property
     def size(self) -> int:
         return self._offsets[-1]
 
     def close(self) -> None:
-        self._file.close()
+        with contextlib.suppress(OSError):  # It flushes bytes that nothing will read.
+            self._file.close()
 
 
 class RecordSpool:

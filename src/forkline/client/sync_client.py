@@ -2,6 +2,7 @@
 
 import asyncio
 import atexit
+import contextlib
 import functools
 import os
 import sys
@@ -33,6 +34,7 @@ CLOSE_TIMEOUT_SECONDS = 2.0
 
 _lock = threading.RLock()  # reentrant, for finalizers
 _loop: asyncio.AbstractEventLoop | None = None
+_loop_thread: threading.Thread | None = None  # None if no thread could be started
 _log_thread: LogThread | None = None
 
 
@@ -50,9 +52,18 @@ def _run_blocking(coroutine: Coroutine[Any, Any, T]) -> T:
         )
     future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
     try:
+        _run_loop_without_thread(future)
         return future.result()
     finally:
         future.cancel()
+
+
+def _run_loop_without_thread(future: Future[Any]) -> None:
+    """Run the loop in this thread until `future` is done, unless the loop has its own thread."""
+    if _loop and not _loop_thread:
+        with _lock:
+            if not _loop.is_running():  # as it is if this is a finalizer
+                _loop.run_until_complete(asyncio.wrap_future(future, loop=_loop))
 
 
 def _is_loop_thread() -> bool:
@@ -65,7 +76,7 @@ def _schedule_cleanup(cleanup: Callable[[], Coroutine[Any, Any, None]]) -> Futur
 
 
 def _get_loop() -> asyncio.AbstractEventLoop:
-    global _loop, _log_thread
+    global _loop, _loop_thread, _log_thread
     with _lock:
         if _loop is None:
             # Not the application's loop policy. Windows' select() handles too few sockets.
@@ -74,9 +85,12 @@ def _get_loop() -> asyncio.AbstractEventLoop:
             else:
                 _loop = asyncio.SelectorEventLoop()
             loop_thread = _LoopThread(target=_loop.run_forever, name="forkline-client", daemon=True)
-            loop_thread.start()
-            _log_thread = LogThread(loop_thread)
-            _log_thread.start()
+            # Python 3.12 starts no thread once the main thread has returned.
+            with contextlib.suppress(RuntimeError):
+                loop_thread.start()
+                _loop_thread = loop_thread
+                _log_thread = LogThread(loop_thread)
+                _log_thread.start()
         return _loop
 
 
@@ -85,8 +99,8 @@ def _reset_after_fork() -> None:
 
     It must not be closed: its epoll object and its connections are shared with the parent.
     """
-    global _lock, _loop, _log_thread
-    _lock, _loop, _log_thread = threading.RLock(), None, None
+    global _lock, _loop, _loop_thread, _log_thread
+    _lock, _loop, _loop_thread, _log_thread = threading.RLock(), None, None, None
 
 
 if hasattr(os, "register_at_fork"):  # Windows has no fork
@@ -152,6 +166,7 @@ class Client:
     def close(self) -> None:
         """Close all connections. A later request opens new ones."""
         if (closing := _schedule_cleanup(self._client.close)) and not _is_loop_thread():
+            _run_loop_without_thread(closing)
             wait([closing], CLOSE_TIMEOUT_SECONDS)
 
     create_run = _wrap_method(AsyncClient.create_run)

@@ -5,19 +5,15 @@ time of this module for each: see journal/node-overhead.md.
 """
 
 import asyncio
-import socket
 import ssl
 from collections import defaultdict, deque
 from collections.abc import Mapping
 from urllib.parse import urlsplit
 
-import aiohappyeyeballs
-
-from forkline.client.host_resolver import HostResolver
+from forkline.client.dialing import dial_host
 from forkline.client.http_connection import NodeConnection
 
 MAX_IDLE_SECONDS = 15.0  # a proxy may close an idle connection, just as a request uses it
-NEXT_ADDRESS_DELAY_SECONDS = 0.25  # an address of a host that drops packets hides no other
 
 
 class ConnectError(OSError):
@@ -32,7 +28,6 @@ class MemberConnections:
         self._headers = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         # By URL, with the event loop time of their last use, the oldest first.
         self._idle: defaultdict[str, deque[tuple[NodeConnection, float]]] = defaultdict(deque)
-        self._resolver = HostResolver()
 
     async def send_request(
         self, url: str, path: str, body: bytes | None, token: str, timeout_seconds: float
@@ -53,7 +48,8 @@ class MemberConnections:
             f"{authorization}Content-Type: application/json\r\nContent-Length: {length}\r\n\r\n"
         )
         async with asyncio.timeout(timeout_seconds):
-            connection = self._take_connection(url, loop.time()) or await self._open_connection(url)
+            connection = self._take_connection(url, loop.time())
+            connection = connection or await self._open_connection(url, timeout_seconds)
             try:
                 connection.send_request(head.encode(), body or b"")
                 chunks = []
@@ -82,20 +78,14 @@ class MemberConnections:
             connection.abort()
         return None
 
-    async def _open_connection(self, url: str) -> NodeConnection:
+    async def _open_connection(self, url: str, timeout_seconds: float) -> NodeConnection:
         base = urlsplit(url)
         is_tls = base.scheme == "https"
         port = base.port or (443 if is_tls else 80)
         try:
-            addresses = [
-                socket.getaddrinfo(address, port, type=socket.SOCK_STREAM)[0]  # it is numeric
-                for address in await self._resolver.resolve_host(str(base.hostname))
-            ]
             _, connection = await asyncio.get_running_loop().create_connection(
                 NodeConnection,
-                sock=await aiohappyeyeballs.start_connection(
-                    addresses, happy_eyeballs_delay=NEXT_ADDRESS_DELAY_SECONDS
-                ),
+                sock=await dial_host(str(base.hostname), port, timeout_seconds),
                 ssl=(self._tls_context or True) if is_tls else None,
                 server_hostname=base.hostname if is_tls else None,
             )

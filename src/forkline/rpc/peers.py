@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from forkline.client.dialing import dial_host
 from forkline.errors import ForklineError, LimitExceededError, UnavailableError, build_error
-from forkline.rpc.dialing import dial_repeatedly
 from forkline.rpc.peer_connection import (
     HANDSHAKE_TIMEOUT_SECONDS,
     PeerConnection,
@@ -247,9 +247,10 @@ class Peers:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 host, port = connection.address = await self._resolve_address(endpoint)
-                stream = await dial_repeatedly(host, port)
-                if endpoint.role.startswith(REDUCER_ROLE_PREFIX):
-                    select_process(stream, int(endpoint.role.removeprefix(REDUCER_ROLE_PREFIX)))
+            stream = await dial_host(host, port, HANDSHAKE_TIMEOUT_SECONDS, should_redial=True)
+            if endpoint.role.startswith(REDUCER_ROLE_PREFIX):
+                select_process(stream, int(endpoint.role.removeprefix(REDUCER_ROLE_PREFIX)))
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 await asyncio.get_running_loop().create_connection(
                     lambda: connection,
                     sock=stream,

@@ -1,0 +1,206 @@
+"""One slow name server or silent address blocks no client, peer or request to etcd."""
+
+import asyncio
+import contextlib
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from forkline import AsyncClient
+from forkline.client import connection_pool, delivery, dialing
+from forkline.client.dialing import dial_host
+from forkline.metadata.member_connections import MemberConnections
+from forkline.rpc import peers as peers_module
+from forkline.rpc.peers import Peers
+from forkline.rpc.server import start_server
+from forkline.rpc.transport import Endpoint
+from tests.client.name_server import HOST, name_server
+from tests.client.scripted_node import acknowledge
+from tests.client.test_half_open_connections import RECORD
+from tests.rpc.test_peers import ENDPOINT, KEY, Echo, answer_echo
+
+__all__ = ["name_server"]
+
+SILENT_ADDRESS = "127.0.0.2"
+CALLERS = ["client", "peer", "etcd"]
+
+
+def run_scenario(scenario):
+    asyncio.run(asyncio.wait_for(scenario, 30))
+
+
+def drop_packets(monkeypatch, *silent_addresses):
+    """Return the list of the addresses that the running loop dials from now on."""
+
+    async def connect_unless_silent(connection, address):
+        dialed_addresses.append(address[0])
+        is_silent = address[0] in silent_addresses
+        await (asyncio.Event().wait() if is_silent else connect(connection, address))
+
+    loop, dialed_addresses = asyncio.get_running_loop(), []
+    connect = loop.sock_connect
+    monkeypatch.setattr(loop, "sock_connect", connect_unless_silent)
+    return dialed_addresses
+
+
+@contextlib.asynccontextmanager
+async def open_peers():
+    """Yield a `Peers`. `ENDPOINT` is a server at `HOST`, and other nodes have other names."""
+
+    async def resolve_address(endpoint):
+        return (HOST if endpoint == ENDPOINT else f"{endpoint.node}.test"), port
+
+    listener = socket.create_server(("127.0.0.1", 0))
+    port = listener.getsockname()[1]
+    with (
+        contextlib.closing(await start_server(listener, {Echo: answer_echo}, KEY, None)),
+        contextlib.closing(Peers(resolve_address, lambda _: KEY, None)) as peers,
+    ):
+        yield peers
+
+
+@pytest.fixture
+def call_host(start_node):
+    """A coroutine function that completes a request to `HOST` on a new connection."""
+
+    async def call(caller, **options):
+        if caller == "client":
+            async with AsyncClient(url, **options) as client:
+                assert await client.submit("r1", RECORD) == RECORD.record_id
+        elif caller == "etcd":
+            async with contextlib.AsyncExitStack() as stack:
+                stack.push_async_callback((connections := MemberConnections(None, {})).close)
+                assert (await connections.send_request(url, "/healthz", None, "", 30))[0] == 200
+        else:
+            async with open_peers() as peers:
+                assert await peers.call(ENDPOINT, Echo(b"data"), bytes, 30) == b"data"
+
+    url = start_node(acknowledge).url.replace("127.0.0.1", HOST)
+    return call
+
+
+def test_dropped_syn_is_replaced_before_the_kernel_repeats_it(monkeypatch):
+    async def scenario():
+        loop, sockets = asyncio.get_running_loop(), []
+        connect = loop.sock_connect
+
+        async def drop_first_attempts(connection, address):
+            sockets.append(connection)
+            await (connect(connection, address) if len(sockets) > 2 else asyncio.Event().wait())
+
+        monkeypatch.setattr(loop, "sock_connect", drop_first_attempts)
+        with (
+            socket.create_server(("127.0.0.1", 0)) as listener,
+            await dial_host(*listener.getsockname(), 30, should_redial=True) as connection,
+        ):
+            assert connection.getpeername() == listener.getsockname()
+            await asyncio.sleep(0)
+            assert [each for each in sockets if each.fileno() >= 0] == [connection]
+
+    asyncio.run(asyncio.wait_for(scenario(), 30))
+
+
+def test_refusal_ends_the_attempts():
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        with pytest.raises(ConnectionRefusedError):
+            asyncio.run(
+                asyncio.wait_for(dial_host(*reserved.getsockname(), 60, should_redial=True), 30)
+            )
+
+
+def test_lookups_of_dead_hosts_block_no_other_peer(name_server):
+    async def scenario():
+        # uvloop runs two lookups at a time.
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(2))
+        name_server.prompt_hosts.add(HOST)
+        name_server.is_answering.clear()
+        try:
+            async with open_peers() as peers:
+                for name in "dead-0", "dead-1":
+                    for role in "replica", "archiver":
+                        peers.call(Endpoint(name, role), Echo(b""), bytes, 60)
+                while name_server.lookup_count < 2:
+                    await asyncio.sleep(0.01)
+                assert await peers.call(ENDPOINT, Echo(b"data"), bytes, 20) == b"data"
+                assert name_server.lookup_count == 3
+        finally:
+            name_server.is_answering.set()
+
+    run_scenario(scenario())
+
+
+@pytest.mark.parametrize("caller", CALLERS)
+def test_last_answer_is_used_while_a_lookup_is_slow(name_server, call_host, caller):
+    run_scenario(call_host(caller))
+    name_server.is_answering.clear()
+    run_scenario(call_host(caller))
+
+
+@pytest.mark.parametrize("caller", ["client", "peer"])
+def test_first_lookup_may_outlast_the_connect_timeouts(name_server, call_host, monkeypatch, caller):
+    async def scenario():
+        name_server.is_answering.clear()
+        asyncio.get_running_loop().call_later(3, name_server.is_answering.set)
+        await call_host(caller, connect_timeout_seconds=0.1)
+
+    monkeypatch.setattr(connection_pool, "CONNECT_TIMEOUT_SECONDS", 2)
+    monkeypatch.setattr(peers_module, "HANDSHAKE_TIMEOUT_SECONDS", 2)
+    run_scenario(scenario())
+
+
+@pytest.mark.parametrize("caller", CALLERS)
+def test_silent_first_address_does_not_hide_the_second(name_server, call_host, monkeypatch, caller):
+    async def scenario():
+        drop_packets(monkeypatch, SILENT_ADDRESS)
+        await call_host(caller)
+
+    name_server.addresses = [SILENT_ADDRESS, "127.0.0.1"]
+    run_scenario(scenario())
+
+
+def test_overtaken_address_is_then_tried_last(name_server, monkeypatch):
+    async def scenario():
+        dialed_addresses = drop_packets(monkeypatch, SILENT_ADDRESS)
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            for _ in range(2):
+                (await dial_host(HOST, listener.getsockname()[1], 30)).close()
+        assert dialed_addresses == [SILENT_ADDRESS, "127.0.0.1", "127.0.0.1"]
+
+    name_server.addresses = [SILENT_ADDRESS, "127.0.0.1"]
+    run_scenario(scenario())
+
+
+def test_address_families_alternate():
+    assert dialing._interleave_families(["::2", "::3", "::2", "127.0.0.1"]) == [
+        "::2",
+        "127.0.0.1",
+        "::3",
+    ]
+
+
+def test_refusal_is_reported_although_another_address_is_silent(name_server, monkeypatch):
+    async def scenario():
+        drop_packets(monkeypatch, SILENT_ADDRESS)
+        with socket.socket() as reserved:
+            reserved.bind(("127.0.0.1", 0))
+            with pytest.raises(ConnectionRefusedError):
+                await dial_host(HOST, reserved.getsockname()[1], 2, should_redial=True)
+
+    name_server.addresses = ["127.0.0.1", SILENT_ADDRESS]
+    run_scenario(scenario())
+
+
+def test_paused_node_at_the_first_address_does_not_hide_the_second(
+    name_server, start_node, monkeypatch
+):
+    async def scenario():
+        async with AsyncClient(f"http://{HOST}:{port}", timeout_seconds=20) as client:
+            assert await client.submit("r1", RECORD) == RECORD.record_id
+
+    monkeypatch.setattr(delivery, "REPEAT_DELAY_SECONDS", 0.1)
+    port = int(start_node(acknowledge).url.rpartition(":")[2])
+    name_server.addresses = [SILENT_ADDRESS, "127.0.0.1"]
+    with socket.create_server((SILENT_ADDRESS, port)):
+        run_scenario(scenario())
