@@ -17,6 +17,7 @@ its unfinished retry, and left half of the scores missing after `inspect eval --
 identities refuses a contradiction in files, submissions, gates and exports, and replaces the check that `FileSet` had. Logs of different times are compared
 attempt by attempt in `AttemptVersions`, because an extended eval set repeats its earlier scores and is sound. That also covers records of 0.5.0.
 A live task's mark has its start time. The nulls of an unscored log have the highest retry, so its scores replace them.
+The differential test also found that a directory was refused for the mean of an invalidated log that its retry replaces. That error now waits until the log is known to count.
 
 **Rejected.** Lower retries for later logs would resolve a retry as files do. But they would reverse the order of stored records, and let a job with
 `--worker-id` be repeated until it passes. Giving a merged log the trials of its shards is impossible: its ledger does not say which sample is from which shard.

@@ -341,3 +341,65 @@ def test_declared_random_errors_are_replaced_by_their_retry(client, run_id, writ
         client.evaluate_gate(run_id, at_least=0.05)
     report = client.evaluate_gate(run_id, at_least=0.05, missing_score="random")
     assert report.result.interval == forkline.pool(forkline.read_records(log.location)).interval
+
+
+def test_tasks_of_one_process_keep_a_field_that_repeats_across_them(client, run_id, write_log):
+    passages = [*range(30), 0]
+    logs = [
+        write_log(
+            [make_sample([int(x < 20)], f"{name} {n}", passage=x) for n, x in enumerate(passages)],
+            name=name,
+        )
+        for name in "abc"
+    ]
+    client.seal(run_id)
+    report = client.evaluate_gate(run_id, at_least=0.05)
+    assert report.result.undeclared_cluster_tag == "passage"
+    assert_result_of_logs(report.result, [log.location for log in logs])
+
+
+@scorer(metrics=[accuracy()])
+def renamed():
+    async def score(state, target):
+        return await read_score(state, target)
+
+    return score
+
+
+def test_tasks_of_one_process_pool_their_differently_named_scorers(client, run_id, write_log):
+    logs = [
+        write_log(draw_samples(), name="a", epochs=3),
+        write_log(draw_samples(prefix="other"), name="b", epochs=3, scorer=renamed()),
+    ]
+    locations = [log.location for log in logs]
+    client.seal(run_id)
+    assert_result_of_logs(
+        client.evaluate_gate(run_id, at_least=0.05, metric="score").result, locations
+    )
+    assert (
+        run_command(
+            "compare", run_id, os.path.dirname(locations[0]), "--metric=score", "--at-least", -0.9
+        )
+        == 0
+    )
+
+
+def test_gate_can_declare_that_names_identify_randomized_samples(
+    client, run_id, write_log, monkeypatch
+):
+    logs = []
+    for run in run_id, f"{run_id}-2":
+        monkeypatch.setenv("FORKLINE_RUN", run)
+        logs.append(write_log(draw_samples(prefix=run)))
+        client.seal(run)
+    for baseline in f"{run_id}-2", logs[1].location:
+        arguments = "compare", run_id, baseline, "--at-least", -0.9
+        assert run_command(*arguments) == 4
+        assert run_command(*arguments, "--test-id=name") == 0
+
+
+def test_field_with_a_value_for_each_test_adds_no_slices(client, run_id, write_log):
+    write_log([make_sample([n % 2], f"q{n}", number=n, topic=n % 3) for n in range(30)])
+    client.seal(run_id)
+    tags = {item.tag for item in client.get_explanation(run_id).slices}
+    assert tags == {"task", "topic"}

@@ -2,7 +2,10 @@
 
 import contextlib
 import shlex
+from collections.abc import Sequence
+from dataclasses import replace
 from functools import partial
+from typing import NamedTuple
 
 import fsspec  # type: ignore[import-untyped]  # Inspect AI writes its logs through it.
 from inspect_ai.log import EvalLog, EvalSample
@@ -12,15 +15,25 @@ from forkline.errors import ConflictError, ForbiddenError, RunExistsError, RunNo
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.inspect.running_task import RunningTask
 from forkline.importers.log_records import encode_absent_logs, encode_logs
+from forkline.importers.model.field_sketches import FieldSketch, list_lost_tags
 from forkline.importers.model.import_description import AbsentLog
 from forkline.importers.model.imported_log import ImportedLog
 from forkline.importers.model.run_labels import build_import_labels, hash_model_label
 from forkline.live.import_labels import set_import_labels
 from forkline.live.record_sender import RecordSender
+from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import NO_CLUSTERS
 
 # Also the longest delay that an outage adds to the end of an evaluation.
 REQUEST_TIMEOUT_SECONDS = 5.0
+
+
+class _SentLog(NamedTuple):
+    location: str
+    options: ImportOptions
+    only_metric: str | None  # None if the log has several
+    has_alias: bool  # whether that metric is also stored as `DEFAULT_METRIC`
+    field_sketches: Sequence[FieldSketch]
 
 
 class InspectReporter:
@@ -35,6 +48,7 @@ class InspectReporter:
         self._unsent_marks: list[AbsentLog] = []
         self._last_log: tuple[ImportedLog, ImportOptions] | None = None
         self._has_named_tests = True
+        self._sent_logs: dict[str, _SentLog] = {}  # by task ID
 
     def start_task(self, header: EvalLog) -> None:
         """Create the run unless it exists, and report which samples the task plans."""
@@ -59,6 +73,7 @@ class InspectReporter:
 
     def wait_until_sent(self) -> bool:
         """Return whether the run has everything that was reported."""
+        self._sender.add_producer(self._complete_suite)
         return self._sender.wait_until_sent()
 
     def describe_failure(self) -> str:
@@ -150,10 +165,36 @@ class InspectReporter:
         if eval_id not in self._tasks:
             return []
         task, options = self._tasks.pop(eval_id)
+        return self._import_log(location, task.select_log_options(options))
+
+    def _import_log(
+        self, location: str, options: ImportOptions, has_alias: bool = False
+    ) -> list[bytes]:
         path = fsspec.open_local(f"simplecache::{location}") if "://" in location else location
-        options = task.select_log_options(options)
         with FileSet([path], options, lambda notice: None) as files:
+            [log] = files.logs
+            only_metric = log.metric if len(log.offered_metrics) == 1 else None
+            if has_alias:
+                files.alias_metric(DEFAULT_METRIC)
             records = list(files.iterate_records())
         if records:
-            self._last_log = files.logs[0], options
+            self._last_log = log, options
+        assert log.attempt is not None
+        sent = _SentLog(location, options, only_metric, has_alias, log.field_sketches)
+        self._sent_logs[log.attempt.task_id] = sent
         return records
+
+    def _complete_suite(self) -> list[bytes]:
+        """Queue the logs again, if together they have a tag or a metric that each alone lacks."""
+        logs = list(self._sent_logs.values())
+        names = list_lost_tags([sketch for log in logs for sketch in log.field_sketches])
+        metrics = {log.only_metric if log.options.metric is None else None for log in logs}
+        has_alias = len(metrics) > 1 and None not in metrics
+        for log in logs:
+            lacks_tag = any(x.name in names and not x.is_tag for x in log.field_sketches)
+            if lacks_tag or (has_alias and not log.has_alias):
+                options = replace(log.options, tag_columns=[*log.options.tag_columns, *names])
+                self._sender.add_producer(
+                    partial(self._import_log, log.location, options, has_alias or log.has_alias)
+                )
+        return []

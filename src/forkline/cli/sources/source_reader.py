@@ -171,7 +171,7 @@ def open_sources(
         if len(runs) == len(sides) and not has_file_options:
             yield list(runs.values())  # Their cluster checks their definitions.
             return
-        from forkline.importers.model.run_labels import apply_run_labels
+        from forkline.importers.model.run_labels import TEST_ID_LABEL, apply_run_labels
 
         declared = resolve_arguments(arguments, list(runs.values()))
         run_arguments = {k: v for k, v in declared.items() if k not in SIDE_OPTION_NAMES}
@@ -203,6 +203,9 @@ def open_sources(
         # --test-id content also settles the identities in records that were imported earlier.
         has_exports = any(log.exported_description for log in list_logs(sources))
         is_used = options.test_id == "content" and (runs or has_exports or "record file" in kinds)
+        # --test-id name does so for runs that have named their tests, as live ones do.
+        labels = {item.run.labels.get(TEST_ID_LABEL) for item in runs.values()}
+        is_used = is_used or (options.test_id == "name" and labels == {"name"})
         (dataclasses.replace(options, test_id=None) if is_used else options).check_options_used(
             kinds
         )

@@ -91,6 +91,8 @@ def select_slices(
         (-count, tag, value, total / math.sqrt(count))
         for tag, row in sums.items()
         if len(row) <= MAX_SLICES_PER_TAG
+        # Such a tag only names the tests, and its slices would widen the simultaneous intervals.
+        if len(row) <= _MAX_SLICE_COUNT // 2 or any(count > 1 for count, _ in row.values())
         for value, (count, total) in row.items()
     )
     largest, others = rows[: _MAX_SLICE_COUNT // 2], rows[_MAX_SLICE_COUNT // 2 :]
