@@ -70,3 +70,14 @@ def test_digests_of_an_unknown_kind_are_ignored():
     digests = [("later-kind/0123", "a"), ("later-kind/0123", "b")]
     part = DefinedScores("run", ScoreDefinition(kind="table"), [], digests, "score")
     check_consistency([part], ImportOptions(), is_pooled=True)
+
+
+@pytest.mark.parametrize("first_number", [0, 1])
+@pytest.mark.parametrize("column", ["dataset", "question"])
+def test_small_data_set_is_told_from_a_large_one_with_its_numbers(column, first_number):
+    for name, count in ("small", 10), ("large", 20_000):
+        cells = (name if column == "dataset" else f"{name} {index}" for index in range(count))
+        rows = [(number, cell, 1) for number, cell in enumerate(cells, first_number)]
+        write_table(f"{name}.csv", f"id {column} score", rows)
+    with pytest.raises(ConflictError, match=column):
+        check_separate_imports("small.csv", "large.csv")

@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import accumulate
 from typing import Any, NamedTuple
 
@@ -47,6 +47,7 @@ _MAX_DIGEST_COUNTS = dict.fromkeys(IdentityKind, 64) | {
     IdentityKind.SHARD: 300,
     IdentityKind.MERGED_SAMPLE: 16,
 }
+_FIRST_KEY_COUNT = 4
 _COLUMN_KINDS = IdentityKind.ALIAS, IdentityKind.TEST_SET
 _MAX_SCOPE_SIZE = 28_000  # characters of keys and digests
 
@@ -88,6 +89,10 @@ class SampleOrigin:
     has_own_content: bool  # whether its log has other samples, all with other content
 
 
+def _hash_key(prefix: str, key: object) -> str:
+    return prefix + hash_content(key)[:16]
+
+
 def _hash_value(value: object) -> str:
     if isinstance(value, frozenset):
         return ".".join(sorted(map(_hash_value, value)))
@@ -95,6 +100,19 @@ def _hash_value(value: object) -> str:
         return hash_content(value)[:8]
     hashes = map(_hash_value, (value.sample_id, value.environment_hash))
     return ".".join([*hashes, str(int(value.has_own_content))])
+
+
+def _hash_pairs(prefix: str, values: Mapping[Any, object]) -> dict[str, str]:
+    hash_text = lru_cache(maxsize=1024)(_hash_value)  # Many tests have one cell of a column.
+    return {
+        _hash_key(prefix, key): hash_text(value) if type(value) is str else _hash_value(value)
+        for key, value in values.items()
+    }
+
+
+def _hash_totals(prefix: str, digests: Mapping[str, str]) -> tuple[str, str]:
+    keys = sorted(digests)
+    return _hash_key(prefix, "".join(keys)), _hash_value("".join(map(digests.__getitem__, keys)))
 
 
 def are_contradictory(kind: IdentityKind, first: str, second: str) -> bool:
@@ -117,32 +135,33 @@ class Identities:
 
     @cached_property
     def _digests(self) -> dict[IdentityScope, dict[str, str]]:
-        return {
-            scope: {
-                scope.prefix + hash_content(key)[:16]: _hash_value(value)
-                for key, value in values.items()
-            }
-            for scope, values in self.values.items()
-        }
+        return {scope: _hash_pairs(scope.prefix, item) for scope, item in self.values.items()}
 
     @cached_property
     def _total_digests(self) -> dict[str, str]:
         """One digest of each scope. Files with the same keys differ in it if any value differs."""
-        return {
-            scope.prefix + hash_content(sorted(digests))[:16]: _hash_value(digests)
+        return dict(
+            _hash_totals(scope.prefix, digests)
             for scope, digests in self._digests.items()
             # Two digests with several parts may differ without a contradiction.
-            if len(digests) > 1 and not any("." in digest for digest in digests.values())
-        }
+            if len(digests) > 1 and "." not in "".join(digests.values())
+        )
 
     @cached_property
     def _lowest_digests(self) -> list[list[tuple[str, str]]]:
         # A table can have any number of columns, each of which is a scope.
         column_counts = Counter(kind for kind, _ in self._digests if kind in _COLUMN_KINDS)
         samples = []
-        for (kind, _), digests in self._digests.items():
-            count = _MAX_DIGEST_COUNTS[kind] // column_counts.get(kind, 1)
-            pairs = heapq.nsmallest(count, digests.items())
+        for scope, digests in self._digests.items():
+            count = _MAX_DIGEST_COUNTS[scope.kind] // column_counts.get(scope.kind, 1)
+            first_keys = heapq.nsmallest(
+                _FIRST_KEY_COUNT, self.values[scope], key=lambda key: (len(text := str(key)), text)
+            )
+            keys = [
+                *(_hash_key(scope.prefix, x) for x in first_keys),
+                *heapq.nsmallest(count, digests),
+            ]
+            pairs = [(key, digests[key]) for key in dict.fromkeys(keys)][:count]
             sizes = list(accumulate(len(key) + len(digest) for key, digest in pairs))
             samples.append(pairs[: bisect.bisect(sizes, _MAX_SCOPE_SIZE)])
         return samples
@@ -155,7 +174,9 @@ class Identities:
     def select_digests(self, max_count: int | None = None) -> dict[str, str]:
         """Return the digests that a record stores, with at most `max_count` keys of each scope.
 
-        The keys with the lowest hashes are a sample that overlapping files have in common.
+        The keys with the lowest hashes are a sample that overlapping files have in common. A
+        small file has few of a large one's, but numbered tests start alike, so the sample also has
+        the shortest keys.
         """
         pairs = [pair for digests in self._lowest_digests for pair in digests[:max_count]]
         return dict(sorted([*pairs, *self._total_digests.items()]))
@@ -164,6 +185,6 @@ class Identities:
         """Return the key and value that have `digest_key`."""
         for scope, values in self.values.items():
             for key, value in values.items() if digest_key in self._digests[scope] else ():
-                if digest_key.endswith(hash_content(key)[:16]):
+                if digest_key == _hash_key(scope.prefix, key):
                     return key, value
         return None
