@@ -22,6 +22,7 @@ MAX_MISS_RATE = 0.035
 _MAX_SMALL_WORKER_COUNT, _TRIALS_PER_LARGE_LAYOUT = 1000, 100
 
 _REEXECUTED: dict[str, Any] = {"reexecuted_share": 0.25, "private_slope": 5}
+_POOL: dict[str, Any] = {"shared_count": 100, "private_count": 0, "pool_size": 1500}
 _SIZE_DESIGNS: dict[str, dict[str, Any]] = {
     "private_3": {"private_slope": 3},
     "private_minus_6": {"private_slope": -6},
@@ -62,6 +63,9 @@ _SIZE_DESIGNS: dict[str, dict[str, Any]] = {
     "reexecuted_with_further_tests": _REEXECUTED | {"execution_count": 3, "further_count": 3},
     "reexecuted_in_other_fork": _REEXECUTED | {"changes_fork": True},
     "reexecuted_all_in_other_fork": {"reexecuted_share": 1, "changes_fork": True},
+    "reexecuted_part_of_sample": _POOL | {"reexecuted_share": 0.1, "omitted_count": 8},
+    "reexecuted_parts_of_sample": _POOL
+    | {"reexecuted_share": 0.25, "omitted_count": 30, "execution_count": 4},
     "sound": {},
     "sound_without_effects": {"worker_stddev": 0},
     "sound_private": {"private_slope": 5, "correlation": 0},

@@ -13,6 +13,9 @@ That left 4.0% of 300 runs.
 The rest had a second cause. A shard's effect was split between two forks, so the forks agreed too well. If every shard ran in two forks, the bounds missed in 3.8% and 4.2% of 400 runs.
 The shards are now a further factor, unless most of them ran in most branches. In 2,500 runs each, the first design misses in 2.2%, and the second in 1.9% and 2.2%.
 
+A design chosen afterwards had a deep tree with one worker in each leaf, and missed in 11% of 600 runs: a fork with half a worker still had a whole fork's weight. Such runs now have a second
+hypothesis, in which all workers of a branch are siblings. That design misses in 1.8% of 1,000 runs, and its width goes from 0.36 to 0.40.
+
 **Cost.** The design's median width goes from 0.23 to 0.29, which it has with re-executions under the same fork. That of the second design goes from 0.127 to 0.145. Such runs have one more factor to sum.
 
 **Tests.** `test_reexecution_in_another_fork_is_no_further_worker` and `test_executions_in_two_forks_share_the_effect_of_their_shard` in `tests/pooling/design/test_worker_shares.py`.

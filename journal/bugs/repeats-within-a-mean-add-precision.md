@@ -30,4 +30,4 @@ Counting only a list's own IDs left flat lists with observations narrower than t
 
 **What remains.** A flat list of 100 tests with two repeats each and 100 observations has one ID for each sample. So has a list of 200 tests, and the records of the two designs can be equal.
 
-**Tests.** `tests/pooling/means/test_repeats.py`, and `python -m calibration.shared_tests sample_precisions`.
+**Tests.** `tests/pooling/means/test_repeated_tests.py`, and `python -m calibration.shared_tests sample_precisions`.

@@ -7,7 +7,7 @@ If each further execution had two tests of its own, it missed in 55%.
 
 **Cause.** Two records were executions of one shard only if their rarely shared tests had exactly the same holders. That holds for two executions, and not for three of unequal lengths.
 
-**Fix.** The method reads the holders of the rare tests, and counts the overlap of each pair of records. Records are one shard if the largest has all rare tests of the others.
+**Fix.** The method reads the holders of the rare tests, and counts the overlap of each pair of records. Records are one shard if the largest has all tests of the others, apart from those that most workers hold.
 Shards that share four or more rare tests, and have further ones, are one shard under a second hypothesis. The two designs miss in 1.8% and 3.2% of 400 runs.
 
 **What failed.**

@@ -148,3 +148,15 @@ def test_executions_in_two_forks_share_the_effect_of_their_shard() -> None:
     interval = forkline.pool(records).interval
 
     assert interval.upper - interval.lower > 2 * 0.09
+
+
+def test_reexecution_in_another_small_fork_is_no_further_worker() -> None:
+    """Each worker is alone in its fork, unless another shard runs again there."""
+    records = [
+        build_worker(shard, effect, 20 + 5 * effect, 180, execution)
+        | {"lineage": ["root", f"branch-{(shard + execution) % 40}", f"fork-{shard // 40}"]}
+        for shard, effect in enumerate(draw_effects(400))
+        for execution in range(1 + (effect > 0.7))
+    ]
+
+    assert forkline.pool(records).interval.lower < -0.09

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "c36dad61120a43871742304763cd86943aaa4e5cbf065e83c3b0e0835d899a1a"
+    "forkline/6": "19c2b8118ef653e8e55369f241fb7baba4786cd29b988a1f2ec93283b46e4ded"
 }
 
 

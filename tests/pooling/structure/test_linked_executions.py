@@ -40,3 +40,21 @@ def test_links(
     test_lists: list[str], shards: list[list[int]], groups: list[list[int]], partition_count: int
 ) -> None:
     assert list_links(test_lists, partition_count) == [shards, groups]
+
+
+@pytest.mark.parametrize("partition_count", [1, 3])
+def test_interrupted_executions_of_sampled_tests_are_one_group(partition_count: int) -> None:
+    rng = np.random.default_rng(0)
+    samples = [rng.choice(200, 50, replace=False) for _ in range(100)]
+    samples += [samples[0][:45], samples[0][:30], samples[1][:49], samples[2][:2]]
+    records = [
+        build_record(f"w{n}", n, evidence={"test_case": [f"t{test}" for test in tests]})
+        for n, tests in enumerate(samples)
+    ]
+    reduction = LocalReduction(encode_records(records), partition_count=partition_count)
+    rows = np.argsort(reduction.columns.estimates)
+
+    _, groups = reduction.run_rounds(link_executions(reduction.columns.test_set_indexes, rows))
+
+    assert np.flatnonzero(np.bincount(groups)[groups] > 1).tolist() == [0, 1, 100, 101, 102]
+    assert groups[0] == groups[100] == groups[101] != groups[1]

@@ -122,16 +122,20 @@ class RecordSet:
         return planned, planned.select(~self.columns.is_placeholder[positions])
 
     def find_lineage_factors(
-        self, includes_workers: bool, test_shares: Array | None
+        self, includes_workers: bool, test_shares: Array | None, omits_subforks: bool
     ) -> list["Factor"]:
         """Return the factor of the lineages, unless sibling forks are even on every slice.
 
         With `includes_workers`, each worker is a group if the workers of a lineage are uneven.
         Siblings are even if their test counts are, and their `test_shares` from `sum_test_shares`.
+        With `omits_subforks`, all workers of a branch are siblings.
         """
-        key = "lineages", includes_workers, None if test_shares is None else hash_array(test_shares)
+        digest = None if test_shares is None else hash_array(test_shares)
+        key = "lineages", includes_workers, digest, omits_subforks
         if key not in self.derived:
-            self.derived[key] = _find_lineage_factors(self, includes_workers, test_shares)
+            self.derived[key] = _find_lineage_factors(
+                self, includes_workers, test_shares, omits_subforks
+            )
         return list(self.derived[key])
 
     def find_shard_factors(self, test_shares: Array | None) -> list["Factor"]:
@@ -175,6 +179,7 @@ class Factor:
     is_flat: bool = False  # the groups are the workers of one snapshot, and not its forks
     is_even: bool = False  # sibling lineages have equal attempts and weights on the whole run
     fork_counts: Integers | None = None  # of each group of workers; see `_count_linked_workers`
+    omits_subforks: bool = False  # the groups of a branch count as siblings
     # The cache of `split_groups`, by the digest of the branches.
     _parts: dict[bytes, "FactorParts"] = field(default_factory=dict, init=False, compare=False)
 
@@ -211,7 +216,11 @@ class Factor:
             if factor.kind == "lineages":
                 counts = 1 if factor.fork_counts is None else factor.fork_counts[groups]
                 siblings = SiblingTree.from_nodes(
-                    self.records.columns, self.labels, factor.labels[groups], counts
+                    self.records.columns,
+                    self.labels,
+                    factor.labels[groups],
+                    counts,
+                    self.labels[branches] if factor.omits_subforks else None,
                 )
             parts = FactorParts(grouping, record_parts, branches, groups, siblings)
             factor._parts[self.grouping.digest] = parts
@@ -240,7 +249,7 @@ def rate_minority(labels: Integers, test_counts: Array) -> float:
 
 
 def _find_lineage_factors(
-    records: RecordSet, includes_workers: bool, test_shares: Array | None
+    records: RecordSet, includes_workers: bool, test_shares: Array | None, omits_subforks: bool
 ) -> list[Factor]:
     columns, positions = records.columns, records.positions
     if records.branch_depth == 0 or len(positions) < 2:
@@ -257,14 +266,14 @@ def _find_lineage_factors(
         if test_shares is not None:
             shards = _merge_reexecutions(records, test_shares[1, positions])
         # The shares of a shard's workers add up to those of one, but their test counts do not.
-        if any(
+        if omits_subforks or any(
             are_siblings_uneven(parents, nodes[rows], weights)
             for nodes, weights in zip((workers, shards), all_weights, strict=False)
         ):
             factor = replace(records.build_factor("lineages", shards), is_flat=True)
             if test_shares is not None:
                 fork_counts = _count_linked_workers(factor, test_shares[1:, positions])
-                factor = replace(factor, fork_counts=fork_counts)
+                factor = replace(factor, fork_counts=fork_counts, omits_subforks=omits_subforks)
             return [factor]
     branches = records.branches
     # A worker that is a branch is a group of its own. Its node has a larger index than its parent.

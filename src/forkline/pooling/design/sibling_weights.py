@@ -48,12 +48,16 @@ class SiblingTree(NamedTuple):
         branch_nodes: Integers,
         nodes: Integers,
         fork_counts: Integers | int = 1,
+        ancestors: Integers | None = None,
     ) -> "SiblingTree":
         """Keep the ancestors of `nodes` up to `branch_nodes`, which count as siblings.
 
-        A worker among `nodes` counts as the inverse of its `fork_counts`.
+        A worker among `nodes` counts as the inverse of its `fork_counts`. Any `ancestors` of
+        `nodes` become their parents.
         """
         parents, level = columns.node_parents.clip(min=0), nodes
+        if ancestors is not None:  # A node that is a branch keeps its parent.
+            parents[nodes] = np.minimum(parents[nodes], ancestors)
         parents[branch_nodes] = 0
         is_used, is_worker = np.zeros((2, len(parents)), np.bool_)
         is_used[0] = is_worker[columns.node_indexes] = True

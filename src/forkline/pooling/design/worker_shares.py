@@ -9,6 +9,7 @@ import numpy as np
 from forkline.pooling.design.factors import RecordSet, are_siblings_uneven
 from forkline.pooling.design.metric_scores import MetricScores
 from forkline.pooling.numerics.arrays import Array
+from forkline.pooling.numerics.key_groups import list_distinct_rows
 from forkline.pooling.queries.evidence_queries import PlannedEvidenceQuery, Rounds, map_queries
 from forkline.pooling.queries.moment_queries import RecordSharesQuery
 from forkline.pooling.structure.linked_executions import link_executions
@@ -47,3 +48,15 @@ def sum_test_shares(
 def omit_linked_groups(test_shares: Array | None) -> Array | None:
     """Return `test_shares` in which each shard is a group of its own."""
     return None if test_shares is None else test_shares[[0, 1, 1]]
+
+
+def has_shards_in_subforks(records: RecordSet, test_shares: Array) -> bool:
+    """Return whether a linked group has workers in several forks, some of them below a branch.
+
+    Equal weights for small forks would then give the group more than the weight of one worker.
+    """
+    rows, columns, branches = records.distinct_rows, records.columns, records.branches
+    positions = records.positions[rows]
+    groups, forks = test_shares[2, positions], columns.node_parents[columns.node_indexes[positions]]
+    is_split = np.bincount(groups[list_distinct_rows(groups, forks)])[groups] > 1
+    return bool((is_split & (forks > branches.labels[branches.record_groups[rows]])).any())

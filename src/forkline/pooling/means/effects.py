@@ -19,6 +19,7 @@ from forkline.pooling.means.sampled_sets import (
 )
 from forkline.pooling.means.set_effects import measure_set_effects
 from forkline.pooling.means.setting_factors import find_setting_factors
+from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
 from forkline.pooling.numerics.arithmetic import (
     compute_critical_value,
     compute_inflation,
@@ -38,6 +39,7 @@ from forkline.records.record_layout import UNSPECIFIED_KIND_MASK
 # Below this, a difference of correlations is rounding error.
 _MIN_CORRELATION = 1e-9
 _NEGLIGIBLE_FRACTION = 0.02  # of the variance, and so 1% of the width
+_MIN_COMMON_FRACTION = 0.75  # of the units, that hold a test of a suite with omissions
 _MAX_CENTRAL_UNIT_COUNT = 16  # each takes one query
 
 
@@ -254,6 +256,25 @@ def _bound_common_ids(view: View, keys: list[Floats]) -> Rounds[int]:
     return round(float(np.min((yield from gather_rounds(map(view.multiply_overlaps, vectors))))))
 
 
+def _measure_common_shares(view: View, max_count: int) -> Rounds[tuple[int, Floats]]:
+    """Return the number of the common IDs, and the share of them that each unit holds.
+
+    `max_count` is from `_bound_common_ids`. It exceeds the IDs that all units hold if units omit a
+    few tests of a suite. The IDs that nearly all hold are then the common ones.
+    """
+    unit_count, shares = len(view.rows), np.ones(len(view.rows))
+    if max_count < MIN_SAMPLE_ID_COUNT or not np.ptp(view.sizes):
+        return max_count, shares
+    exact, near = yield from gather_rounds(
+        view.sum_holder_range(limit, unit_count)
+        for limit in (unit_count, math.ceil(_MIN_COMMON_FRACTION * unit_count))
+    )
+    if not exact.id_counts[0] < max_count <= sum_ordered(near.id_counts) / unit_count:
+        return max_count, shares
+    count = round(sum_ordered(near.shares))
+    return count, near.id_counts / count
+
+
 def _measure_crossed_effect(
     view: View, weights: Floats, residuals: Floats, branches: Integers
 ) -> Rounds[tuple[Effect | None, float]]:
@@ -267,17 +288,19 @@ def _measure_crossed_effect(
     if totals.min() >= 1 - _MIN_CORRELATION or (totals <= weights + _MIN_CORRELATION).all():
         return None, 0.0
     common_count = yield from _bound_common_ids(view, [weights, np.abs(residuals), totals])
-    factor = sum_ordered(weights / np.sqrt(view.sizes))
+    common_count, shares = yield from _measure_common_shares(view, common_count)
+    factor = sum_ordered(weights * shares / np.sqrt(view.sizes))
     common = min(common_count * factor * factor, float(totals.min()))
     # The common IDs are a larger part of a smaller unit, so they are subtracted from each overlap.
-    other_counts = view.sizes - common_count
-    factors = (other_counts > 0) / np.sqrt(np.maximum(other_counts, 1))
+    other_counts = view.sizes - common_count * np.square(shares)
+    factors = (other_counts > 0) / np.sqrt(np.where(other_counts > 0, other_counts, 1))
+    loadings = factors * shares
 
     def multiply_correlations(vector: Floats, groups: Integers | None = None) -> Rounds[Floats]:
         """A unit with only the common IDs is a cluster of its own."""
         image = yield from view.multiply_overlaps(vector, factors, groups)
         groups = np.zeros_like(branches) if groups is None else groups
-        image -= common_count * factors * sum_by_group(groups, factors * vector)[groups]
+        image -= common_count * loadings * sum_by_group(groups, loadings * vector)[groups]
         return np.where(other_counts > 0, image, vector)
 
     if common_count:
@@ -288,7 +311,11 @@ def _measure_crossed_effect(
     if is_private or is_stray_count(len(weights) - largest_count, largest_count):
         return None, common
 
-    divisors = 1 - 2 * cluster_weights + sum_ordered(weights * cluster_weights)
+    mean_weight = sum_ordered(weights * cluster_weights)
+    divisors = 1 - 2 * cluster_weights + mean_weight
+    # If `common_count` includes IDs that are not common, a unit can exceed what any cluster allows.
+    is_invalid = np.square(cluster_weights) > mean_weight + _MIN_CORRELATION
+    divisors[is_invalid] = 1 - mean_weight
     terms = weights * residuals / np.sqrt(np.maximum(divisors, _MIN_CORRELATION))
 
     total = sum_ordered(terms * (yield from multiply_correlations(terms)))

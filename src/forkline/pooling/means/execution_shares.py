@@ -9,19 +9,24 @@ from forkline.pooling.means.units import Units
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
 from forkline.pooling.numerics.arithmetic import select_one_row
 from forkline.pooling.numerics.arrays import Array, Floats, Integers
+from forkline.pooling.numerics.key_groups import number_labels
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
+from forkline.pooling.structure.linked_executions import link_executions
 from forkline.records.record_layout import TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
 # Sets that differ by fewer tests on average are one suite with omissions, and are equal by chance.
 _MIN_SAMPLED_DIFFERENCE = 2
+# So many workers with a set that is no shard replicate a suite. Its subsets lack some of its tests.
+_MIN_SUITE_WORKER_COUNT = 4
 
 
-def find_shards(view: View, test_sets: Integers) -> Rounds[Array]:
+def find_shards(view: View, test_sets: Integers, forks: Integers | None = None) -> Rounds[Array]:
     """Return which rows of `view` have a shard as their test set, and share it with other rows.
 
     A shard is one of several test sets that each have a test that no other set has, or that are
     sampled from a pool. The rows of any other set may be separate workers without private tests,
-    such as those of a whole suite, or those that timed out at the same test.
+    such as those of a whole suite, or those that timed out at the same test. So are those of
+    a part of a replicated suite, if they are many, or all the rows of their `forks`.
     """
     _, sets, counts = np.unique(test_sets, return_inverse=True, return_counts=True)
     if counts.max() == 1 or len(counts) == 1:
@@ -35,9 +40,31 @@ def find_shards(view: View, test_sets: Integers) -> Rounds[Array]:
     may_be_sampled = ~is_shard & (counts <= math.isqrt(len(sets)))
     if (may_be_sampled & (counts > 1)).any():
         differences = yield from _measure_set_differences(view, firsts, private_counts[firsts])
-        is_shard |= may_be_sampled & (differences >= _MIN_SAMPLED_DIFFERENCE * (len(counts) - 1))
+        is_sampled = may_be_sampled & (differences >= _MIN_SAMPLED_DIFFERENCE * (len(counts) - 1))
+        if (is_suite := ~(is_shard | is_sampled) & (counts >= _MIN_SUITE_WORKER_COUNT)).any():
+            is_part = yield from _find_suite_parts(view, firsts, private_counts, is_suite)
+            is_replicated = counts > _MIN_SUITE_WORKER_COUNT
+            if forks is not None:
+                is_mixed = (
+                    np.bincount(forks, sets != sets[select_one_row(forks, indexes)][forks]) > 0
+                )
+                is_replicated |= np.bincount(sets, is_mixed[forks]) == 0
+            is_sampled &= ~(is_part & is_replicated)
+        is_shard |= is_sampled
     is_repeated: Array = is_shard & (counts > 1) & (np.count_nonzero(is_shard) > 1)
     return is_repeated[sets]
+
+
+def _find_suite_parts(
+    view: View, rows: Integers, private_counts: Integers, is_suite: Array
+) -> Rounds[Array]:
+    """Return which of `rows` share no ID outside the largest of those for which `is_suite`."""
+    sizes = (view.sizes - private_counts)[rows]
+    suites = rows[is_suite & (sizes == sizes[is_suite].max())]
+    indicators = np.bincount(suites, minlength=len(view.rows)).astype(np.float64)
+    overlaps = np.rint((yield from view.multiply_overlaps(indicators))[rows])
+    is_part: Array = overlaps >= sizes * len(suites)
+    return is_part
 
 
 def _measure_set_differences(
@@ -60,7 +87,8 @@ def _measure_set_differences(
 def compute_set_shares(columns: RecordColumns, units: Units) -> Rounds[Floats]:
     """Return the inverse of the number of units on each unit's shard, or 1 if it has no shard."""
     sets = units.test_sets[units.rows]
-    is_shard = yield from find_shards(build_view(columns, TEST_CASE_MASK, units.rows), sets)
+    forks = number_labels(columns.node_parents[columns.node_indexes[units.rows]])[1]
+    is_shard = yield from find_shards(build_view(columns, TEST_CASE_MASK, units.rows), sets, forks)
     return 1 / np.where(is_shard, np.bincount(sets)[sets], 1)
 
 
@@ -87,3 +115,19 @@ def estimate_overlap_shares(
     private_counts = private.id_counts * (excess_counts < MIN_SAMPLE_ID_COUNT)
     counts = rare.id_counts + private_counts
     return np.where(counts > 0, (rare.shares + private_counts) / np.maximum(counts, 1), set_shares)
+
+
+def compute_linked_shares(
+    columns: RecordColumns, units: Units, has_rare_tests: bool
+) -> Rounds[Floats | None]:
+    """Return each unit's share of its `LinkedExecutions`, or None if those link only equal sets."""
+    sizes = build_view(columns, TEST_CASE_MASK, units.rows).sizes
+    if not (has_rare_tests or np.ptp(sizes)):
+        return None
+    shards, groups = yield from link_executions(columns.test_set_indexes, units.rows)
+    if len(np.unique(groups)) == len(np.unique(columns.test_set_indexes[units.rows])):
+        return None
+    shares, max_count = np.ones(len(shards)), math.isqrt(len(shards))
+    for counts in np.bincount(shards)[shards], np.bincount(groups[np.unique(shards)])[groups]:
+        shares /= np.where(counts <= max_count, counts, 1)
+    return shares

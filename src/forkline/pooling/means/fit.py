@@ -19,11 +19,15 @@ from forkline.pooling.means.effects import (
     measure_kind_effects,
     measure_sample_effect,
 )
-from forkline.pooling.means.execution_shares import compute_set_shares, estimate_overlap_shares
+from forkline.pooling.means.execution_shares import (
+    compute_linked_shares,
+    compute_set_shares,
+    estimate_overlap_shares,
+)
 from forkline.pooling.means.flat_variance import find_diluted_lists
 from forkline.pooling.means.leveling import level_branches
 from forkline.pooling.means.moments import Design, Moments, compute_moments
-from forkline.pooling.means.repeats import RepeatedMeans
+from forkline.pooling.means.repeated_tests import RepeatedMeans
 from forkline.pooling.means.retries import bound_retries
 from forkline.pooling.means.score_model import (
     NamedModel,
@@ -208,7 +212,14 @@ def _fit_units(
     even_discounts = []
     if options.branch_depth != 0:
         overlap_shares = yield from estimate_overlap_shares(columns, units, loads, shares)
-        even_discounts = yield from list_even_discounts(views[0], discounts, shares, overlap_shares)
+        linked_shares = None
+        if not views[0].is_disjoint:
+            linked_shares = yield from compute_linked_shares(
+                columns, units, overlap_shares is not None
+            )
+        even_discounts = yield from list_even_discounts(
+            views[0], discounts, shares, overlap_shares, linked_shares
+        )
     score_variances = estimate_score_variances(
         columns, units, scale, discounts * units.sample_counts
     )

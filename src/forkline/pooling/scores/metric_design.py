@@ -21,7 +21,11 @@ from forkline.pooling.design.selection import (
     select_repeats,
 )
 from forkline.pooling.design.tag_clusters import ClusterTags, TaggedTests, find_cluster_tags
-from forkline.pooling.design.worker_shares import omit_linked_groups, sum_test_shares
+from forkline.pooling.design.worker_shares import (
+    has_shards_in_subforks,
+    omit_linked_groups,
+    sum_test_shares,
+)
 from forkline.pooling.numerics.arrays import Array
 from forkline.pooling.numerics.table_cache import cache_attribute
 from forkline.pooling.queries.evidence_queries import Rounds, RoundsCache, gather_rounds
@@ -48,11 +52,14 @@ class Hypothesis:
     omits_retries: bool  # in place of copies
     has_known_copies: bool  # so its forks are not covered
     is_ranked_by_names: bool  # they ordered records that only another run may distinguish
+    omits_subforks: bool = False  # see `find_lineage_factors`
     _planned: dict[RecordSet, "Hypothesis"] = field(default_factory=dict, init=False)
 
     @cache_attribute
     def factors(self) -> list[Factor]:
-        lineages = self.records.find_lineage_factors(self.weighs_workers, self.test_shares)
+        lineages = self.records.find_lineage_factors(
+            self.weighs_workers, self.test_shares, self.omits_subforks
+        )
         shards = self.records.find_shard_factors(self.test_shares)
         return self.records.tree_factors + self.further_factors + shards + lineages
 
@@ -238,11 +245,12 @@ def find_hypotheses(
         for index, records in enumerate(subsets)
     ]
     # Shards that share several rare tests may be separate workers, or executions of one shard.
-    return hypotheses + [
-        replace(item, test_shares=shares)
-        for item, shares in zip(hypotheses, all_shares, strict=True)
-        if item.weighs_workers and shares is not None and (shares != item.test_shares).any()
-    ]
+    for item, shares in zip(hypotheses[:], all_shares, strict=True):
+        if item.weighs_workers and shares is not None:
+            omits_subforks = has_shards_in_subforks(item.records, shares)
+            if omits_subforks or (shares != item.test_shares).any():
+                hypotheses.append(replace(item, test_shares=shares, omits_subforks=omits_subforks))
+    return hypotheses
 
 
 def _has_own_retries(run: RecordSet) -> bool:

@@ -2,14 +2,16 @@
 
 An interrupted execution has only a part of its shard's tests, and another may have further ones.
 They still share *rare* tests, which at most the square root of the number of records hold.
+If the tests are sampled from a pool, none may be rare, but one execution contains the others.
 """
 
 import math
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from scipy import sparse
 
+from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.numerics.arithmetic import hash_keys
 from forkline.pooling.numerics.arrays import Integers
 from forkline.pooling.numerics.key_groups import find_first_rows
@@ -26,13 +28,17 @@ from forkline.records.record_layout import TEST_CASE_MASK
 _MAX_PAIR_COUNT = 2**22
 # Workers that sample from a large pool often share fewer tests by chance.
 _MIN_GROUP_TEST_COUNT = 4
+# The search for subsets reads the tests with the fewest holders, up to so many memberships.
+_MAX_MEMBER_COUNT = 2**20
+_MIN_SUBSET_ODDS = 100  # against any record that has all tests of a given one by chance
+_MAX_SUPERSET_COUNT = 32  # A record with more is a part of a suite.
 
 
 class LinkedExecutions(NamedTuple):
-    """Each array has the index of one row for all rows of a shard or a group."""
+    """Each array has one small label for all rows of a shard or a group."""
 
-    shards: Integers  # The largest execution holds all rare and private tests of the others.
-    groups: Integers  # Shards that share several rare tests, and may have further ones.
+    shards: Integers  # The largest execution holds all tests of the others that at most half hold.
+    groups: Integers  # Shards that share several rare tests, or whose sampled tests are nested.
 
 
 def link_executions(test_set_indexes: Integers, rows: Integers) -> Rounds[LinkedExecutions]:
@@ -42,31 +48,91 @@ def link_executions(test_set_indexes: Integers, rows: Integers) -> Rounds[Linked
     hashes[rows], indexes[rows] = hash_keys(rows).view(np.int64) | 1, np.arange(len(rows))
     query = LargestSetsQuery(TEST_CASE_MASK, hashes, 2, (indexes >= 0).astype(np.int64))
     sets, private = yield [query, HolderRangeQuery(TEST_CASE_MASK, indexes.clip(max=0), 1, 1)]
-    sizes = sets.keys >> SET_HASH_BITS
-    is_rare = np.cumsum(np.bincount(sizes, np.square(sizes)))[sizes] <= _MAX_PAIR_COUNT
-    if not (is_rare := is_rare & (sizes <= math.isqrt(len(rows)))).any():
-        return LinkedExecutions(shards, shards)
-    [pairs] = yield [SetMembersQuery(query, sets.keys[is_rare])]
-    cells, shape = (indexes[pairs % record_count], pairs // record_count), (len(rows), len(sizes))
-    holdings, test_counts = (
-        sparse.csr_array((values, cells), shape)
-        for values in (np.ones_like(pairs), sets.sums[is_rare, 0][cells[1]])
+    sizes, id_counts = sets.keys >> SET_HASH_BITS, sets.sums[:, 0]
+    pair_counts, member_counts = (
+        np.cumsum(np.bincount(sizes, x))[sizes] for x in (sizes**2, sizes)
     )
-    overlaps = (test_counts @ holdings.T).tocoo()
-    counts, edges = overlaps.diagonal() + private[0, rows], np.array([overlaps.row, overlaps.col])
-    is_nested = overlaps.data == counts[edges].min(axis=0)
-    shards = _find_stars(edges[:, is_nested], counts, shards)
-    is_linked = is_nested | (overlaps.data >= _MIN_GROUP_TEST_COUNT)
-    return LinkedExecutions(shards, _find_stars(edges[:, is_linked], counts, shards))
+    is_rare = (pair_counts <= _MAX_PAIR_COUNT) & (sizes <= math.isqrt(len(rows)))
+    is_read = is_rare | ((member_counts <= _MAX_MEMBER_COUNT) & (2 * sizes <= len(rows)))
+    if not (set_count := int(np.count_nonzero(is_read))):
+        return LinkedExecutions(shards, shards)
+    [pairs] = yield [SetMembersQuery(query, sets.keys[:set_count])]  # The keys ascend by size.
+    cells = indexes[pairs % record_count], pairs // record_count
+    holdings = sparse.csr_array((id_counts[cells[1]], cells), (len(rows), set_count))
+    subsets, shared_counts = _list_subsets(holdings), holdings.sum(axis=1)
+    counts, nested = shared_counts + private[0, rows], subsets[:, private[0, rows[subsets[0]]] == 0]
+    shards = _find_stars(nested, counts, shards)
+    rare = holdings[:, : int(np.count_nonzero(is_rare))]
+    overlaps = (rare @ rare.sign().T).tocoo()
+    edges = np.array([overlaps.row, overlaps.col])[:, overlaps.data >= _MIN_GROUP_TEST_COUNT]
+    groups = _find_stars(np.hstack([nested, edges]), counts, shards)
+    # The bits of the odds against a given other row having all shared tests of a row by chance.
+    bit_counts = holdings @ (np.frexp(len(rows) / sizes[:set_count])[1] - 1)
+    is_unlikely = bit_counts[subsets[0]] >= (_MIN_SUBSET_ODDS * len(rows)).bit_length()
+    labels = _find_stars(subsets[:, is_unlikely], shared_counts, np.arange(len(rows)))
+    groups = np.where(np.bincount(labels)[labels] > 1, len(rows) + labels, groups)
+    return LinkedExecutions(shards, groups[shards])
+
+
+def _list_subsets(holdings: sparse.csr_array) -> Integers:
+    """Return a column for each row of `holdings` and each other row that has all of its sets.
+
+    The sets ascend by size.
+    """
+    holdings.sort_indices()
+    holders, rows = holdings.tocsc(), np.flatnonzero(np.diff(holdings.indptr))
+    starts, sets, set_starts, members = (
+        x.astype(np.int64)
+        for x in (holdings.indptr, holdings.indices, holders.indptr, holders.indices)
+    )
+    masks, supersets = (
+        np.zeros(len(starts) - 1, np.int64),
+        np.full((len(rows), _MAX_SUPERSET_COUNT), -1),
+    )
+    _find_supersets(starts, sets, set_starts, members, rows, masks, supersets)
+    positions, columns = np.nonzero(supersets >= 0)
+    return np.array([rows[positions], supersets[positions, columns]])
+
+
+@compile_kernel
+def _find_supersets(
+    starts: Any, sets: Any, set_starts: Any, members: Any, rows: Any, masks: Any, supersets: Any
+) -> None:
+    """Fill `supersets` for each of `rows`, unless it has too many.
+
+    `masks` starts as zeros. A row's mask has a bit for each of its sets, and excludes most others.
+    """
+    for row in range(len(masks)):
+        for entry in range(starts[row], starts[row + 1]):
+            masks[row] |= 1 << (sets[entry] % 63)
+    for index, row in enumerate(rows):
+        count, smallest = 0, sets[starts[row]]
+        for other in members[set_starts[smallest] : set_starts[smallest + 1]]:
+            if other == row or masks[row] & ~masks[other]:
+                continue
+            entry, other_entry = starts[row], starts[other]
+            while entry < starts[row + 1] and other_entry < starts[other + 1]:
+                if sets[other_entry] > sets[entry]:
+                    break
+                entry += sets[other_entry] == sets[entry]
+                other_entry += 1
+            if entry < starts[row + 1]:
+                continue
+            if count == supersets.shape[1]:
+                for column in range(count):
+                    supersets[index, column] = -1
+                break
+            supersets[index, count] = other
+            count += 1
 
 
 def _find_stars(edges: Integers, test_counts: Integers, labels: Integers) -> Integers:
     """Return `labels`, with one label for each component whose largest row has an edge to all.
 
-    Links by chance form chains instead. `edges` has both directions, and a component contains all
-    rows of each of its `labels`.
+    Links by chance form chains instead. A component contains all rows of each of its `labels`.
     """
     edges, count = edges[:, edges[0] != edges[1]], len(labels)
+    edges = np.array(np.divmod(np.unique(edges * count + edges[::-1]), count))
     order = np.lexsort((np.bincount(edges[0], minlength=count), test_counts))
     ranks = np.argsort(order)
     center_ranks = ranks.copy()

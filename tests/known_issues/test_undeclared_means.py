@@ -1,0 +1,40 @@
+"""Designs of means whose records are also those of a design that needs another interval."""
+
+from dataclasses import replace
+
+import numpy as np
+from scipy import stats
+
+from calibration.shared_test_designs import SharedTests
+from calibration.shared_tests import MAX_MISS_RATE, measure_design
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.pooling.means.test_partial_suites import measure_omissions
+
+
+def assert_design_is_covered(design, run_count):
+    lower, _, upper = measure_design(design, run_count, seed=0).T
+    miss_count = np.count_nonzero((lower > 0) | (upper < 0))
+    assert_correct(miss_count <= stats.binom.ppf(0.99, run_count, 2 * MAX_MISS_RATE), miss_count)
+
+
+@xfail_with_trigger("A flat list with one ID for each sample shows no repeats")
+def test_observations_do_not_hide_repeats(has_trigger):
+    design = SharedTests(64, shared_count=45, private_count=5, worker_stddev=0.15, repeat_count=4)
+    design = replace(design, observation_count=150, has_sample_precisions=True, is_flat=has_trigger)
+
+    assert_design_is_covered(design, 100)
+
+
+@xfail_with_trigger("Observations explain the IDs that the prompts add to a flat list")
+def test_observations_do_not_hide_weak_overlapping_prompts(has_trigger):
+    design = SharedTests(128, shared_count=80, private_count=20, pool_size=200, worker_stddev=0.4)
+    design = replace(design, prompt_counts=(3, 6), prompt_stddev=0.12, observation_count=5)
+
+    assert_design_is_covered(replace(design, is_flat=has_trigger), 200)
+
+
+@xfail_with_trigger("Workers that omit a few tests may be copies of the few that omit none")
+def test_few_complete_workers_keep_the_width(has_trigger):
+    ratio = measure_omissions(32, 0.01 if has_trigger else 0.002)
+
+    assert_correct(ratio < 1.5, ratio)
