@@ -3,12 +3,17 @@
 import contextlib
 import gzip
 import json
+import select
 import socket
 import threading
+from unittest.mock import AsyncMock
 
 import pytest
 
 from forkline.records.slow_calls import SlowCall
+from forkline.server import submission
+from forkline.server.body_parser import BodyParser
+from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS
 from forkline.settings import MIB
 from tests.server.harness import (
     TIMEOUT_SECONDS,
@@ -100,3 +105,39 @@ def test_backlog_of_one_run_leaves_buffers_for_other_runs(server, hold_slow_body
         for run_id, expected_status in [(b"r1", 429), (b"r2", 200)]:
             client.send(encode_head(len(body), b"Content-Encoding: gzip\r\n", run_id) + body)
             assert client.read_response()[0] == expected_status
+
+
+def test_unread_archive_downloads_take_the_slots_of_exports():
+    async def iterate_chunks(*_):
+        while True:
+            yield bytes(2**19)
+
+    with run_server(max_buffered_bytes=8 * MIB) as server:
+        server.services.open_archive, statuses = AsyncMock(side_effect=iterate_chunks), []
+        for _ in range(MAX_CONCURRENT_EXPORTS + 1):
+            client = server.connect()
+            client.send(encode_get(b"/v1/runs/r1/archive"))
+            statuses.append(int(client.socket.recv(12).split()[1]))
+    assert statuses == [200] * MAX_CONCURRENT_EXPORTS + [429]
+
+
+def test_bodies_of_one_runs_commits_are_limited_to_its_share(monkeypatch):
+    """While one body is being decoded, others of its run must be refused, and not all queued."""
+    may_continue, run_in_subprocess = threading.Event(), SlowCall.run_in_subprocess
+    monkeypatch.setattr(
+        SlowCall, "run_in_subprocess", lambda call: may_continue.wait() and run_in_subprocess(call)
+    )
+    body = json.dumps({"part_ids": [""] * 200_000}).encode()
+    monkeypatch.setattr(submission, "BodyParser", lambda _: BodyParser(6 * len(body)))  # 3 fit
+    head = encode_get(b"/v1/runs/r1/commit", b"Content-Length: %d\r\n" % len(body), b"POST")
+    with run_server() as server:
+        clients = {client.socket: client for client in (server.connect() for _ in range(4))}
+        try:
+            for client in clients.values():
+                client.send(head + body)
+            answered, _, _ = select.select(clients, [], [], TIMEOUT_SECONDS)
+            assert [clients.pop(item).read_response()[0] for item in answered] == [429]
+        finally:
+            may_continue.set()
+        for client in clients.values():
+            client.read_response()

@@ -176,3 +176,22 @@ def test_commit_to_a_deleted_run_says_so():
         assert (await get_outcome(commit)).startswith("run_deleted")
 
     simulate(steps)
+
+
+def test_commit_of_many_small_parts_ends_within_the_timeout(monkeypatch):
+    monkeypatch.undo()
+
+    async def stage_records(ingress):
+        records = (create_record(RUN_ID, number) for number in range(400))
+        return await asyncio.gather(*(ingress.runs.stage_part(RUN_ID, [item]) for item in records))
+
+    async def steps(cluster):
+        machine = cluster.machines[0]
+        await create_run(machine, RUN_ID)
+        part_ids = await call_ingress(machine, stage_records)
+        for item in cluster.machines:  # as busy as beside the submissions of another run
+            item.file_system.latency_seconds = 0.03
+        commit = call_ingress(machine, lambda ingress: ingress.runs.commit_parts(RUN_ID, part_ids))
+        assert await get_outcome(commit) == "ok"
+
+    simulate(steps, request_timeout_seconds=2)

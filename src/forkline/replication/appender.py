@@ -58,8 +58,10 @@ class RecordLoader(Protocol):
     def get_size(self, reference: bytes) -> int:
         """Return the size of the stored record."""
 
-    async def load_records(self, references: list[bytes]) -> list[bytes]:
-        """Return the stored records."""
+    async def load_records(
+        self, references: list[bytes], on_progress: Callable[[], None]
+    ) -> list[bytes]:
+        """Return the stored records. It calls `on_progress` after each read."""
 
 
 class Submission(msgspec.Struct):
@@ -205,14 +207,18 @@ class Appender:
         self, writer: StreamWriter, submission: Submission, loader: RecordLoader
     ) -> None:
         references = submission.parts[0].buffers if submission.parts else submission.buffers
-        try:
-            submission.loaded_records = await loader.load_records(references)
+
+        def report_progress() -> None:
             if submission.future.done():
                 raise UnavailableError("the request ended before its records were loaded")
+            self._on_progress(submission)
+
+        try:
+            submission.loaded_records = await loader.load_records(references, report_progress)
+            report_progress()
         except Exception as error:
             self._on_done([submission], error)
         else:
-            self._on_progress(submission)
             self._enqueue_submission(writer, submission, ())
 
     def _enqueue_submission(

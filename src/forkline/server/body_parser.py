@@ -32,7 +32,7 @@ class BodyParser:
 
     async def iterate_slices(self, run_id: str, body: bytes) -> AsyncIterator[list[bytes]]:
         """Yield the stored records of `body`. The caller keeps them, and consumes every slice."""
-        async with self._lock_run(run_id, len(body)):
+        async with self.lock_run(run_id, len(body)):
             steps, size = iterate_body(body), 0
             try:
                 while True:
@@ -62,7 +62,8 @@ class BodyParser:
             raise OverloadedError(f"parsed records exceed the budget of {self._budget_bytes} bytes")
 
     @contextlib.asynccontextmanager
-    async def _lock_run(self, run_id: str, body_size: int) -> AsyncIterator[None]:
+    async def lock_run(self, run_id: str, body_size: int) -> AsyncIterator[None]:
+        """Wait for the run's earlier bodies, or raise `OverloadedError` past its share."""
         if self._queued_sizes[run_id] + body_size > self._max_queued_bytes:
             raise OverloadedError(
                 f"the unparsed bodies of run {run_id!r} exceed {self._max_queued_bytes} bytes"

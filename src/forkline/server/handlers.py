@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, Mapping
-from contextlib import aclosing, suppress
+from contextlib import aclosing, nullcontext, suppress
 from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
@@ -26,7 +26,6 @@ from forkline.importers.model.run_labels import build_submission_options
 from forkline.records.export_ids import format_export_id
 from forkline.records.ingest import parse_body
 from forkline.records.record_limits import ID_EXPORT_FIELD
-from forkline.replication.reducers import Selection
 from forkline.schema import (
     AMENDED_LABEL,
     ARCHIVE_TYPE,
@@ -49,7 +48,7 @@ from forkline.server.http.responses import (
     format_content_headers,
 )
 from forkline.server.metrics import METRICS_TYPE, Metrics
-from forkline.server.request_documents import DocumentDecoder
+from forkline.server.request_documents import MAX_INLINE_BYTES, DocumentDecoder
 from forkline.server.submission import Submitter
 from forkline.service.cluster_service import ClusterService
 from forkline.service.request_guard import ChangeRequest
@@ -269,7 +268,8 @@ async def list_changes(backend: Backend, request: HttpRequest, body: bytes) -> R
 
 async def download_archive(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get the archive file of a sealed run's records or roster."""
-    chunks = await backend.runs.open_archive(request.resource_id, request.query.content)
+    archive = await backend.runs.open_archive(request.resource_id, request.query.content)
+    chunks = _iterate_in_slot(backend, archive)
     return Response(await anext(chunks, b""), 200, format_content_headers(ARCHIVE_TYPE), chunks)
 
 
@@ -299,7 +299,9 @@ async def stage_part(backend: Backend, request: HttpRequest, body: bytes) -> Res
 
 async def commit_parts(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Add the records of all parts of a transaction to the run, or none. A retry is safe."""
-    commit = await backend.documents.decode_body(body, CommitRequest)
+    lock = backend.submitter.lock_run(request.resource_id, len(body))
+    async with lock if len(body) > MAX_INLINE_BYTES else nullcontext():
+        commit = await backend.documents.decode_body(body, CommitRequest)
     await backend.submitter.commit_parts(request.resource_id, commit.part_ids)
     return NO_CONTENT
 
@@ -472,29 +474,30 @@ async def _start_export(backend: Backend, request: HttpRequest, is_late: bool) -
                     late_count = await backend.runs.count_late_records(run.run_id)
         marks = build_export_marks(run, is_late, late_count)
     selections = await backend.runs.select_export(request.resource_id, is_late)
-    _require_export_slot(backend, request)  # A refused request should not cost a count.
+    _require_export_slot(backend, request.query.for_gate)  # A refusal should not cost a count.
     record_count, digest = await backend.runs.count_export(selections)
     if marks:
         marks[ID_EXPORT_FIELD] = format_export_id(record_count, digest)
     count_header = f"{RECORD_COUNT_HEADER}: {record_count}\r\n".encode()
-    stream = _iterate_export(backend, request, selections, marks)
+    chunks = iterate_export_chunks(backend.runs.export_records(selections), marks)
+    stream = _iterate_in_slot(backend, chunks, request.query.for_gate)
     # Reading the first chunk now lets an early failure have its own status.
     first_chunk = await anext(stream)
     return Response(first_chunk, 200, format_content_headers(NDJSON_TYPE) + count_header, stream)
 
 
-def _require_export_slot(backend: Backend, request: HttpRequest) -> None:
-    max_count = MAX_CONCURRENT_EXPORTS + RESERVED_GATE_EXPORTS * request.query.for_gate
+def _require_export_slot(backend: Backend, is_for_gate: bool) -> None:
+    max_count = MAX_CONCURRENT_EXPORTS + RESERVED_GATE_EXPORTS * is_for_gate
     if backend.export_count >= max_count:
         raise OverloadedError(f"the process serves its limit of {max_count} exports")
 
 
-async def _iterate_export(
-    backend: Backend, request: HttpRequest, selections: list[Selection], marks: dict[str, str]
+async def _iterate_in_slot(
+    backend: Backend, chunks: AsyncGenerator[bytes, None], is_for_gate: bool = False
 ) -> AsyncGenerator[bytes, None]:
-    _require_export_slot(backend, request)
+    """No budget counts the chunks of a stream that its client does not read, so slots do."""
+    _require_export_slot(backend, is_for_gate)
     backend.export_count += 1
-    chunks = iterate_export_chunks(backend.runs.export_records(selections), marks)
     try:
         async with aclosing(chunks):
             async for chunk in chunks:

@@ -32,6 +32,7 @@ class Submitter:
         self._runs = runs
         self._metrics = metrics
         self._parser = BodyParser(max_buffered_bytes)
+        self.lock_run = self._parser.lock_run
         # The buffer budget of the connections counts only compressed bytes.
         self._max_decompressed_bytes = max_buffered_bytes
         self._decompressed_size = 0  # of the requests in progress

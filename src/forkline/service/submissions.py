@@ -36,6 +36,7 @@ from forkline.replication.quorum_reader import (
 )
 from forkline.service.lifecycle import Lifecycle, require_live, require_restored
 from forkline.service.roster import require_stored_roster
+from forkline.settings import NodeSettings
 from forkline.storage.batch_sets import RESTORED_SUFFIX
 from forkline.utils.concurrency import (
     MAX_RETRY_DELAY_SECONDS,
@@ -55,6 +56,11 @@ EXPIRY_DELAY_FRACTION = 0.02
 MAX_RETRY_LOOKUP_SECONDS = 0.5  # after which the submissions wait for the seal
 # For this long after a stream's first error, its submissions wait to learn if the run has left it.
 MAX_REFRESH_WAIT_SECONDS = 0.5
+
+
+def compute_pending_budget(settings: NodeSettings) -> int:
+    """Return the bytes of records that may wait for the replicas in one ingress process."""
+    return int(settings.memory_budget_bytes * PENDING_BUDGET_FRACTION / settings.ingress_count)
 
 
 class _RouterKey(NamedTuple):
@@ -93,9 +99,7 @@ class Submissions:
         self._quota_bytes = sys.maxsize if is_restore else settings.run_quota_bytes
         self._pending_bytes = 0
         self._pending_run_bytes: dict[str, int] = {}  # by run ID; never 0
-        self._max_pending_bytes = int(
-            settings.memory_budget_bytes * PENDING_BUDGET_FRACTION / settings.ingress_count
-        )
+        self._max_pending_bytes = compute_pending_budget(settings)
         self._appender = Appender(
             lifecycle.context,
             lifecycle.quorums,

@@ -9,16 +9,15 @@ therefore treat it as they treat a single request.
 import asyncio
 import re
 import struct
-from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 from forkline.errors import (
     InvalidRequestError,
     LimitExceededError,
-    OverloadedError,
     PartsMissingError,
     UnavailableError,
 )
@@ -30,14 +29,17 @@ from forkline.replication.quorum import MAX_SILENCE_SECONDS
 from forkline.replication.replica_messages import FetchBatches
 from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint
-from forkline.service.submissions import Submissions
-from forkline.storage.batch_sets import STAGING_PREFIX
+from forkline.service.run_shares import RunShares
+from forkline.service.submissions import Submissions, compute_pending_budget
+from forkline.storage.batch_sets import STAGING_PREFIX, BatchSet, add_batch
 from forkline.storage.segment import Batch, compute_checksum
 from forkline.utils.concurrency import retry_while_unavailable
 
 MAX_STAGED_BATCHES = 2**16  # of one commit
-READ_AHEAD_BATCHES = 4  # A commit holds this many in memory, so it reads a short transaction once.
-# Of all commits in one process. A run may take only as many of the slots as are still free.
+READ_AHEAD_BATCHES = 32  # of one request; each is a read. A reply ends after about a MiB.
+# Of one run in one process. The size of a reply is unknown before it arrives.
+MAX_RUN_FETCHES = 2
+# Of all commits in one process.
 MAX_CONCURRENT_COMMITS = 32
 MAX_REFERENCE_COUNT = 2 * MAX_TRANSACTION_RECORDS
 
@@ -78,7 +80,7 @@ def _parse_part_ids(run_id: str, part_ids: Sequence[str]) -> list[_StagedBatch]:
                 f"part_ids name more than the limit of {MAX_STAGED_BATCHES} batches",
                 field="part_ids",
             )
-    return list(dict.fromkeys(batches))
+    return sorted(set(batches))  # in the order in which a replica reads them
 
 
 class Transactions:
@@ -93,8 +95,10 @@ class Transactions:
         self._context = context
         self._submissions = submissions
         self._unpack_records = unpack_records
-        self._commit_counts = Counter[str]()  # by run ID
-        self._reference_count = 0
+        self._commit_shares = RunShares(MAX_CONCURRENT_COMMITS, "commits")
+        self._record_shares = RunShares(MAX_REFERENCE_COUNT, "records of commits")
+        self._byte_shares = RunShares(compute_pending_budget(context.settings), "bytes of commits")
+        self._fetch_slots = WeakValueDictionary[str, asyncio.Semaphore]()  # by run ID
 
     async def stage_part(self, run_id: str, records: list[bytes]) -> str:
         """Store `records` invisibly, and return the ID by which a commit names them."""
@@ -109,42 +113,37 @@ class Transactions:
         """
         batches = _parse_part_ids(run_id, part_ids)
         find_run = partial(self._submissions.find_run, run_id)
-        reader = _PartReader(self._context, batches, find_run, self._unpack_records)
-        run_count, total_count = self._commit_counts[run_id], self._commit_counts.total()
-        if run_count >= MAX_CONCURRENT_COMMITS - total_count:
-            raise OverloadedError(
-                f"{total_count} commits are in progress, {run_count} of them in run {run_id!r}"
-            )
-        self._commit_counts[run_id] += 1
-        references: list[bytes] = []
-        try:
+        fetch_slots = self._fetch_slots.setdefault(run_id, asyncio.Semaphore(MAX_RUN_FETCHES))
+        reader = _PartReader(self._context, batches, find_run, self._unpack_records, fetch_slots)
+        with (
+            self._commit_shares.open_share(run_id) as reserve_commits,
+            self._record_shares.open_share(run_id) as reserve_records,
+            self._byte_shares.open_share(run_id) as reserve_bytes,
+        ):
+            reserve_commits(1)
             # Every part is read before the first append. An interrupted transaction splits a range
             # of the batch set that a seal stores in etcd, so no part ID may be able to cause one.
-            await self._collect_references(reader, references)
+            references, size = list[bytes](), 0
+            for batch_index in range(len(batches)):
+                records = await reader.read_records(batch_index)
+                references += [
+                    _REFERENCE.pack(record[:RECORD_ID_SIZE], batch_index, index, len(record))
+                    for index, record in enumerate(records)
+                ]
+                _check_transaction_size(len(references), size := size + sum(map(len, records)))
+                reserve_records(len(references))
+                reserve_bytes(reader.cached_bytes)
             await self._submissions.submit_references(run_id, references, reader)
             return len(references)
-        finally:
-            self._commit_counts -= Counter([run_id])
-            self._reference_count -= len(references)
 
-    async def _collect_references(self, reader: "_PartReader", references: list[bytes]) -> None:
-        size = 0
-        for batch_index in range(reader.batch_count):
-            records = await reader.read_records(batch_index)
-            references += [
-                _REFERENCE.pack(record[:RECORD_ID_SIZE], batch_index, index, len(record))
-                for index, record in enumerate(records)
-            ]
-            self._reference_count += len(records)
-            size += sum(map(len, records))
-            if len(references) > MAX_TRANSACTION_RECORDS or size > MAX_TRANSACTION_SIZE:
-                raise LimitExceededError(
-                    f"the parts exceed the limit of {MAX_TRANSACTION_RECORDS} records or "
-                    f"{MAX_TRANSACTION_SIZE} stored bytes in one transaction",
-                    field="part_ids",
-                )
-            if self._reference_count > MAX_REFERENCE_COUNT:
-                raise OverloadedError(f"commits of over {MAX_REFERENCE_COUNT} records are running")
+
+def _check_transaction_size(record_count: int, size: int) -> None:
+    if record_count > MAX_TRANSACTION_RECORDS or size > MAX_TRANSACTION_SIZE:
+        raise LimitExceededError(
+            f"the parts exceed the limit of {MAX_TRANSACTION_RECORDS} records or "
+            f"{MAX_TRANSACTION_SIZE} stored bytes in one transaction",
+            field="part_ids",
+        )
 
 
 class _PartReader:
@@ -156,8 +155,10 @@ class _PartReader:
         batches: list[_StagedBatch],
         find_run: Callable[..., Awaitable[Run]],
         unpack_records: Callable[[bytes], list[bytes]],
+        fetch_slots: asyncio.Semaphore,
     ) -> None:
-        self.batch_count = len(batches)
+        self.cached_bytes = 0
+        self._fetch_slots = fetch_slots
         self._context = context
         self._batches = batches
         self._find_run = find_run
@@ -169,21 +170,38 @@ class _PartReader:
         size: int = _REFERENCE.unpack(reference)[-1]
         return size
 
-    async def load_records(self, references: list[bytes]) -> list[bytes]:
-        return [
-            (self._cached_records.get(batch_index) or await self.read_records(batch_index))[index]
-            for _, batch_index, index, _ in map(_REFERENCE.unpack, references)
-        ]
+    async def load_records(
+        self, references: list[bytes], on_progress: Callable[[], None]
+    ) -> list[bytes]:
+        records = []
+        for _, batch_index, index, _ in map(_REFERENCE.unpack, references):
+            if batch_index not in self._cached_records:
+                await self.read_records(batch_index)
+                on_progress()
+            records.append(self._cached_records[batch_index][index])
+        return records
 
     async def read_records(self, batch_index: int) -> list[bytes]:
-        """Return the stored records of one staged batch."""
+        """Return the stored records of one staged batch. The next small ones are read with it."""
         if batch_index not in self._cached_records:
-            batches = self._batches[batch_index : batch_index + READ_AHEAD_BATCHES]
+            stream_id = self._batches[batch_index].stream_id
             for needs_current in False, True:
-                if any(batch.stream_id not in self._streams for batch in batches):
+                if stream_id not in self._streams:
                     await self._read_streams(needs_current)
-            contents = await asyncio.gather(*map(self._fetch_batch, batches))
-            self._cached_records = dict(enumerate(contents, batch_index))
+            indexes = {
+                batch: index
+                for index, batch in enumerate(
+                    self._batches[batch_index : batch_index + READ_AHEAD_BATCHES], batch_index
+                )
+                if batch.stream_id == stream_id
+            }
+            self._cached_records = {}
+            async with self._fetch_slots:
+                contents = await self._fetch_batches(list(indexes))
+            self._cached_records = {
+                indexes[batch]: self._unpack_records(data) for batch, data in contents.items()
+            }
+            self.cached_bytes = sum(sum(map(len, x)) for x in self._cached_records.values())
         return self._cached_records[batch_index]
 
     async def _read_streams(self, needs_current: bool) -> None:
@@ -192,19 +210,26 @@ class _PartReader:
         run = await retry_while_unavailable(attempt, seconds, timeout_seconds=seconds)
         self._streams = {stream.stream_id: stream for stream in run.streams}
 
-    async def _fetch_batch(self, batch: _StagedBatch) -> list[bytes]:
+    async def _fetch_batches(self, batches: list[_StagedBatch]) -> dict[_StagedBatch, bytes]:
+        """Return the content of the first of `batches`, which are of one stream, and of others."""
+        batch, batch_set = batches[0], BatchSet()
         if (stream := self._streams.get(batch.stream_id)) is None:
             raise _build_missing_error(batch)
-        bounds = [batch.sequence, batch.sequence + 1]
-        request, absent_count = FetchBatches(batch.stream_id, {batch.origin: bounds}), 0
+        for _, origin, sequence in batches:
+            add_batch(batch_set, origin, sequence)
+        request, absent_count = FetchBatches(batch.stream_id, batch_set), 0
         timeout_seconds = self._context.settings.request_timeout_seconds / len(stream.replicas)
         for endpoint in sorted(map(Endpoint, stream.replicas), key=self._rank_source):
             with suppress(UnavailableError):
                 call = self._context.transport.call(endpoint, request, list[Batch], timeout_seconds)
                 self._context.liveness.probe_endpoint(endpoint)  # ranks it for later batches
-                for fetched in await call:
-                    if compute_checksum(fetched.data) == fetched.checksum:
-                        return self._unpack_records(fetched.data)
+                contents = {
+                    _StagedBatch(item.stream_id, item.origin, item.sequence): item.data
+                    for item in await call
+                    if compute_checksum(item.data) == item.checksum
+                }
+                if batch in contents:
+                    return contents
                 absent_count += 1
             if absent_count == stream.majority:
                 break
