@@ -1,6 +1,9 @@
 """Designs that violate the assumptions of the method for means."""
 
+from scipy import stats
+
 from calibration.scenarios import SCENARIOS
+from calibration.score_units import UnitDesign, measure_case
 from calibration.trials import measure_scenario
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.means.coverage import (
@@ -27,3 +30,12 @@ def test_means_of_rarely_broken_forks_are_covered(has_trigger):
     coverage = measure_mean_coverage(lambda rng: draw_broken_forks(rng, 0.98), 0.9 * 0.98, field)
 
     assert_correct(coverage >= MIN_COVERAGE, coverage)
+
+
+@xfail_with_trigger("one mean shows no skewness, and its allowance ends at a shape of 1.5")
+def test_one_mean_of_very_skewed_costs_with_an_offset_is_covered(has_trigger):
+    case = UnitDesign("costs", 2, 1, 100), "means", "x+10" if has_trigger else "-x"
+
+    miss_count = max(measure_case(case, 600, seed=0)[:2])
+
+    assert_correct(miss_count <= stats.binom.isf(0.001, 600, 0.035), miss_count)

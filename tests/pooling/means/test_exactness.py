@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "19c2b8118ef653e8e55369f241fb7baba4786cd29b988a1f2ec93283b46e4ded"
+    "forkline/6": "aa5c67c3e2bea8fe6d5289fd61b6becabf02e455c758e558f635aaf33992767f"
 }
 
 

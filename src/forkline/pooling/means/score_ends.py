@@ -20,6 +20,7 @@ _MIN_SKEWNESS_UNIT_COUNT = 3
 # sqrt(n) of itself, and by the second with a shape of 2.
 _UNKNOWN_TAIL_GROWTH, _MAX_TAIL_GROWTH = 10, 22
 _SKEWNESS_ERROR, _IGNORED_SKEWNESS, _SMALL_SAMPLE_FACTOR = 2, 0.3, 5
+_SAMPLE_DEFICIT_FACTOR, _AMPLE_SAMPLE_COUNT = 55, 200
 _MIN_TAIL_COUNT, _FULL_TAIL_COUNT = 5, 10
 
 
@@ -78,8 +79,10 @@ def compute_tail_growth(fit: Fit, tail_sign: float, count: float) -> float:
         # A small sample that lacks its tail understates a large skewness most.
         # The skewness is that of the samples in which the units differ.
         own_share = 1 - fit.moments.variance / fit.agreement.mean_variance
-        sample_count = own_share * sum_ordered(fit.units.sample_counts)
-        factor = 1 + _SMALL_SAMPLE_FACTOR * skewness / math.sqrt(max(count, sample_count))
+        sample_count = max(count, own_share * sum_ordered(fit.units.sample_counts))
+        factor = 1 + _SMALL_SAMPLE_FACTOR * skewness / math.sqrt(sample_count)
+        deficit = max(0.0, 1 / sample_count - 1 / _AMPLE_SAMPLE_COUNT)
+        factor += _SAMPLE_DEFICIT_FACTOR * skewness * skewness * deficit
         growth = min(_MAX_TAIL_GROWTH, skewness * factor)
     elif all(map(_is_stated_variance, np.unique(fit.score_variances.used).tolist())):
         return 0.0
