@@ -59,9 +59,11 @@ class ArchiveTransfer:
             await self._archives.install(stream.stream_id, path)
 
     @asynccontextmanager
-    async def reserve_temporary_path(self, stream: Stream) -> AsyncIterator[str]:
+    async def reserve_temporary_path(
+        self, stream: Stream, reserve_fraction: float = REPAIR_RESERVE_FRACTION
+    ) -> AsyncIterator[str]:
         """Yield a path for a new archive of `stream`, and remove its file if the block fails."""
-        self._replica.require_disk_space(REPAIR_RESERVE_FRACTION)
+        self._replica.require_disk_space(reserve_fraction)
         # A build that timed out may still be writing, so no temporary path is used twice.
         suffix = self._context.rng.randbytes(4).hex()
         path = f"{self._archives.get_path(stream.stream_id)}.partial-{suffix}"

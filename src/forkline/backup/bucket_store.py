@@ -10,7 +10,7 @@ from obstore.exceptions import AlreadyExistsError
 
 from forkline.backup.store_errors import MissingFileError
 from forkline.errors import ConflictError
-from forkline.utils.buckets import convert_errors, open_bucket
+from forkline.utils.buckets import MAX_SMALL_BODY_BYTES, convert_errors, open_bucket
 
 
 class BucketStore:
@@ -21,6 +21,7 @@ class BucketStore:
     def __init__(self, url: str) -> None:
         self.location = url.rstrip("/")
         self._store = open_bucket(url)
+        self._upload_store = open_bucket(url, is_for_uploads=True)
 
     def locate_file(self, name: str) -> str:
         return f"{self.location}/{name}"
@@ -51,11 +52,14 @@ class BucketStore:
             yield Path(directory, "file")
 
     def add_file(self, path: Path, name: str, *, is_new: bool = False) -> None:
-        with convert_errors("write", name):
-            try:
-                obstore.put(self._store, name, path, mode="create" if is_new else "overwrite")
-            except AlreadyExistsError:
-                raise ConflictError(f"another backup has written {self.location}/{name}") from None
+        store = self._store if path.stat().st_size <= MAX_SMALL_BODY_BYTES else self._upload_store
+        with convert_errors("write", name), contextlib.suppress(AlreadyExistsError):
+            obstore.put(store, name, path, mode="create" if is_new else "overwrite")
+            return
+        # obstore repeats a request whose reply was lost, and the repetition finds the file.
+        with self.open_file(name) as stored_path:
+            if stored_path.read_bytes() != path.read_bytes():
+                raise ConflictError(f"another backup has written {self.location}/{name}")
 
     def remove_file(self, name: str) -> None:
         with convert_errors("delete", name), contextlib.suppress(FileNotFoundError):

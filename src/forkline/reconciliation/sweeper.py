@@ -5,10 +5,12 @@ import logging
 import math
 import operator
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from typing import Literal
 
 from forkline.archives.archive_manager import ArchiveManager
 from forkline.archives.descriptions import read_file_description
+from forkline.errors import StorageFullError
 from forkline.metadata.model import Run, get_run_id
 from forkline.reconciliation.catch_up import CatchUp
 from forkline.reconciliation.run_reconciler import RunReconciler
@@ -71,6 +73,8 @@ class Sweeper:
         self._scrubbed_at = asyncio.get_running_loop().time()
         if replica.archives.sizes and not witness.copies.header.is_complete:
             self._scrubbed_at = -math.inf  # the archives are of 0.1.0, or the disk is damaged
+        if witness.copies.header.is_scrub_requested:
+            self._scrubbed_at = -math.inf
         self._copied_slots = witness.copies.header.copied_slots
         self._unswept_paths: set[str] = set()  # of the files whose runs the last sweep has omitted
 
@@ -97,6 +101,17 @@ class Sweeper:
 
     async def start_scrub(self, request: StartScrub) -> None:
         self.request_sweep("scrub")
+        await self._store_scrub_request(True)
+
+    async def _store_scrub_request(self, is_requested: bool) -> None:
+        with suppress(StorageFullError):
+            await self._witness.update_header(is_scrub_requested=is_requested)
+
+    def _request_due_scrub(self) -> None:
+        now = asyncio.get_running_loop().time()
+        if self.has_swept and now > self._scrubbed_at + SCRUB_INTERVAL_SECONDS:
+            self._scrubbed_at = now
+            self.request_sweep("scrub")
 
     def request_sweep(self, sweep: _Sweep) -> None:
         # The first element may be running already, and have passed what the caller changed.
@@ -105,10 +120,7 @@ class Sweeper:
 
     async def sweep_runs(self) -> None:
         """Compare every run with the disk, which may be empty, old or damaged."""
-        now = asyncio.get_running_loop().time()
-        if self.has_swept and now > self._scrubbed_at + SCRUB_INTERVAL_SECONDS:
-            self._scrubbed_at = now
-            self.request_sweep("scrub")
+        self._request_due_scrub()
         if self._poller.needs_store_sweep:
             self._poller.needs_store_sweep = False
             self._note_possible_loss()
@@ -126,6 +138,7 @@ class Sweeper:
                 await self._replica.context.directory.refresh()
             if sweep == "scrub":
                 await self._scrub_files()
+                await self._store_scrub_request(True)
             runs = (
                 self._iterate_copies(sweep)
                 if sweep in ("local", "copies")
@@ -143,12 +156,15 @@ class Sweeper:
             while await self._witness.count_next_runs(SWEEP_PAGE_SIZE):
                 pass  # the first sweep has read the store, and not the disk's copies
             await self._run_reconciler.last_copies.count_holders()
-            if sweep == "scrub" and self._tier:
-                self._tier.request_scrub()
+            if sweep == "scrub":
+                if self._tier:
+                    await self._tier.request_scrub()
+                await self._store_scrub_request("scrub" in self.requested_sweeps[1:])
             del self.requested_sweeps[0]
             self._unswept_paths |= paths
             self._swept_loss_count = loss_count
             self.has_swept |= not self.requested_sweeps
+            self._request_due_scrub()
 
     async def sweep_files(self) -> None:
         """Find the settled runs that have files here. Those are a cache, or await their removal."""

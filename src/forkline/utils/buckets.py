@@ -12,6 +12,9 @@ from forkline.errors import ConfigurationError, ForklineError, ObjectStoreError
 # obstore's default limits a whole request to 30 s, which a large download exceeds.
 REQUEST_TIMEOUT = timedelta(hours=1)
 IDLE_TIMEOUT = timedelta(seconds=60)
+# obstore's idle timeout also runs while a request's body is sent, so large bodies get a longer one.
+MAX_SMALL_BODY_BYTES = 2**18
+UPLOAD_IDLE_TIMEOUT = timedelta(minutes=20)
 MAX_RETRY_COUNT = 2  # the callers retry too, and report the error meanwhile
 
 # obstore's messages quote the request's URL and the reply's body, and either can hold a credential:
@@ -21,8 +24,11 @@ _PUBLIC_DETAILS = re.compile(
 )
 
 
-def open_bucket(url: str) -> ObjectStore:
-    """obstore reads the credentials from the process's environment."""
+def open_bucket(url: str, *, is_for_uploads: bool = False) -> ObjectStore:
+    """obstore reads the credentials from the process's environment.
+
+    With `is_for_uploads`, the store is for bodies of more than `MAX_SMALL_BODY_BYTES`.
+    """
     try:
         return from_url(
             url,
@@ -30,7 +36,7 @@ def open_bucket(url: str) -> ObjectStore:
             client_options={
                 "allow_http": True,
                 "timeout": REQUEST_TIMEOUT,
-                "read_timeout": IDLE_TIMEOUT,
+                "read_timeout": UPLOAD_IDLE_TIMEOUT if is_for_uploads else IDLE_TIMEOUT,
             },
             retry_config={"max_retries": MAX_RETRY_COUNT},
         )

@@ -4,6 +4,9 @@ import asyncio
 
 from tests.simulator import progress
 from tests.simulator.client import read_export
+from tests.simulator.cluster import RESERVED_DISK_BYTES
+from tests.simulator.object_store import OPERATIONS
+from tests.simulator.rolling_replacement import wait_until_ready, wipe_disk
 from tests.simulator.steps import (
     RUN_ID,
     call_ingress,
@@ -14,6 +17,7 @@ from tests.simulator.steps import (
 )
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
+    delete_run,
     get_outcome,
     get_stored_run,
     move_run,
@@ -71,3 +75,55 @@ def test_evicted_run_is_read_from_a_bucket_that_refuses_writes():
         assert await call_ingress(machine, lambda i: read_export(i.runs, RUN_ID, late=False))
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+def test_open_run_with_an_archive_is_sealed_while_the_bucket_is_down():
+    """The archive has the records from before a move. That of a roster is treated alike."""
+
+    async def steps(cluster):
+        machine = cluster.machines[0]
+        await create_run(machine)
+        await submit_records(machine, [0])
+        await move_run(machine)
+        stream = get_stored_run(cluster).streams[0]
+        assert stream.stored_object
+        for name in stream.replicas:
+            wipe_disk(cluster, cluster.nodes[name])
+            await wait_until_ready(cluster, cluster.machines)
+        await asyncio.sleep(3)
+        cluster.bucket.refused_operations = set(OPERATIONS)
+        outcome = await get_outcome(seal_run(machine))
+        assert outcome == "ok"
+
+    simulate(steps, 4, archive_cache_bytes=2**30, request_timeout_seconds=2)
+
+
+def test_deletion_frees_a_bucket_that_refuses_writes():
+    async def steps(cluster):
+        machine = cluster.machines[0]
+        await create_sealed_run(machine)
+        assert cluster.bucket.list_archive_keys()
+        cluster.bucket.refused_operations = {"write"}
+        await asyncio.sleep(3)
+        for run_id in "abc":  # their uploads must not occupy the workers
+            await create_sealed_run(machine, run_id)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await delete_run(machine)
+        await asyncio.sleep(10)
+        assert not cluster.bucket.list_archive_keys()
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+def test_sealed_run_is_exported_from_full_disks_beside_a_bucket():
+    async def steps(cluster):
+        await create_sealed_run(cluster.machines[0])
+        for machine in cluster.machines:
+            machine.file_system.free_bytes = RESERVED_DISK_BYTES // 16
+        await asyncio.sleep(3)
+        assert is_evicted(cluster)
+        assert await call_ingress(
+            cluster.machines[0], lambda i: read_export(i.runs, RUN_ID, late=False)
+        )
+
+    simulate(steps, archive_cache_bytes=2**30)

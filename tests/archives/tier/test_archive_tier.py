@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from forkline.archives import run_queue
 from forkline.archives.tier import metadata_backup, object_ownership
 from forkline.archives.tier.backup_segments import (
+    FIRST_PASS_NUMBER,
     SegmentName,
     decode_segment,
     encode_segment,
@@ -414,12 +415,13 @@ def test_cluster_that_is_behind_its_claim_replaces_the_segments_of_the_later_sta
     async def steps(script):
         bucket = script.cluster.bucket
         await seal_and_upload(script)
-        abandoned = replace(script.checker.stored, version=99, pin_version=1)
-        key = f"{LAYOUT.segment_directory}/{SegmentName(0, 10**6, 5).format_name(b'0')}"
+        abandoned = replace(script.checker.stored, version=99, edited_labels={"stage": "lost"})
+        name = SegmentName(0, 10**6, FIRST_PASS_NUMBER + 4).format_name(b"0")
+        key = f"{LAYOUT.segment_directory}/{name}"
         bucket.objects[key] = encode_segment([abandoned])
         claim = decode_value(bucket.objects[LAYOUT.claim_key], object_ownership.Claim)
         bucket.objects[LAYOUT.claim_key] = encode_value(replace(claim, sequence=10**6))
-        await wait_until(lambda: not bucket.read_backup()[script.client.run_id].is_pinned)
+        await wait_until(lambda: not bucket.read_backup()[script.client.run_id].labels)
 
     run_script(steps, archive_cache_bytes=0)
 
@@ -506,7 +508,8 @@ def test_cluster_that_returns_to_an_outdated_copy_of_its_prefix_writes_nothing()
     run_script(steps, archive_cache_bytes=0)
 
 
-def test_objects_that_a_copy_from_the_last_start_lacks_are_uploaded_again():
+@pytest.mark.parametrize("next_event", ["restart", "change", "none"])
+def test_objects_that_a_copy_from_the_last_start_lacks_are_uploaded_again(next_event):
     async def steps(script):
         cluster = script.cluster
         await wait_until(lambda: cluster.bucket.read_backup())
@@ -523,7 +526,16 @@ def test_objects_that_a_copy_from_the_last_start_lacks_are_uploaded_again():
             cluster.bucket.objects.clear()
             cluster.bucket.objects.update(copied_objects)
 
-        await stop_and_start_nodes(script, use_copy)
+        if next_event == "restart":
+            await stop_and_start_nodes(script, use_copy)
+        else:
+            use_copy()
+        if next_event == "change":
+            client = RunClient(cluster, "other", RunConfig())
+            for request in client.create_run, client.delete_run:
+                assert await request(cluster.machines[0]) == "ok"
+        elif next_event == "none":
+            await asyncio.sleep(metadata_backup.IDLE_VERIFICATION_SECONDS)
         await wait_until(lambda: cluster.bucket.find_intact_keys(get_stream(script)))
 
     run_script(steps, archive_cache_bytes=LARGE_CACHE_BYTES)
@@ -595,7 +607,7 @@ def test_abandoned_segment_keeps_its_lost_runs_and_hides_no_change(generation_nu
         bucket, run_id = script.cluster.bucket, script.client.run_id
         await seal_and_upload(script)
         runs = [script.checker.stored, replace(script.checker.stored, run_id="later")]
-        name = SegmentName(generation_number, 10**6, 1).format_name(b"0")
+        name = SegmentName(generation_number, 10**6, FIRST_PASS_NUMBER).format_name(b"0")
         segment = {f"{LAYOUT.segment_directory}/{name}": encode_segment(runs)}
         bucket.refused_operations = {"delete"}
         await stop_and_start_nodes(script, lambda: bucket.objects.update(segment))

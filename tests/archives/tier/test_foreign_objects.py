@@ -59,7 +59,9 @@ def test_further_sights_of_restored_runs_do_not_postpone_the_copy(monkeypatch):
         witness = mock.AsyncMock()
         witness.list_foreign_runs.side_effect = lambda after, _: [] if after else [run]
         replica, monitor = SimpleNamespace(context=None), mock.AsyncMock(is_usable=False)
-        copier = foreign_objects.ForeignObjectCopier(replica, witness, monitor, None, mock.Mock())
+        copier = foreign_objects.ForeignObjectCopier(
+            replica, witness, monitor, None, mock.Mock(), None
+        )
         monkeypatch.setattr(copier, "_select_own_runs", mock.AsyncMock(return_value=[]))
         with mock.patch.object(loop, "time") as get_time:
             for seconds in 0, 0.6, 1.2:
@@ -109,8 +111,10 @@ def test_expired_hold_delays_no_deletion(bucket, source):
     assert bucket.store.list("holds").collect() == []
 
 
-def test_missing_object_keeps_no_hold(bucket, source, open_client):
-    bucket.store.delete(list_archives(bucket, source)[0])
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_missing_or_damaged_object_keeps_no_hold(bucket, source, open_client, is_missing):
+    key = list_archives(bucket, source)[0]
+    bucket.store.delete(key) if is_missing else bucket.store.put(key, b"damaged")
     target = open_client(f"--object-store-url={bucket.url}")
     restore_from_bucket(target, source.cluster_id)
     target.cluster_id = target.get_cluster_status().cluster_id

@@ -2,15 +2,21 @@
 
 import asyncio
 import random
+import threading
+import time
 import traceback
+from datetime import timedelta
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 from forkline.archives.tier.object_store import MissingObjectError
 from forkline.archives.tier.remote_object_store import PART_BYTES, RemoteObjectStore
+from forkline.backup.bucket_store import BucketStore
 from forkline.errors import ConfigurationError, ObjectStoreError, UnavailableError
 from forkline.node.configuration import validate_settings
-from forkline.settings import NodeSettings
+from forkline.settings import MIB, NodeSettings
+from forkline.utils import buckets
 from tests.archives.s3_server import CREDENTIALS, run_s3_server
 
 
@@ -92,3 +98,35 @@ def test_invalid_url_is_refused_without_its_value(url):
     with pytest.raises(ConfigurationError, match="object_store_url must be") as raised:
         validate_settings(settings)
     assert "hunter2" not in str(raised.value)
+
+
+class SlowUploadHandler(BaseHTTPRequestHandler):
+    def do_PUT(self):
+        remaining_bytes = int(self.headers["Content-Length"])
+        while remaining_bytes and (data := self.rfile.read(min(remaining_bytes, MIB // 16))):
+            remaining_bytes -= len(data)
+            time.sleep(0.02)
+        self.send_response(200)
+        self.send_header("ETag", "1")
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_upload_may_take_longer_than_the_idle_timeout(tmp_path, monkeypatch, is_backup):
+    path = tmp_path / "archive"
+    path.write_bytes(bytes(4 * MIB))  # takes at least 1.28 s
+    monkeypatch.setattr(buckets, "IDLE_TIMEOUT", timedelta(seconds=0.5))
+    monkeypatch.setattr(buckets, "MAX_RETRY_COUNT", 0)
+    with ThreadingHTTPServer(("127.0.0.1", 0), SlowUploadHandler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+        for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
+            monkeypatch.setenv(name, "dummy")
+        try:
+            if is_backup:
+                BucketStore("s3://bucket/backup").add_file(path, "archive")
+            else:
+                asyncio.run(RemoteObjectStore("s3://bucket").write_object("a", path.read_bytes()))
+        finally:
+            server.shutdown()

@@ -3,17 +3,20 @@
 import functools
 import logging
 from collections.abc import AsyncIterator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 from xxhash import xxh3_64
 
 from forkline.archives.archive_transfer import ArchiveTransfer
 from forkline.archives.archive_verifier import ArchiveVerifier
+from forkline.archives.descriptions import read_description
+from forkline.archives.tier.backup_segments import index_segments
 from forkline.archives.tier.object_layout import ObjectLayout
-from forkline.archives.tier.object_store import ObjectStore
+from forkline.archives.tier.object_store import MissingObjectError, ObjectStore
+from forkline.archives.tier.segment_pruner import is_other_sealed_run
 from forkline.errors import CorruptDataError, ObjectStoreError
-from forkline.metadata.model import StoredObject, Stream
-from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
+from forkline.metadata.model import Run, StoredObject, Stream
+from forkline.replication.replica import Replica
 
 UPLOAD_CHUNK_BYTES = 8 * 2**20  # a smaller archive takes one request, and no multipart upload
 
@@ -72,14 +75,16 @@ class ArchiveObjects:
     async def download_object(self, stream: Stream, key: str) -> StoredObject:
         """Verify an object as an archive of `stream`, and install it if this node has none.
 
+        This may use the disk's whole reserve: a node that is short of space has evicted the
+        archives that exports need, and frees space only by verifying further uploads.
+
         Raises:
             CorruptDataError: the object is missing or damaged, or has other records.
         """
         disk, checksum, size_bytes = self._archives.disk, xxh3_64(), 0
-        async with self._transfer.reserve_temporary_path(stream) as path:
+        async with self._transfer.reserve_temporary_path(stream, 0) as path:
             async with aclosing(self._store.read_object(key)) as chunks:
                 async for chunk in chunks:
-                    self._replica.require_disk_space(REPAIR_RESERVE_FRACTION)
                     await disk.run(functools.partial(disk.write, path, size_bytes, [chunk]))
                     checksum.update(chunk)
                     size_bytes += len(chunk)
@@ -105,11 +110,47 @@ class ArchiveObjects:
         if checksum.digest() != stored.checksum:
             raise CorruptDataError(f"the object {stored.key!r} fails its checksum")
 
-    async def delete_objects(self, stream: Stream) -> None:
-        """Delete all objects of `stream`, including those of uploads that were never committed."""
-        directory = self.layout.format_stream_directory(stream.stream_id)
-        for key in await self._store.list_keys(directory):
-            await self._store.delete_object(key)
+    async def delete_objects(self, tombstone: Run) -> None:
+        """Delete all objects of a run, including those of uploads that were never committed.
+
+        A run that a return to older disks has lost shares its directories with a later run of its
+        ID. Its objects stay, because nobody has deleted that run.
+        """
+        keys = []
+        for stream in tombstone.streams:
+            directory = self.layout.format_stream_directory(stream.stream_id)
+            keys += await self._store.list_keys(directory)
+        kept_keys: set[str] = set()
+        for key in keys:
+            if key.endswith(".archive") and not await self._is_archive_of(tombstone, key):
+                kept_keys = await self._find_keys_of_lost_runs(tombstone)
+                break
+        for key in keys:
+            if key not in kept_keys:
+                await self._store.delete_object(key)
+
+    async def _is_archive_of(self, run: Run, key: str) -> bool:
+        with suppress(MissingObjectError):
+            description = await read_description(self._store.read_object(key))
+            return description is not None and description.created_at == run.created_at
+        return True  # another replica has deleted it
+
+    async def _find_keys_of_lost_runs(self, run: Run) -> set[str]:
+        """Return the objects of the other sealed runs with the ID of `run` in any segment."""
+
+        def list_keys(saved_runs: list[Run]) -> list[str]:
+            streams = (s for r in saved_runs if is_other_sealed_run(r, run) for s in r.streams)
+            return [stream.stored_object.key for stream in streams if stream.stored_object]
+
+        index: dict[str, list[str]] = {}
+        await index_segments(self._store, self.layout.segment_directory, index, list_keys)
+        if segment_key := next((key for key, keys in index.items() if keys), None):
+            logger.warning(
+                "the objects of a lost run with the ID %s stay; the segment %s has that run",
+                run.run_id,
+                segment_key,
+            )
+        return set().union(*index.values())
 
     async def _iterate_chunks(self, stream: Stream) -> AsyncIterator[bytes]:
         offset = 0

@@ -18,9 +18,11 @@ from forkline.archives.tier.object_holds import ObjectHolds
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import ObjectOwnership
 from forkline.archives.tier.object_reconciler import CheckUploader, ObjectReconciler
-from forkline.archives.tier.object_scrubber import ObjectScrubber, ScrubObjects
+from forkline.archives.tier.object_scrubber import CheckObjectScrub, ObjectScrubber, ScrubObjects
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.archives.tier.open_run_fetcher import OpenRunFetcher
+from forkline.archives.tier.saved_pins import SavedPins
 from forkline.cluster_schema import ObjectStoreStatus
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
@@ -69,8 +71,14 @@ class ArchiveTier:
             replica, runs, producer, objects, monitor, holds, self._follow_attempt
         )
         self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
-        self._backup = metadata_backup.MetadataBackup(replica.context, runs, store, layout, monitor)
-        self._copier = ForeignObjectCopier(replica, witness, monitor, self._reconciler, holds)
+        self.pins = SavedPins(runs, store, layout.segment_directory, monitor)
+        self._backup = metadata_backup.MetadataBackup(
+            replica.context, runs, store, layout, monitor, self.pins
+        )
+        self._copier = ForeignObjectCopier(
+            replica, witness, monitor, self._reconciler, holds, objects
+        )
+        self._fetcher = OpenRunFetcher(replica, objects, monitor, self._notify_listeners)
         self.cache = ArchiveCache(
             replica, objects, monitor, jobs, self._reconciler, self._notify_listeners
         )
@@ -85,6 +93,7 @@ class ArchiveTier:
             **SegmentService(self.store, self.monitor, self._copier.prepare_restore).get_handlers(),
             CheckCopier: self._copier.check_copier,
             ScrubObjects: self.scrubber.begin_scrub,
+            CheckObjectScrub: self.scrubber.check_scrub,
             CheckUploader: self._reconciler.check_uploader,
         }
 
@@ -97,6 +106,7 @@ class ArchiveTier:
             group.create_task(
                 repeat_forever(self._backup.copy_metadata, metadata_backup.INTERVAL_SECONDS)
             )
+            group.create_task(self._fetcher.queue.run_worker(self._fetcher.process_run))
             for _ in range(WORKER_COUNT):
                 group.create_task(self._reconciler.queue.run_worker(self._reconciler.process_run))
 
@@ -104,10 +114,11 @@ class ArchiveTier:
         self.cache.track_run(run)
         self._reconciler.track_run(run)
         self._copier.track_run(run)
+        self._fetcher.track_run(run)
 
-    def request_scrub(self) -> None:
-        self.scrubber.request_scrub()
+    async def request_scrub(self) -> None:
         self._backup.request_pass()
+        await self.scrubber.begin_scrub(ScrubObjects())
 
     def may_have_object(self, stream_id: str) -> bool:
         """Return False if a search has found no object of the stream. Otherwise queue a search."""

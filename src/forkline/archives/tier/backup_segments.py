@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import zstandard
@@ -10,9 +10,14 @@ import zstandard
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.errors import CorruptDataError, ObjectStoreError
+from forkline.errors import CorruptDataError, ObjectStoreError, UnavailableError
 from forkline.metadata.model import Run, decode_value, encode_value
 from forkline.rpc.transport import Handlers, PeerRequest
+
+FIRST_PASS_NUMBER = 100_000  # a lower one was written by 0.5.0
+MAX_LISTING_COUNT = 4
+
+T = TypeVar("T")
 
 
 class SegmentName(NamedTuple):
@@ -23,9 +28,13 @@ class SegmentName(NamedTuple):
     pass_number: int  # exceeds that of every segment that the bucket had when the pass began
 
     @property
-    def rank(self) -> tuple[int, int, int]:
-        """A return to older disks lowers the generation and the revision, but never the pass."""
-        return self.pass_number, self.generation_number, self.revision
+    def rank(self) -> tuple[int, ...]:
+        """A return to older disks lowers the generation and the revision, but never the pass.
+
+        0.5.0 could write a segment of the next pass, and then continue the previous pass. So the
+        passes of its segments only break ties.
+        """
+        return (self.pass_number if self.pass_number >= FIRST_PASS_NUMBER else 0), *self
 
     def format_name(self, nonce: bytes) -> str:
         generation_number, revision, pass_number = self
@@ -60,6 +69,39 @@ async def list_segments(store: ObjectStore, directory: str) -> list[tuple[Segmen
     keys = await store.list_keys(directory)
     segments = [(name, key) for key in keys if (name := parse_segment_name(key))]
     return sorted(segments, key=lambda item: (item[0].rank, item[1]), reverse=True)
+
+
+async def read_saved_runs(store: ObjectStore, key: str) -> list[Run] | None:
+    """Return None if the segment does not exist, and no runs if it is damaged."""
+    try:
+        content = await read_whole_object(store, key)
+        try:
+            return decode_segment(content)
+        except CorruptDataError:
+            if await read_whole_object(store, key) != content:
+                raise ObjectStoreError(f"{key!r} was damaged in transit") from None
+            return []
+    except MissingObjectError:
+        return None
+
+
+async def index_segments(
+    store: ObjectStore, directory: str, index: dict[str, T], summarize: Callable[[list[Run]], T]
+) -> None:
+    """Make `index` map each key of one listing to `summarize` of that segment's runs.
+
+    A segment that vanishes has a successor, which only a further listing shows.
+    """
+    for _ in range(MAX_LISTING_COUNT):
+        keys = [key for _, key in await list_segments(store, directory)]
+        for key in keys:
+            if key not in index and (runs := await read_saved_runs(store, key)) is not None:
+                index[key] = summarize(runs)
+        if all(key in index for key in keys):
+            for key in index.keys() - keys:
+                del index[key]
+            return
+    raise UnavailableError(f"the object store lists segments in {directory!r} that it lacks")
 
 
 async def write_segment(store: ObjectStore, key: str, runs: list[Run]) -> None:

@@ -5,11 +5,12 @@ import math
 from contextlib import suppress
 
 from forkline.archives.archive_placement import rank_replicas
+from forkline.archives.tier.archive_objects import ArchiveObjects
 from forkline.archives.tier.object_holds import ObjectHolds
 from forkline.archives.tier.object_layout import get_owner_id
 from forkline.archives.tier.object_reconciler import ObjectReconciler
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.errors import ForklineError, ObjectStoreError
+from forkline.errors import CorruptDataError, ForklineError, ObjectStoreError
 from forkline.metadata.model import Run, StoredObject
 from forkline.replication.replica import Replica
 from forkline.replication.witness.store_witness import Witness
@@ -30,8 +31,8 @@ class ForeignObjectCopier:
     """Of the replicas of a run's primary stream, the first by rank that can copies its objects.
 
     The node's index of those runs is durable, so a restart or a new disk continues the work. While
-    that index has a run with an object that is not known to be missing, the node holds the
-    original's objects.
+    that index has a run with an object that is not known to be missing or damaged, the node holds
+    the original's objects.
     """
 
     def __init__(
@@ -41,6 +42,7 @@ class ForeignObjectCopier:
         monitor: ObjectStoreMonitor,
         reconciler: ObjectReconciler,
         holds: ObjectHolds,
+        objects: ArchiveObjects,
     ) -> None:
         self.has_foreign_objects = False
         self.error: str | None = None  # of a run that the current or last pass could not copy
@@ -50,6 +52,7 @@ class ForeignObjectCopier:
         self._monitor = monitor
         self._reconciler = reconciler
         self._holds = holds
+        self._objects = objects
         self._loop = asyncio.get_running_loop()
         self._due_at = self._loop.time()
         self._restored_at = -math.inf  # when a restore last read a segment through this node
@@ -109,18 +112,27 @@ class ForeignObjectCopier:
         return [item for item in objects if item and self._holds.layout.is_foreign(item)]
 
     async def _has_remaining_object(self) -> bool:
-        """Return False if every object that is left to copy is missing, so no hold protects one."""
+        """Return False if every object that is left to copy is missing or damaged."""
         self._needs_holds, after = False, ""
         while runs := await self._witness.list_foreign_runs(after, PAGE_SIZE):
             for run in runs:
                 for stored in self._list_foreign_objects(run):
-                    if await self._holds.has_object(stored.key):
+                    if await self._has_intact_object(stored):
                         self._missing_keys.discard(stored.key)
                         self._add_originals(run)
                         return True
                     self._missing_keys.add(stored.key)
             after = runs[-1].run_id
+        await self._monitor.require_marker()  # without its bucket, every object is missing
         return self._needs_holds
+
+    async def _has_intact_object(self, stored: StoredObject) -> bool:
+        """One failed read proves nothing, because the damage can have happened in transit."""
+        for _ in range(2):
+            with suppress(CorruptDataError):
+                await self._objects.verify_object(stored)
+                return True
+        return False
 
     async def _release_holds(self) -> None:
         if self._monitor.is_usable and self._loop.time() > self._restored_at + QUIET_SECONDS:

@@ -5,6 +5,7 @@ changes are unknown, and at a scrub. `segment_pruner` then deletes what the pass
 """
 
 import asyncio
+import math
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from typing import NamedTuple
@@ -12,11 +13,17 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from forkline.archives.tier.backup_segments import SegmentName, list_segments, write_segment
+from forkline.archives.tier.backup_segments import (
+    FIRST_PASS_NUMBER,
+    SegmentName,
+    list_segments,
+    write_segment,
+)
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_scrubber import ScrubObjects
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.archives.tier.saved_pins import SavedPins
 from forkline.archives.tier.segment_pruner import SegmentPruner
 from forkline.errors import CorruptDataError, ObjectStoreError, UnavailableError
 from forkline.metadata.change_log import ChangeCursor, ChangedRuns, read_changes
@@ -29,6 +36,7 @@ from forkline.rpc.transport import call_replicas
 POSITION_KEY = "forkline/backup_position"
 INTERVAL_SECONDS = 5.0
 TAKEOVER_SECONDS = 20.0  # for each rank, while work is due and nobody advances the position
+IDLE_VERIFICATION_SECONDS = 30.0  # between listings of the segments while no run changes
 WRITER_COUNT = 3  # the first members by name
 # A segment of changes is written again with the next ones until it has this many runs.
 MAX_TAIL_RUN_COUNT = 200
@@ -65,6 +73,7 @@ class MetadataBackup:
         store: ObjectStore,
         layout: ObjectLayout,
         monitor: ObjectStoreMonitor,
+        pins: SavedPins,
     ) -> None:
         self.error: str | None = None  # how the object store has failed the last step
         self._context = context
@@ -73,7 +82,7 @@ class MetadataBackup:
         self._store = store
         self._directory = layout.segment_directory
         self._monitor = monitor
-        self._pruner = SegmentPruner(context, runs, store, self._directory, monitor)
+        self._pruner = SegmentPruner(context, runs, store, self._directory, monitor, pins)
         self._loop = asyncio.get_running_loop()
         self._position, self._revision = (
             BackupPosition(),
@@ -84,6 +93,7 @@ class MetadataBackup:
         self._awaited: tuple[float, ChangeCursor] | None = None  # a later time, and its cursor
         self._is_pass_requested = False
         self._is_position_verified = False  # against the bucket, since another process changed it
+        self._verified_at = -math.inf
         self._unscrubbed_names: set[str] = set()  # of the nodes that must still begin a scrub
         self._ended_pass_number: int | None = None  # of the last pass that this process ended
         self._series = b""  # of the last step
@@ -136,7 +146,8 @@ class MetadataBackup:
             return False
         if not is_own_turn:
             return await self._prune_segments(rank, started_at)
-        if not await self._verify_position():
+        will_write = bool(has_changes) or self._position.last_run_id is not None
+        if not await self._verify_position(will_write):
             changes, has_changes = changes._replace(is_complete=False), True
         if has_changes:
             await self._write_changes(changes, needs_pass)
@@ -151,17 +162,24 @@ class MetadataBackup:
             rank, started_at
         )
 
-    async def _verify_position(self) -> bool:
+    async def _verify_position(self, will_write: bool) -> bool:
         """Return whether the bucket's segments end where the position does.
 
         Later ones can be from a state from which the cluster was put back, and would outrank the
         next changes. If the position's last one is absent, the bucket is an outdated copy. It
-        can then lack archives too, which only a scrub finds.
+        can then lack archives too, which only a scrub finds. That can begin while this process
+        runs, and its next segment would hide it.
         """
-        if not self._is_position_verified:
+        is_due = will_write or self._loop.time() > self._verified_at + IDLE_VERIFICATION_SECONDS
+        if is_due or not self._is_position_verified:
             newest, expected = await self._find_newest_name(), self._position.newest_name
-            self._is_position_verified = newest == expected
+            self._verified_at = self._loop.time()
+            # Once it is verified, a later segment is from a failed step of this process.
+            self._is_position_verified |= (
+                newest == expected and self._position.pass_number >= FIRST_PASS_NUMBER
+            )
             if expected and (newest is None or newest.rank < expected.rank):
+                self._is_position_verified = False
                 self._unscrubbed_names = set(self._context.directory.nodes)
                 await self._request_scrubs()
         return self._is_position_verified
@@ -258,6 +276,7 @@ class MetadataBackup:
         """
         newest, position = await self._find_newest_name(), self._position
         number = max(position.pass_number, newest.pass_number if newest else 0) + 1
+        number = max(number, FIRST_PASS_NUMBER)
         position = replace(position, pass_number=number, last_run_id="", newest_name=newest)
         await self._commit_position(replace(position, is_complete=is_complete))
         self._is_pass_requested = False

@@ -48,9 +48,6 @@ class ObjectHolds:
             await self._store.delete_object(self._format_key(cluster_id))
             self._renewed_at.pop(cluster_id, None)
 
-    async def has_object(self, key: str) -> bool:
-        return key in await self._store.list_keys(key.rpartition("/")[0])
-
     async def require_no_hold(self) -> None:
         """Raise `UnavailableError` while a restored cluster needs this cluster's objects."""
         for key in await self._store.list_keys(self.layout.hold_directory):

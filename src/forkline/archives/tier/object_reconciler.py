@@ -96,8 +96,10 @@ class ObjectReconciler:
 
     async def process_run(self, run_id: str) -> None:
         """Raises `ForklineError` if work remains."""
-        await self._monitor.wait_until_usable()
+        await self._monitor.wait_until_deletable()
         run = await self._context.registry.get_run(run_id)
+        if not (run.is_deleted or self._monitor.is_usable):  # a wait would block the deletions
+            raise UnavailableError("the object store refuses writes")
         suspect_keys = self._suspect_keys.pop(run_id, set())
         if run.is_deleted:
             await self._delete_objects(run)
@@ -220,9 +222,8 @@ class ObjectReconciler:
         tombstone = await self._runs.confirm_run(tombstone)
         await self._monitor.require_ownership()
         await self._holds.require_no_hold()
-        for stream in tombstone.streams:
-            await self._objects.delete_objects(stream)
-            self.absent_ids.discard(stream.stream_id)
+        await self._objects.delete_objects(tombstone)
+        self.absent_ids.difference_update(stream.stream_id for stream in tombstone.streams)
         streams = tuple(replace(stream, stored_object=None) for stream in tombstone.streams)
         if streams != tombstone.streams and not await self._context.registry.replace_run(
             replace(tombstone, streams=streams), tombstone

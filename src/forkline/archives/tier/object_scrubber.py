@@ -1,7 +1,10 @@
 """Reading every object of a replica's streams, to find the missing and the damaged ones."""
 
 import asyncio
+import hashlib
 from contextlib import suppress
+
+import msgspec
 
 from forkline.archives.archive_placement import get_replica_rank
 from forkline.archives.tier.archive_objects import ArchiveObjects
@@ -11,21 +14,30 @@ from forkline.errors import ForklineError, StorageFullError
 from forkline.metadata.model import Run
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.node_context import NodeContext
-from forkline.rpc.transport import PeerRequest
+from forkline.rpc.transport import Endpoint, PeerRequest
 from forkline.utils.concurrency import run_concurrently
 
 PAGE_SIZE = 200
 MAX_CONCURRENT_READS = 4
+CHECK_TIMEOUT_SECONDS = 1.0
 
 
 class ScrubObjects(PeerRequest, frozen=True):
     """Begin a scrub of the node's objects. Reply: None."""
 
 
+class CheckObjectScrub(PeerRequest, frozen=True):
+    """Reply: whether the node has read its share under `placement`. If it must, it begins to."""
+
+    placement: bytes
+
+
 class ObjectScrubber:
     """Verifies every uploaded archive in the background.
 
-    Each stream's first replica by rank reads its object.
+    Each stream's first replica by rank reads its object. The ranks depend on the *placement*: the
+    members, their disks and the home groups. So a node awaits the passes of all members under one
+    placement, and a change before then makes all begin again.
 
     That can take days, so it is no part of the reconciler's sweeps, which a drain waits for.
     """
@@ -44,37 +56,84 @@ class ObjectScrubber:
         self._monitor = monitor
         self._reconciler = reconciler
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
-        self._finished_request_count = 0
-        self._request_count = int(witness.copies.header.object_scrub_cursor is not None)
+        # The header has these too, unless the disk is full.
+        header = witness.copies.header
+        self._is_requested = header.is_object_scrub_requested
+        self._cursor = header.object_scrub_cursor
+        self._placement = header.object_scrub_placement
+        self._awaits_peers = header.awaits_object_scrubs
+        self._finished_names: set[str] = set()  # of the peers, under `_placement`
 
     @property
     def is_scrubbing(self) -> bool:
-        return self._finished_request_count < self._request_count
-
-    def request_scrub(self) -> None:
-        self._request_count += 1
+        return self._is_requested or self._cursor is not None or self._has_lost_coverage()
 
     async def begin_scrub(self, request: ScrubObjects) -> None:
-        self.request_scrub()
+        self._is_requested = True
+        await self._store_state()
+
+    async def check_scrub(self, request: CheckObjectScrub) -> bool:
+        if self.is_scrubbing or self._witness.copies.header.is_scrub_requested:
+            return False
+        if self._placement != request.placement == self._compute_placement():
+            await self.begin_scrub(ScrubObjects())
+        return self._placement == request.placement
 
     async def scrub_objects(self) -> None:
-        """Make one pass, if one was requested since the last one began, or resume one."""
-        if not self.is_scrubbing:
-            return
-        witness, request_count = self._witness, self._request_count
-        after = witness.copies.header.object_scrub_cursor or ""
-        request_count = (
-            min(request_count, self._finished_request_count + 1) if after else request_count
-        )
-        while runs := await witness.list_runs(after, PAGE_SIZE):
-            with suppress(StorageFullError):
-                await witness.update_header(object_scrub_cursor=after)
+        """Begin or resume a pass if one is due, or else ask the peers for theirs."""
+        while self.is_scrubbing:
+            if not self._witness.has_metadata_copy:  # its list of runs would be incomplete
+                return
+            if self._cursor is None or self._has_lost_coverage():
+                self._is_requested, self._cursor, self._awaits_peers = False, "", True
+                self._placement, self._finished_names = self._compute_placement(), set()
+                await self._store_state()
             await self._monitor.wait_until_usable()
+            runs = await self._witness.list_runs(self._cursor, PAGE_SIZE)
             await run_concurrently(map(self._scrub_run, runs))
-            after = runs[-1].run_id
+            self._cursor = runs[-1].run_id if runs else None
+            await self._store_state()
+        if self._awaits_peers and await self._have_peers_finished() and not self.is_scrubbing:
+            self._awaits_peers = False
+            await self._store_state()
+
+    def _has_lost_coverage(self) -> bool:
+        return self._awaits_peers and self._placement != self._compute_placement()
+
+    def _compute_placement(self) -> bytes:
+        members = sorted(
+            (node.name, node.membership_version, node.directory_id)
+            for node in self._context.directory.nodes.values()
+            if node.membership == "member"
+        )
+        layout = self._context.registry.get_layout()
+        fields = members, layout.layout_id, bool(layout.source_groups)
+        return hashlib.sha256(msgspec.msgpack.encode(fields)).digest()[:16]
+
+    async def _have_peers_finished(self) -> bool:
+        """Ask one peer at a time, because a pass can take days."""
+        context, request = self._context, CheckObjectScrub(self._placement)
+        nodes = context.directory.nodes.values()
+        names = sorted(node.name for node in nodes if node.membership == "member")
+        own_name = context.settings.name
+        # Each node begins with its successor, so that a silent one does not hide all later ones.
+        for name in sorted(names, key=lambda name: name < own_name):
+            if name != own_name and name not in self._finished_names:
+                if not await context.transport.call(
+                    Endpoint(name), request, bool, CHECK_TIMEOUT_SECONDS
+                ):
+                    return False
+                self._finished_names.add(name)
+        return True
+
+    async def _store_state(self) -> None:
         with suppress(StorageFullError):
-            await witness.update_header(object_scrub_cursor=None)
-        self._finished_request_count = request_count
+            await self._witness.update_header(
+                is_object_scrub_requested=self._is_requested,
+                object_scrub_cursor=self._cursor,
+                object_scrub_placement=self._placement,
+                awaits_object_scrubs=self._awaits_peers,
+            )
 
     async def _scrub_run(self, run: Run) -> None:
         for stream in self._context.directory.reassign_streams(run).streams:

@@ -59,6 +59,7 @@ class ObjectStoreMonitor:
         self._new_store_id = b""  # of a marker that this process has written, to commit it
         self._has_common_url = False
         self._is_usable = asyncio.Event()
+        self._may_delete = asyncio.Event()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -100,6 +101,10 @@ class ObjectStoreMonitor:
         """Wait until the object store answers, and this node may write and delete objects."""
         await self._is_usable.wait()
 
+    async def wait_until_deletable(self) -> None:
+        """Like `wait_until_usable`, but a full bucket may refuse the renewal of the claim."""
+        await self._may_delete.wait()
+
     def require_no_error(self) -> None:
         """Raise the last probe's error, so that the caller need not wait for a timeout."""
         if self.error:
@@ -124,47 +129,51 @@ class ObjectStoreMonitor:
         """Raise `UnavailableError` unless the object store returns the marker now."""
         try:
             async with _limit_probe_time():
-                refusal = await self._find_write_refusal(await self._read_marker())
+                refusal, may_delete = await self._find_write_refusal(await self._read_marker())
         except ObjectStoreError as error:
             if self.error is None:
                 logger.warning("%s", error)
             self.error = str(error)
             self._is_usable.clear()
+            self._may_delete.clear()
             raise
         except UnavailableError:  # of the metadata store or of peers; reads do not need those
             self.error = None
             raise
         self.error, self.write_refusal = None, refusal
-        if refusal:
-            self._is_usable.clear()
-        else:
-            self._is_usable.set()
+        for event, is_set in (self._is_usable, not refusal), (self._may_delete, may_delete):
+            (event.set if is_set else event.clear)()
 
-    async def _find_write_refusal(self, marker: _Marker) -> str | None:
-        """Replace the marker and renew the claim if that is due, unless this node may not write."""
+    async def _find_write_refusal(self, marker: _Marker) -> tuple[str | None, bool]:
+        """Replace the marker and renew the claim if that is due, unless this node may not write.
+
+        Also return whether it may delete objects, which needs the marker but not the renewal.
+        """
         if (claim := await self._ownership.read_own_claim()) is None:
-            return FOREIGN_OWNER_MESSAGE
+            return FOREIGN_OWNER_MESSAGE, False
         if not self._has_common_url:
             if refusal := await self._find_minority_refusal(None):
-                return refusal
+                return refusal, False
             self._has_common_url = True
+        has_new_marker = False
         try:
             if marker.store_id in (b"", self._initial_store_id):
                 store_id = self._new_store_id = self._new_store_id or await self._write_marker()
                 key = self._layout.format_marker_key(store_id)
                 if refusal := await self._find_minority_refusal(key):
-                    return refusal
+                    return refusal, False
                 try:
                     await self._commit_marker(store_id, marker)
                 except UnavailableError:  # a marker that a peer has just committed serves as well
                     if (await self._read_marker()).store_id == marker.store_id:
                         raise
+            has_new_marker = True
             await self._ownership.renew_claim(claim)
         except ObjectStoreError as error:  # a bucket that refuses writes can still be read
             if self.write_refusal != str(error):
                 logger.warning("%s", error)
-            return str(error)
-        return None
+            return str(error), has_new_marker
+        return None, True
 
     async def _find_minority_refusal(self, new_key: str | None) -> str | None:
         same_names, other_names, _ = await compare_locations(self._context, new_key)

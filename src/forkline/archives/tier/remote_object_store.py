@@ -6,7 +6,7 @@ from contextlib import suppress
 import obstore
 
 from forkline.archives.tier.object_store import MissingObjectError
-from forkline.utils.buckets import convert_errors, open_bucket
+from forkline.utils.buckets import MAX_SMALL_BODY_BYTES, convert_errors, open_bucket
 
 READ_CHUNK_BYTES = 2**20
 PART_BYTES = 16 * 2**20  # S3 allows 10,000 parts, so an archive can have 156 GiB
@@ -18,11 +18,13 @@ class RemoteObjectStore:
 
     def __init__(self, url: str) -> None:
         self._store = open_bucket(url)
+        self._upload_store = open_bucket(url, is_for_uploads=True)
 
     async def write_object(self, key: str, content: bytes | AsyncIterator[bytes]) -> None:
+        is_small = isinstance(content, bytes) and len(content) <= MAX_SMALL_BODY_BYTES
         with convert_errors("write", key):
             await obstore.put_async(
-                self._store,
+                self._store if is_small else self._upload_store,
                 key,
                 content,
                 chunk_size=PART_BYTES,

@@ -6,13 +6,14 @@ by a return to older disks. It is then the only record of that history's runs.
 
 from forkline.archives.tier.backup_segments import (
     SegmentName,
-    decode_segment,
     list_segments,
+    read_saved_runs,
     write_segment,
 )
-from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
+from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.errors import CorruptDataError, ObjectStoreError, UnavailableError
+from forkline.archives.tier.saved_pins import SavedPins
+from forkline.errors import UnavailableError
 from forkline.metadata.change_log import ChangeCursor, read_changes
 from forkline.metadata.model import Run
 from forkline.replication.witness.confirmation import ConfirmedRuns
@@ -29,12 +30,14 @@ class SegmentPruner:
         store: ObjectStore,
         directory: str,
         monitor: ObjectStoreMonitor,
+        pins: SavedPins,
     ) -> None:
         self._context = context
         self._runs = runs
         self._store = store
         self._directory = directory
         self._monitor = monitor
+        self._pins = pins
         self._pass_number = 0  # `_pending` has the segments of the passes before this one
         self._pending: list[tuple[SegmentName, str]] = []
 
@@ -50,7 +53,7 @@ class SegmentPruner:
         return bool(self._pending)
 
     async def _prune_segment(self, name: SegmentName, key: str, cursor: ChangeCursor) -> None:
-        context, saved_runs = self._context, await self._read_runs(key)
+        context, saved_runs = self._context, await read_saved_runs(self._store, key)
         if saved_runs is None:
             return
         current_runs = await context.registry.find_runs(run.run_id for run in saved_runs)
@@ -58,6 +61,9 @@ class SegmentPruner:
         if not (await read_changes(context.registry, context.cluster_id, cursor)).is_complete:
             raise UnavailableError("the last pass may lack runs that a restore has added")
         by_id = {run.run_id: run for run in current_runs}
+        for saved in saved_runs:
+            if (current := by_id.get(saved.run_id)) and _lacks_pin(current, saved):
+                by_id[saved.run_id] = await self._pins.restore_pin(current)
         kept_runs = [run for run in saved_runs if not is_replaced(run, by_id.get(run.run_id))]
         if kept_runs and len(kept_runs) == len(saved_runs):
             return
@@ -67,23 +73,10 @@ class SegmentPruner:
             await write_segment(self._store, new_key, kept_runs)
         await self._store.delete_object(key)
 
-    async def _read_runs(self, key: str) -> list[Run] | None:
-        """Return None if the segment does not exist, and no runs if it is damaged."""
-        try:
-            content = await read_whole_object(self._store, key)
-            try:
-                return decode_segment(content)
-            except CorruptDataError:
-                if await read_whole_object(self._store, key) != content:
-                    raise ObjectStoreError(f"{key!r} was damaged in transit") from None
-                return []
-        except MissingObjectError:
-            return None
-
 
 def is_replaced(saved: Run, current: Run | None) -> bool:
     """Return whether `current` has all that `saved` has, except what a later request removed."""
-    if current is None:
+    if current is None or is_other_sealed_run(saved, current):
         return False
     if current.is_deleted or saved.is_deleted:
         return True
@@ -95,6 +88,16 @@ def is_replaced(saved: Run, current: Run | None) -> bool:
     return (
         saved.hash_result() in (None, current.hash_result())
         and list_uploaded_digests(saved) <= list_uploaded_digests(current)
-        and (saved.is_pinned <= current.is_pinned or saved.pin_version < current.pin_version)
+        and not _lacks_pin(current, saved)
         and (has_labels or saved.label_version < current.label_version)
     )
+
+
+def is_other_sealed_run(saved: Run, current: Run) -> bool:
+    """Return whether `saved` is a sealed run that was lost, and whose ID `current` has reused."""
+    is_same_id = saved.run_id == current.run_id
+    return is_same_id and saved.result is not None and saved.created_at != current.created_at
+
+
+def _lacks_pin(current: Run, saved: Run) -> bool:
+    return saved.is_pinned > current.is_pinned and saved.pin_version > current.pin_version

@@ -125,6 +125,10 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     may_lack_archives: bool = False
     has_stored_objects: bool = False  # some copy has named an object
     object_scrub_cursor: str | None = None  # the last run ID of an unfinished `ObjectScrubber` pass
+    object_scrub_placement: bytes = b""  # of its last pass
+    awaits_object_scrubs: bool = False  # a member may not have ended a pass with that placement
+    is_object_scrub_requested: bool = False  # since the last pass began
+    is_scrub_requested: bool = False  # until the `Sweeper` has read the disk
     lacks_time_index: bool = False  # see `Witness.complete_time_index`
 
     @property

@@ -238,7 +238,7 @@ async def _serve_and_maintain(
                 Jobs(group),
             )
         reconciler = Reconciler(replica, archiver, witness, lifecycle.runs, group)
-        retention = Retention(lifecycle, replica, witness)
+        retention = Retention(lifecycle, replica, witness, archiver.tier)
         if image:
             reconciler.resume_metadata(image.active_runs, image.poll_unix_time)
         else:

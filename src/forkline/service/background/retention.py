@@ -9,6 +9,8 @@ import asyncio
 import logging
 import math
 
+from forkline.archives.archive_manager import NO_OBJECT_STORE_MESSAGE
+from forkline.archives.tier.archive_tier import ArchiveTier
 from forkline.errors import ForklineError, UnavailableError
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import QuorumReply
@@ -30,10 +32,13 @@ logger = logging.getLogger(__name__)
 class Retention:
     """Deletes this replica's expired runs, and votes on those that its peers want to delete."""
 
-    def __init__(self, lifecycle: Lifecycle, replica: Replica, witness: Witness) -> None:
+    def __init__(
+        self, lifecycle: Lifecycle, replica: Replica, witness: Witness, tier: ArchiveTier | None
+    ) -> None:
         self._lifecycle = lifecycle
         self._replica = replica
         self._witness = witness
+        self._tier = tier
         settings = lifecycle.context.settings
         self._seconds_by_prefix = {"": settings.retention_seconds or math.inf}
         self._seconds_by_prefix |= settings.retention_by_prefix
@@ -90,6 +95,11 @@ class Retention:
             stream = self._replica.context.directory.reassign_stream(run, run.primary_stream)
             vote = CheckExpiry(run_id, stream.replicas)
             await self._lifecycle.quorums.gather(stream, vote, QuorumReply, VOTE_TIMEOUT_SECONDS)
+            if self._tier:
+                if (run := await self._tier.pins.restore_pin(run)).is_pinned:
+                    return
+            elif run.has_stored_objects:
+                raise UnavailableError(NO_OBJECT_STORE_MESSAGE)
             logger.info("deleting run %s: its retention period has ended", run_id)
             await self._lifecycle.delete_run(run_id, pin_version=run.pin_version)
         except ForklineError as error:

@@ -1,0 +1,63 @@
+"""Restoring the pins that the bucket's segments have, and that the metadata store has lost."""
+
+import logging
+
+from msgspec.structs import replace
+
+from forkline.archives.tier.backup_segments import index_segments
+from forkline.archives.tier.object_store import ObjectStore
+from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.metadata.model import Run
+from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.utils.concurrency import Coalescer
+
+logger = logging.getLogger(__name__)
+
+_PinVersions = dict[tuple[str, float], int]  # by run ID and `created_at`
+
+
+class SavedPins:
+    """A return of etcd and all disks to an earlier copy leaves a later pin only in a segment.
+
+    A segment has only confirmed values, so in one history none has a higher `pin_version` than the
+    metadata store. `SegmentPruner` keeps a segment until the run has its pin.
+    """
+
+    def __init__(
+        self, runs: ConfirmedRuns, store: ObjectStore, directory: str, monitor: ObjectStoreMonitor
+    ) -> None:
+        self._runs = runs
+        self._store = store
+        self._directory = directory
+        self._monitor = monitor
+        self._versions: dict[str, _PinVersions] = {}  # by key; a segment never changes
+        self._reads = Coalescer(self._read_new_segments)
+
+    async def restore_pin(self, run: Run) -> Run:
+        """Return `run` with the last pin or unpin of a lost history. No pin is removed.
+
+        Raises:
+            UnavailableError: the cluster's segments cannot be read.
+        """
+        await self._reads.get(None)
+        identity = run.run_id, run.created_at
+        version = max((item.get(identity, 0) for item in self._versions.values()), default=0)
+
+        def apply_version(current: Run) -> Run:
+            is_lost = not current.is_pinned and version > current.pin_version
+            return replace(current, pin_version=version) if is_lost else current
+
+        if apply_version(run) is run:
+            return run
+        if (run := await self._runs.modify_run(run.run_id, apply_version)).is_pinned:
+            logger.warning("run %s had lost its pin, which the object store has", run.run_id)
+        return run
+
+    async def _read_new_segments(self, _: None) -> None:
+        self._monitor.require_no_error()
+        await self._monitor.require_marker()
+        await index_segments(self._store, self._directory, self._versions, _list_pin_versions)
+
+
+def _list_pin_versions(runs: list[Run]) -> _PinVersions:
+    return {(run.run_id, run.created_at): run.pin_version for run in runs if run.pin_version}

@@ -1,0 +1,81 @@
+"""A scrub that has begun reads every object, whatever happens to the nodes."""
+
+import asyncio
+
+import pytest
+
+from forkline.archives.tier.object_scrubber import ObjectScrubber
+from forkline.reconciliation.sweeper import Sweeper
+from tests.simulator.rolling_replacement import wipe_disk
+from tests.simulator.steps import call_ingress, start_machines
+from tests.simulator.unchecked_steps import (
+    create_sealed_run,
+    get_stored_run,
+    set_draining,
+    simulate,
+)
+
+
+async def start_scrub(machine):
+    await call_ingress(machine, lambda ingress: ingress.cluster.start_scrub())
+
+
+def remove_object(cluster):
+    cluster.bucket.damage_object(
+        get_stored_run(cluster).streams[0].stored_object.key, is_removal=True
+    )
+
+
+@pytest.mark.parametrize("step", [(Sweeper, "_scrub_files"), (ObjectScrubber, "scrub_objects")])
+def test_scrub_continues_after_a_restart(monkeypatch, step):
+    async def delay_step(self):
+        while is_delayed:
+            await asyncio.sleep(0.1)
+        await run_step(self)
+
+    async def steps(cluster):
+        nonlocal is_delayed
+        [machine] = cluster.machines
+        await create_sealed_run(machine)
+        remove_object(cluster)
+        is_delayed = True
+        await asyncio.sleep(1)
+        await start_scrub(machine)
+        await asyncio.sleep(1)
+        machine.kill_node()
+        is_delayed = False
+        await start_machines([machine])
+        await asyncio.sleep(3)
+        assert get_stored_run(cluster).streams[0].stored_object is None
+        assert not machine.get_status().is_scrubbing
+
+    is_delayed, run_step = False, getattr(*step)
+    monkeypatch.setattr(*step, delay_step)
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("change", ["drain", "new disk"])
+def test_scrub_reads_the_share_of_a_node_that_leaves_it_unfinished(change):
+    async def steps(cluster):
+        async def hang_on_archives(key):
+            if key.endswith(".archive") and not read_keys:
+                read_keys.append(key)
+                await asyncio.Event().wait()
+            async for chunk in read_object(key):
+                yield chunk
+
+        await create_sealed_run(cluster.machines[0])
+        remove_object(cluster)
+        read_keys, read_object = [], cluster.bucket.read_object
+        cluster.bucket.read_object = hang_on_archives
+        await start_scrub(cluster.machines[0])
+        await asyncio.sleep(3)
+        [reader] = [m for m in cluster.machines if m.get_status().is_scrubbing]
+        if change == "drain":
+            await set_draining(reader, reader.node_name, True)
+        else:
+            wipe_disk(cluster, reader)
+        await asyncio.sleep(20)
+        assert get_stored_run(cluster).streams[0].stored_object is None
+
+    simulate(steps, 4, archive_cache_bytes=0)
