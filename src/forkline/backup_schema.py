@@ -19,6 +19,19 @@ class RestoredRunRequest(RunRequest, frozen=True, kw_only=True):
     planned_cell_count: Annotated[int, Meta(ge=0, le=10**9)] = 0
 
 
+EditCount = Annotated[int, Meta(ge=0, lt=2**62)]
+
+
+class EditVersions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What shows whether a request to one cluster has removed a pin or a label."""
+
+    pin_version: EditCount = 0  # increases at every pin and unpin
+    label_version: EditCount = 0  # increases at every edit, and can at a restore
+    # The log of the clients' label edits. Unlike `label_version`, it tells two histories apart.
+    label_edit_count: EditCount = 0
+    label_edit_keys: Annotated[tuple[bytes, ...], Meta(max_length=64)] = ()  # the newest last
+
+
 class RestoreOwner(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The entry of a manifest from which a run is being restored."""
 
@@ -58,6 +71,8 @@ class RestoreCompletion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     owner: RestoreOwner | None = None
     is_deleted: bool = False  # delete the run instead, unless it has served a client
     sealed_at: UnixTime | None = None  # of a deleted run
+    # Those that the run had in this cluster at the backup. Later edits continue from them.
+    versions: EditVersions | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if self.sealed_at is not None and not self.is_deleted:
@@ -118,14 +133,6 @@ class RunChanges(msgspec.Struct, frozen=True, kw_only=True):
     cursor: str
     cluster_id: str = ""  # empty: the cluster has a release before 0.6.0
     is_restored_copy: bool = False
-
-
-class EditVersions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """What shows whether a request to one cluster has removed a pin or a label."""
-
-    pin_version: int = 0  # increases at every pin and unpin
-    label_version: int = 0  # increases at every edit, and can at a restore
-    has_label_edit: bool = False  # a client has sent one to the cluster
 
 
 class RunVersions(EditVersions, frozen=True, kw_only=True, omit_defaults=True):

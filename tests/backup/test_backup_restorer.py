@@ -501,9 +501,7 @@ def test_later_manifest_adds_its_marks_or_fails(open_client, tmp_path, is_sealed
             assert (errors, getattr(target.get_run("a"), name)) == ({}, value)
 
 
-def test_refusal_of_a_diverged_open_run_names_the_command_that_merges_it(
-    open_client, tmp_path, run_on_cluster
-):
+def test_refusal_of_a_diverged_open_run_names_the_command_that_merges_it(open_client, tmp_path):
     source, target = open_client(), open_client()
     create_run(source, "a", RECORDS[:5], is_sealed=False)
     restore_backup(target, write_backup(source, tmp_path).manifest_path)
@@ -512,9 +510,9 @@ def test_refusal_of_a_diverged_open_run_names_the_command_that_merges_it(
     path = write_backup(source, tmp_path).manifest_path
     target.submit_many("a", RECORDS[20:])
     assert "lacks 15 records" in write_backup(target, tmp_path).failures["a"]
-    message = str(restore_backup(target, path, ["a"]).restore_errors["a"])
-    arguments = message.partition("`forkline ")[2].rstrip("`").split()
-    assert arguments[:2] == ["runs", "submit"]
-    run_on_cluster(*arguments, "--url", target.urls[0])
+    assert str(restore_backup(target, path).restore_errors["a"]).endswith("with --run a")
+    assert len(export_raw(target, "a")) == len(RECORDS) - 15
+    assert not restore_backup(target, path, ["a"]).restore_errors
+    assert target.get_run("a").labels == {}
     assert not write_backup(target, tmp_path).failures
     assert target.seal("a").record_count == len(RECORDS)

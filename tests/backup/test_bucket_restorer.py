@@ -3,12 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from forkline.archives.tier.backup_segments import SegmentName, encode_segment
+import forkline
+from forkline.archives.tier.backup_segments import FIRST_PASS_NUMBER, SegmentName, encode_segment
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.backup import prune_backups, restore_backup, restore_from_bucket, write_backup
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from tests.archives.s3_server import run_s3_server
-from tests.backup.helpers import LATE_RECORDS, RECORDS, create_run
+from tests.backup.helpers import LATE_RECORDS, RECORDS, copy_and_change_cluster, create_run
 from tests.cluster.helpers import export_raw, send_request, wait_until
 
 
@@ -55,7 +56,7 @@ def lost_cluster(open_bucket_client, bucket):
 
 def add_segment(bucket, cluster_id, run):
     """Add the pass of a cluster that was put back to older disks, and so has a low revision."""
-    name = SegmentName(0, 1, 99).format_name(b"0")
+    name = SegmentName(0, 1, FIRST_PASS_NUMBER + 98).format_name(b"0")
     bucket.store.put(f"{ObjectLayout(cluster_id).segment_directory}/{name}", encode_segment([run]))
 
 
@@ -160,3 +161,43 @@ def test_edit_in_the_bucket_excuses_only_what_an_earlier_backup_has(
         write_backup(source, tmp_path)
     failures = write_backup(target, tmp_path).failures
     assert f"lacks {subject}" in failures["a"] if is_backup_later else not failures
+
+
+def test_stray_segment_of_0_5_0_outranks_no_later_change(open_bucket_client, bucket, lost_cluster):
+    """That release could write a segment of pass 2, and then continue pass 1."""
+    (cluster_id, run), target = lost_cluster, open_bucket_client()
+    directory = ObjectLayout(cluster_id).segment_directory
+    bucket.store.delete(list_keys(bucket, directory))
+    values = {SegmentName(0, 10, 2): run, SegmentName(0, 20, 1): replace(run, pin_version=1)}
+    for name, value in values.items():
+        bucket.store.put(f"{directory}/{name.format_name(b'0')}", encode_segment([value]))
+    restore_from_bucket(target, cluster_id)
+    assert target.get_run("a").is_pinned
+
+
+def test_edits_that_a_cluster_takes_from_its_own_bucket_fail_no_backup(
+    start_cluster, bucket, tmp_path
+):
+    def change(client):
+        create_run(client, "a", labels={"stage": "candidate"})
+        client.pin_run("a")
+        write_backup(client, location)
+        client.unpin_run("a")
+        client.edit_labels("a", {"stage": "released"})
+        cluster_id = client.get_cluster_status().cluster_id
+        wait_until(
+            lambda: any(
+                r.has_stored_objects and r.label_version for r in bucket.read_saved_runs(cluster_id)
+            )
+        )
+
+    location, arguments = tmp_path / "backup", [f"--object-store-url={bucket.url}"]
+
+    def wait_for_marker(client):
+        wait_until(lambda: any(key.endswith("/claim") for key in list_keys(bucket, "")))
+
+    urls = copy_and_change_cluster(start_cluster, tmp_path, wait_for_marker, change, arguments)
+    with forkline.Client(urls) as client:
+        summary = restore_from_bucket(client, client.get_cluster_status().cluster_id)
+        assert summary.run_counts == {"sealed": 1}
+        assert not write_backup(client, location).failures

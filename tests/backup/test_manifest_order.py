@@ -3,6 +3,7 @@
 import errno
 import shutil
 
+import obstore
 import pytest
 from msgspec.structs import replace
 
@@ -12,9 +13,15 @@ from forkline.backup.backup_files import Manifest, encode_manifest
 from forkline.backup.backup_store import DirectoryStore
 from forkline.backup.manifest_order import find_regressions
 from forkline.backup_schema import RunVersions
-from forkline.errors import ConflictError, CorruptDataError
+from forkline.errors import ConflictError, CorruptDataError, UnavailableError
 from tests.archives.s3_server import run_s3_server
-from tests.backup.helpers import LATE_RECORDS, RECORDS, InterruptionError, create_run
+from tests.backup.helpers import (
+    LATE_RECORDS,
+    RECORDS,
+    InterruptionError,
+    copy_and_change_cluster,
+    create_run,
+)
 from tests.cli.backup_helpers import get_archive_path, read_manifest
 from tests.cluster.helpers import export_raw, wait_until
 
@@ -262,14 +269,13 @@ def test_runs_with_the_largest_labels_are_restored(open_client, tmp_path, charac
     assert [(run.labels, run.initial_labels) for run in target.list_runs()] == [(edits, labels)] * 4
 
 
-def report_file_missing_once(monkeypatch, missing_name):
-    def open_file(store, name):
-        if name != missing_name:
-            return open_existing_file(store, name)
-        monkeypatch.setattr(DirectoryStore, "open_file", open_existing_file)
-        return open_existing_file(store, "absent")
+def misdirect_reads(monkeypatch, failed_name, returned_names=("absent",)):
+    """Make the next reads of `failed_name` open `returned_names` instead."""
 
-    open_existing_file = DirectoryStore.open_file
+    def open_file(store, name):
+        return open_existing_file(store, next(names, name) if name == failed_name else name)
+
+    names, open_existing_file = iter(returned_names), DirectoryStore.open_file
     monkeypatch.setattr(DirectoryStore, "open_file", open_file)
 
 
@@ -284,7 +290,7 @@ def test_pruning_removes_no_archive_that_it_has_failed_to_read(
         names += read_manifest(path).entries["a"].archive_names
     if is_successor_damaged:
         (tmp_path / names[1]).write_bytes(b"")
-    report_file_missing_once(monkeypatch, names[0])
+    misdirect_reads(monkeypatch, names[0])
     assert prune_backups(tmp_path, 1) == (0 if is_successor_damaged else 1, 0)
     assert (tmp_path / names[0]).exists()
 
@@ -294,7 +300,7 @@ def test_pruning_removes_no_manifest_that_it_has_failed_to_read(open_client, tmp
     create_run(client, "a")
     path = write_backup(client, tmp_path).manifest_path
     write_backup(client, tmp_path, is_full=True)
-    report_file_missing_once(monkeypatch, path.name)
+    misdirect_reads(monkeypatch, path.name, ["absent"] * 2)
     with pytest.raises(CorruptDataError):
         prune_backups(tmp_path, 1)
     assert path.exists()
@@ -345,3 +351,95 @@ def test_own_backups_of_a_restored_copy_do_not_replace_its_promotion(
     assert not write_backup(source, shared_location).failures
     target.promote_cluster()
     assert not write_backup(target, shared_location).failures
+
+
+def test_pruning_takes_one_damaged_read_of_a_manifest_for_no_damage(
+    open_client, tmp_path, monkeypatch
+):
+    source, other = open_client(), open_client()
+    create_run(source, "a")
+    path = write_backup(source, tmp_path).manifest_path
+    write_backup(other, tmp_path)
+    (tmp_path / "damaged").write_bytes(path.read_bytes()[:-9])
+    misdirect_reads(monkeypatch, path.name, ["damaged"])
+    with pytest.raises(ConflictError, match="in none of the newest"):
+        prune_backups(tmp_path, 1)
+
+
+@pytest.mark.parametrize("subject", ["manifest", "archive"])
+def test_failed_read_hides_no_loss_from_a_backup(open_client, tmp_path, monkeypatch, subject):
+    source, target = open_client(), open_client()
+    create_run(source, "a", RECORDS[:5], is_sealed=False)
+    restore_backup(target, write_backup(source, tmp_path).manifest_path)
+    source.submit_many("a", RECORDS)
+    path = write_backup(source, tmp_path).manifest_path
+    target.promote_cluster()
+    name = path.name if subject == "manifest" else read_manifest(path).entries["a"].archive_names[0]
+    if subject == "manifest":
+        misdirect_reads(monkeypatch, name, ["absent"] * 2)
+        with pytest.raises(UnavailableError, match="cannot be compared"):
+            write_backup(target, tmp_path, is_full=True)
+        assert max(tmp_path.glob("manifest-*")) == path
+    misdirect_reads(monkeypatch, name)
+    assert "lacks 25 records" in write_backup(target, tmp_path, is_full=True).failures["a"]
+
+
+def test_only_the_first_backup_after_a_damaged_manifest_reports_it(open_client, tmp_path):
+    client = open_client()
+    create_run(client, "a")
+    path = write_backup(client, tmp_path).manifest_path
+    path.write_bytes(path.read_bytes()[:-9])
+    summary = write_backup(client, tmp_path)
+    assert (summary.run_counts, len(summary.comparison_errors)) == ({"sealed": 1}, 1)
+    assert not write_backup(client, tmp_path, is_full=True).comparison_errors
+
+
+def test_edits_after_a_return_to_older_disks_excuse_no_lost_label(start_cluster, tmp_path):
+    def change(client):
+        client.edit_labels("a", {"stage": "final"})
+        write_backup(client, location)
+
+    location = tmp_path / "backup"
+    urls = copy_and_change_cluster(start_cluster, tmp_path, create_pinned_run, change)
+    with forkline.Client(urls) as client:
+        for value in "12":
+            client.edit_labels("a", {"other": value})
+        assert "lacks labels" in write_backup(client, location).failures["a"]
+        client.edit_labels("a", {"stage": "final"})
+        for edit_count in 0, 1, 63, 64, 65:  # a run's log has 64 edits
+            for index in range(edit_count):
+                client.edit_labels("a", {"stage": f"{edit_count}-{index}"})
+            assert not write_backup(client, location).failures
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_edits_of_a_run_that_was_restored_into_its_own_cluster_are_no_loss(
+    start_cluster, tmp_path, is_sealed
+):
+    def change(client):
+        create_run(client, "a", is_sealed=is_sealed)
+        for value in "123":
+            client.unpin_run("a")
+            client.pin_run("a")
+            client.edit_labels("a", {"model": value})
+        write_backup(client, location)
+
+    location = tmp_path / "backup"
+    urls = copy_and_change_cluster(start_cluster, tmp_path, lambda client: None, change)
+    with forkline.Client(urls) as client:
+        assert not restore_backup(client, location, ["a"]).restore_errors
+        client.unpin_run("a")
+        client.edit_labels("a", {"model": None})
+        assert not write_backup(client, location).failures
+
+
+def test_backup_succeeds_if_the_bucket_repeats_its_manifests_upload(open_client, monkeypatch):
+    def put_twice(*arguments, **options):
+        put(*arguments, **options)  # as if its reply were lost
+        put(*arguments, **options)
+
+    client, put = open_client(), obstore.put
+    with run_s3_server(monkeypatch) as server:
+        create_run(client, "a")
+        monkeypatch.setattr(obstore, "put", put_twice)
+        assert write_backup(client, server.url).run_counts == {"sealed": 1}

@@ -55,7 +55,10 @@ def restore_archives(
                 owner=owner,
             ),
             completion=RestoreCompletion(
-                labels=run.labels, is_pinned=run.is_pinned, may_lack_pin=run.may_lack_pin
+                labels=run.labels,
+                is_pinned=run.is_pinned,
+                may_lack_pin=run.may_lack_pin,
+                versions=entry.edit_versions,
             ),
             roster=_upload_archive(client, store, entry, "roster", roster_digest)
             if roster_digest

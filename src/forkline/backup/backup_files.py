@@ -11,14 +11,15 @@ import contextlib
 import fnmatch
 import hashlib
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 
 from forkline.backup.backup_store import ARCHIVE_DIRECTORY, BackupStore
-from forkline.backup_schema import RunVersions
+from forkline.backup.store_errors import MissingFileError, UnreadableFileError
+from forkline.backup_schema import EditVersions, RunVersions
 from forkline.errors import CorruptDataError, ObjectStoreError
 from forkline.records.formats import archive
 from forkline.records.formats.archive_description import ArchiveContent, ArchiveDescription
@@ -26,6 +27,8 @@ from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.schema import Roster, RunConfig, RunInfo
 
 MANIFEST_PATTERN = "manifest-*.jsonl"
+
+T = TypeVar("T")
 
 
 class ManifestHeader(msgspec.Struct, frozen=True):
@@ -62,6 +65,12 @@ class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
         return [format_archive_name(self.run.run_id, digest) for digest in digests if digest]
 
     @property
+    def edit_versions(self) -> EditVersions | msgspec.UnsetType:
+        if self.versions is None:
+            return msgspec.UNSET
+        return msgspec.convert(self.versions, EditVersions, from_attributes=True)
+
+    @property
     def state(self) -> str:
         return "open" if self.run.state == "sealing" else self.run.state
 
@@ -91,6 +100,27 @@ def write_manifest(store: BackupStore, name: str, manifest: Manifest, *, is_new:
     with store.open_file(name) as path:
         if path.read_bytes() != content:
             raise ObjectStoreError(f"{store.locate_file(name)} differs from what was written")
+
+
+def read_with_retry(read: Callable[[], T]) -> T:
+    """Repeat a failed read, because a bucket can deny a file or damage it in transit.
+
+    Raises:
+        MissingFileError, UnreadableFileError: a later read may still succeed.
+        CorruptDataError: two reads have found the same damage.
+    """
+    try:
+        return read()
+    except CorruptDataError as error:
+        first_error = error
+    try:
+        return read()
+    except (MissingFileError, UnreadableFileError):
+        raise
+    except CorruptDataError as error:
+        if str(error) != str(first_error):
+            raise UnreadableFileError(str(error)) from None
+        raise
 
 
 def read_manifest_file(store: BackupStore, name: str) -> Manifest:

@@ -1,6 +1,7 @@
 """Removing the oldest backups of a directory or a bucket."""
 
 import contextlib
+import functools
 import logging
 from collections import defaultdict
 from collections.abc import Callable
@@ -13,6 +14,7 @@ from forkline.backup.backup_files import (
     list_manifests,
     read_manifest,
     read_manifest_file,
+    read_with_retry,
     write_manifest,
 )
 from forkline.backup.backup_store import BackupStore, open_backup_store
@@ -55,10 +57,11 @@ def prune_backups(
         retained: dict[str, Manifest] = {}  # by name
         for name in old_names:
             try:
-                manifest = read_manifest_file(store, name)
+                manifest = read_with_retry(functools.partial(read_manifest_file, store, name))
             except (MissingFileError, UnreadableFileError):  # it may name the only copy of a run
                 raise
-            except CorruptDataError:  # it restores nothing; its archives stay
+            except CorruptDataError as error:
+                report_retained(f"{error}; it restores nothing, so only its archives are kept")
                 continue
             for run_id, entry in manifest.entries.items():
                 if run_id not in kept_entries:

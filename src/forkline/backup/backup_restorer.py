@@ -31,6 +31,7 @@ from forkline.backup.backup_store import BackupStore, open_backup_store
 from forkline.backup.manifest_order import find_regressions
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
 from forkline.backup_schema import (
+    EditVersions,
     RestoreCompletion,
     RestoredRunRequest,
     RestoreOwner,
@@ -60,6 +61,8 @@ def restore_backup(
     client: Client, location: str | Path, run_ids: Sequence[str] = ()
 ) -> BackupSummary:
     """Restore the manifest at `location`, or the newest one there; or only `run_ids` of it.
+
+    One of `run_ids` that is open on both sides gets the union of their records.
 
     Raises:
         CorruptDataError: a file of the backup is missing or damaged. Nothing was restored.
@@ -97,10 +100,16 @@ def restore_backup(
         for _ in map_concurrently(functools.partial(_verify_archives, store), entries.values()):
             pass
     errors: dict[str, ForklineError] = {}
+    has_edits = any(
+        entry.edit_versions not in (msgspec.UNSET, EditVersions()) for entry in entries.values()
+    )
+    cluster_id = client.get_cluster_status().cluster_id if has_edits else None
 
     def try_restore_run(entry: RunEntry) -> str | None:
         with record_failure(client, entry.run.run_id, errors):
-            _restore_run(client, store, entry)
+            if entry.cluster_id != cluster_id:  # versions are comparable only within one cluster
+                entry = replace(entry, versions=None)
+            _restore_run(client, store, entry, may_merge=bool(run_ids))
             return entry.state
         return None
 
@@ -114,7 +123,7 @@ def _verify_archives(store: BackupStore, entry: RunEntry) -> None:
             pass
 
 
-def _restore_run(client: Client, store: BackupStore, entry: RunEntry) -> None:
+def _restore_run(client: Client, store: BackupStore, entry: RunEntry, *, may_merge: bool) -> None:
     run, run_id = entry.run, entry.run.run_id
     try:
         target = client.get_run(run_id)
@@ -158,7 +167,8 @@ def _restore_run(client: Client, store: BackupStore, entry: RunEntry) -> None:
             )
             client.finish_restore(run_id, deletion)
     else:
-        _add_content(client, store, entry, target, content or client.get_run_content(run_id))
+        content = content or client.get_run_content(run_id)
+        _add_content(client, store, entry, target, content, may_merge=may_merge)
 
 
 def _compute_entry_digest(entry: RunEntry) -> str:
@@ -240,18 +250,31 @@ def _get_description(run: RunInfo) -> dict[str, object]:
 
 
 def _add_content(
-    client: Client, store: BackupStore, entry: RunEntry, target: RunInfo, content: RunContent
+    client: Client,
+    store: BackupStore,
+    entry: RunEntry,
+    target: RunInfo,
+    content: RunContent,
+    *,
+    may_merge: bool = False,
 ) -> None:
-    """Add the records, the seal and the late records that `target` lacks, and let it serve."""
+    """Add the records, the seal and the late records that `target` lacks, and let it serve.
+
+    With `may_merge`, a run that is open on both sides may have records that `entry` lacks too.
+    """
     run, run_id = entry.run, entry.run.run_id
     record_ids = read_saved_ids(store, run_id, entry.records_digest)
-    _require_earlier_content(store, content, record_ids, entry, target)
+    _require_earlier_content(content, record_ids, entry, target, may_merge)
     missing_ids = record_ids.difference(content.record_ids)
     needs_seal = content.result != entry.result
     needs_owner = target.is_restoring or missing_ids or needs_seal
     owner = _build_owner(store, entry) if needs_owner else None
     completion = RestoreCompletion(
-        labels=run.labels, is_pinned=run.is_pinned, may_lack_pin=run.may_lack_pin, owner=owner
+        labels=run.labels,
+        is_pinned=run.is_pinned,
+        may_lack_pin=run.may_lack_pin,
+        owner=owner,
+        versions=entry.edit_versions,
     )
     restoration = RunRestoration(
         created_at=run.created_at, lost_disks=run.lost_disks, auto_seal=run.auto_seal
@@ -292,7 +315,7 @@ def _require_loss_marks(target: RunInfo, saved: RunInfo) -> None:
 
 
 def _require_earlier_content(
-    store: BackupStore, content: RunContent, record_ids: set[str], entry: RunEntry, target: RunInfo
+    content: RunContent, record_ids: set[str], entry: RunEntry, target: RunInfo, may_merge: bool
 ) -> None:
     if content.result not in (None, entry.result):
         state = "has another result" if entry.result else "is open"
@@ -305,13 +328,11 @@ def _require_earlier_content(
         return  # it must serve again, whatever it has acknowledged since
     is_in_use = not target.is_restoring and target.created_at == entry.run.created_at
     other_ids = set(content.record_ids) - record_ids
-    if other_ids and (entry.result or not is_in_use or record_ids.difference(content.record_ids)):
+    has_diverged = record_ids.difference(content.record_ids) and not may_merge
+    if other_ids and (entry.result or not is_in_use or has_diverged):
         advice = _format_advice(target)
         if is_in_use and not entry.result:
-            advice = (
-                f"; to keep the records of both, run `forkline runs submit {target.run_id} "
-                f"{store.locate_file(entry.archive_names[0])} --allow-incomplete`"
-            )
+            advice = f"; to keep the records of both, repeat the restore with --run {target.run_id}"
         raise ConflictError(
             f"it has {len(other_ids)} records in the cluster that the backup lacks{advice}"
         )

@@ -22,6 +22,7 @@ from forkline.backup.backup_files import (
 from forkline.backup.backup_store import BackupStore, open_backup_store
 from forkline.backup.manifest_order import Regression, find_regressions, mark_shared_runs
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
+from forkline.backup.store_errors import MissingFileError, UnreadableFileError
 from forkline.backup_schema import RunChanges, RunVersions
 from forkline.client import Client
 from forkline.errors import (
@@ -61,6 +62,7 @@ def write_backup(client: Client, location: str | Path, *, is_full: bool = False)
 
     Raises:
         ConflictError: another backup is writing to `location`.
+        UnavailableError: an earlier manifest cannot be read now. No manifest was written.
     """
     store = open_backup_store(location)
     with store.lock():
@@ -71,15 +73,20 @@ def write_backup(client: Client, location: str | Path, *, is_full: bool = False)
         except NotFoundError:  # the cluster has an earlier release
             changes = RunChanges(run_ids=None, cursor="")
         manifest = None
+        comparison_errors: list[str] = []
         if parent and changes.run_ids is not None:
             run_ids = dict.fromkeys((*changes.run_ids, *parent.failures))
             manifest = _save_changed_runs(client, store, run_ids, earlier_names[-1], changes)
         if manifest:
             changed_ids = manifest.entries.keys()
             compared_ids = changed_ids if changes.is_restored_copy else changed_ids & saved_ids
-            if _compare_runs(client, store, manifest.entries, earlier_names, changes, compared_ids):
+            if _compare_runs(
+                client, store, manifest.entries, earlier_names, changes, [], compared_ids
+            ):
                 manifest = None  # the cluster has lost something, so every run is compared
-        manifest = manifest or _save_all_runs(client, store, earlier_names, changes)
+        manifest = manifest or _save_all_runs(
+            client, store, earlier_names, changes, comparison_errors
+        )
         name = _add_manifest(store, manifest, earlier_names)
     run_counts = Counter(entry.state for entry in manifest.entries.values())
     return BackupSummary(
@@ -87,6 +94,7 @@ def write_backup(client: Client, location: str | Path, *, is_full: bool = False)
         run_counts,
         manifest.failures,
         is_incremental=bool(manifest.parent),
+        comparison_errors=comparison_errors,
     )
 
 
@@ -96,23 +104,41 @@ def _compare_runs(
     entries: dict[str, RunEntry],
     earlier_names: list[str],
     changes: RunChanges,
+    comparison_errors: list[str],
     run_ids: Collection[str] | None = None,
 ) -> dict[str, Regression]:
-    """Return the regressions of `entries`, and set `is_shared` in those of a restored copy."""
+    """Return the regressions of `entries`, and set `is_shared` in those of a restored copy.
+
+    A damaged manifest is skipped, and its error is added to `comparison_errors`.
+    """
 
     def read_versions(run_id: str) -> RunVersions:
         return client.get_run_versions(run_id).versions
 
-    if changes.is_restored_copy:
-        mark_shared_runs(store, entries, earlier_names)
-    return find_regressions(
+    read_errors: list[CorruptDataError] = []
+    regressions = find_regressions(
         store,
         entries,
         earlier_names,
         run_ids=run_ids,
         is_restored_copy=changes.is_restored_copy,
         read_versions=read_versions if changes.cluster_id else None,
+        read_errors=read_errors,
     )
+    comparison_errors += map(str, read_errors)
+    if changes.is_restored_copy:
+        mark_shared_runs(store, entries, earlier_names, read_errors)
+    for error in read_errors:
+        # The next backup would be compared with this one, and no longer with that manifest.
+        if isinstance(error, MissingFileError | UnreadableFileError):
+            if later_names := set(list_manifests(store)) - set(earlier_names):
+                location = store.locate_file(max(later_names))
+                raise ConflictError(f"another backup has written {location}")
+            raise UnavailableError(
+                f"{error}, so the backup cannot be compared with it; repeat the backup, or if "
+                "that manifest is lost, move it away"
+            )
+    return regressions
 
 
 def _add_manifest(store: BackupStore, manifest: Manifest, earlier_names: list[str]) -> str:
@@ -177,7 +203,11 @@ def _save_changed_runs(
 
 
 def _save_all_runs(
-    client: Client, store: BackupStore, earlier_names: list[str], changes: RunChanges
+    client: Client,
+    store: BackupStore,
+    earlier_names: list[str],
+    changes: RunChanges,
+    comparison_errors: list[str],
 ) -> Manifest:
     restoring_ids: list[str] = []
 
@@ -194,7 +224,7 @@ def _save_all_runs(
     reasons = dict.fromkeys(restoring_ids, "its restore is unfinished; repeat the restore")
     reasons |= {run_id: str(error) for run_id, error in errors.items()}
     failures = {run_id: reason for run_id, reason in reasons.items() if run_id not in entries}
-    regressions = _compare_runs(client, store, entries, earlier_names, changes)
+    regressions = _compare_runs(client, store, entries, earlier_names, changes, comparison_errors)
     # A restore creates a sealed run in one step, so an interrupted one can leave no run restoring.
     may_be_restoring = bool(restoring_ids) or changes.is_restored_copy
     for run_id, regression in regressions.items():

@@ -6,6 +6,7 @@ earlier state of this one.
 """
 
 import contextlib
+import functools
 import math
 from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import NamedTuple
@@ -17,6 +18,7 @@ from forkline.backup.backup_files import (
     format_archive_name,
     read_manifest_file,
     read_saved_ids,
+    read_with_retry,
 )
 from forkline.backup.backup_store import BackupStore
 from forkline.backup.store_errors import UnreadableFileError
@@ -37,6 +39,7 @@ def find_regressions(
     run_ids: Collection[str] | None = None,
     is_restored_copy: bool = False,
     read_versions: Callable[[str], RunVersions] | None = None,
+    read_errors: list[CorruptDataError] | None = None,
 ) -> dict[str, Regression]:
     """Return the runs of which `entries` lack something that an earlier manifest has.
 
@@ -44,9 +47,10 @@ def find_regressions(
         run_ids: The runs to compare. The default is all that the last backup names.
         is_restored_copy: Whether `entries` are from a restored copy that is not promoted.
         read_versions: Returns the versions of a deleted run, which its entry lacks.
+        read_errors: Receives the error of each earlier manifest that could not be compared.
     """
     regressions = {}
-    for name, run_id, earlier in _iterate_last_entries(store, earlier_names, run_ids):
+    for name, run_id, earlier in _iterate_last_entries(store, earlier_names, run_ids, read_errors):
         if run_id in regressions:
             continue
         entry, was_pinned = entries.get(run_id), earlier and earlier.run.is_pinned
@@ -62,10 +66,15 @@ def find_regressions(
 
 
 def mark_shared_runs(
-    store: BackupStore, entries: dict[str, RunEntry], earlier_names: list[str]
+    store: BackupStore,
+    entries: dict[str, RunEntry],
+    earlier_names: list[str],
+    read_errors: list[CorruptDataError],
 ) -> None:
     """Set `is_shared` in the `entries` of a restored copy that is not promoted."""
-    for _, run_id, earlier in _iterate_last_entries(store, earlier_names, list(entries)):
+    for _, run_id, earlier in _iterate_last_entries(
+        store, earlier_names, list(entries), read_errors
+    ):
         if earlier and (earlier.is_shared or earlier.cluster_id != entries[run_id].cluster_id):
             entries[run_id] = replace(entries[run_id], is_shared=True)
 
@@ -107,7 +116,10 @@ def describe_missing_content(
 
 
 def _iterate_last_entries(
-    store: BackupStore, names: list[str], run_ids: Collection[str] | None
+    store: BackupStore,
+    names: list[str],
+    run_ids: Collection[str] | None,
+    read_errors: list[CorruptDataError] | None,
 ) -> Iterator[tuple[str, str, RunEntry | None]]:
     """Yield the newest entry of each run, with the name of its manifest.
 
@@ -123,9 +135,12 @@ def _iterate_last_entries(
         if is_list_complete and not pending_names:
             return
         try:
-            entries, failures, format_version, parent, _ = read_manifest_file(store, name)
-        except CorruptDataError:
+            manifest = read_with_retry(functools.partial(read_manifest_file, store, name))
+        except CorruptDataError as error:
+            if read_errors is not None:
+                read_errors.append(error)
             continue
+        entries, failures, format_version, parent, _ = manifest
         if not is_list_complete:
             new_ids = [run_id for run_id in (*entries, *failures) if run_id not in listed_ids]
             pending_names |= dict.fromkeys(new_ids, name)
@@ -192,8 +207,12 @@ def _iterate_losses(
 ) -> Iterator[_Loss]:
     """Yield what `entry` lacks of `earlier`. Neither is a deletion."""
     subject, has_accepted_loss = None, _has_accepted_loss(entry, earlier, is_same_cluster)
-    with contextlib.suppress(CorruptDataError):  # a restore reports that damage
-        subject = describe_missing_content(store, entry, earlier, set())
+    for _ in range(2):  # a failed read can be transient. A restore reports lasting damage
+        skipped_names: set[str] = set()
+        with contextlib.suppress(CorruptDataError):
+            subject = describe_missing_content(store, entry, earlier, skipped_names)
+            if subject or not skipped_names:
+                break
     if subject and (entry.versions or subject != "the roster"):
         has_result = earlier.result in (None, entry.result)
         yield _Loss(subject, has_result and has_accepted_loss)
@@ -204,10 +223,20 @@ def _iterate_losses(
         yield _Loss("the pin", _has_unpin(versions, earlier, is_same_cluster) or is_given_up)
     if not earlier.run.labels.items() <= entry.run.labels.items():
         is_edited = any(
-            later.label_version > base.label_version if base else later.has_label_edit
+            _has_later_label_edit(later, base) if base else later.label_edit_count
             for later, base in _iterate_version_pairs(versions, earlier, is_same_cluster)
         )
         yield _Loss("labels", is_edited or has_accepted_loss)
+
+
+def _has_later_label_edit(later: EditVersions, base: EditVersions) -> bool:
+    """After a return to older disks, other edits can exceed the `label_version` of `base`."""
+    if later.label_version <= base.label_version:
+        return False
+    new_count, keys = later.label_edit_count - base.label_edit_count, later.label_edit_keys
+    if not base.label_edit_keys or new_count >= len(keys) > 0:
+        return True  # the log is too short to have the last edit of `base`
+    return new_count > 0 and keys[-1 - new_count :][:1] == base.label_edit_keys[-1:]
 
 
 def _has_unpin(versions: RunVersions, earlier: RunEntry, is_same_cluster: bool) -> bool:

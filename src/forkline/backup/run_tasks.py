@@ -27,6 +27,8 @@ class BackupSummary:
     restore_errors: dict[str, ForklineError] = field(default_factory=dict)  # by run ID
     is_incremental: bool = False  # `run_counts` then has only the runs that may have changed
     incomplete_run_ids: list[str] = field(default_factory=list)  # restored without late records
+    # The errors of the damaged manifests with which the backup could not be compared.
+    comparison_errors: list[str] = field(default_factory=list)
 
 
 @contextmanager

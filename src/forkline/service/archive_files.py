@@ -29,7 +29,7 @@ from forkline.service.lifecycle import (
     require_live,
     require_restored,
 )
-from forkline.service.restoration import check_result
+from forkline.service.restoration import check_result, continue_edit_versions
 
 CHUNK_BYTES = 2**20  # a larger message would delay the appends on its connection
 MAX_CONCURRENT_CHUNKS = 2  # one is sent while the other is synced
@@ -164,6 +164,7 @@ async def restore_archived_run(
             restore_owner=restoration.owner,
             is_restored_with_uncertain_pin=completion.may_lack_pin,
         )
+        planned = continue_edit_versions(planned, completion.versions) if is_final else planned
         # The lost disks were those of the original cluster. Epoch 0 precedes every disk of this
         # one, so the mark does not accept the loss of a disk here.
         losses = dict.fromkeys(restoration.lost_disks, 0)

@@ -24,7 +24,7 @@ from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import Endpoint, call_replicas
 from forkline.service.cluster_identity import mark_restored_copy
 from forkline.service.lifecycle import Lifecycle
-from forkline.service.restoration import get_edit_versions
+from forkline.service.restoration import continue_edit_versions, get_edit_versions
 
 MAX_TRANSACTION_RUNS = 120  # etcd allows 128 comparisons
 MAX_TRANSACTION_BYTES = 2**19
@@ -65,10 +65,13 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
     await context.directory.refresh()
     own_layout = ObjectLayout(context.cluster_id)
     runs = list(filter(_is_restorable, saved_runs))
-    if request.cluster_id != format_cluster_id(context.cluster_id):
-        runs = [_add_original_versions(run, request.cluster_id) for run in runs]
+    if is_own := request.cluster_id == format_cluster_id(context.cluster_id):
+        converted_runs = (_convert_run(context, layout, own_layout, run) for run in runs)
+        runs = list(map(continue_edit_versions, converted_runs, map(get_edit_versions, runs)))
+    else:
         await mark_restored_copy(context, {run.run_id for run in runs})
-    runs = [_convert_run(context, layout, own_layout, run) for run in runs]
+        runs = [_add_original_versions(run, request.cluster_id) for run in runs]
+        runs = [_convert_run(context, layout, own_layout, run) for run in runs]
     await registry.store.require_headroom()
     created_runs = await _create_runs(context, layout, layout_revision, runs)
     created_ids = {run.run_id for run in created_runs}
@@ -76,6 +79,10 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
     stored = {run.run_id: run for run in await registry.find_runs(others)}
     # An interrupted request can have created these.
     await _witness_runs(context, layout, [run for run in stored.values() if run.version == 1])
+    for key, run in stored.items():
+        if is_own and run.is_pinned and run.pin_version > others[key].pin_version:
+            # The next segment has that pin, which the nodes may have just taken from an older one.
+            others[key] = replace(others[key], pin_version=run.pin_version)
     differences = {key: _describe_difference(run, others[key]) for key, run in stored.items()}
     restored_runs = (*created_runs, *(run for key, run in stored.items() if not differences[key]))
     return RestoredSegment(

@@ -164,7 +164,7 @@ class RunRequestGuard(RequestGuard):
             if self._find_own_entry(run.request_logs):
                 return run
             changed = change(run)
-            logs = self._log_request(run.request_logs, has_effect=changed != run)
+            logs = self._log_request(changed.request_logs, has_effect=changed != run)
             return replace(changed, request_logs=logs)
 
         return change_once

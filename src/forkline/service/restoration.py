@@ -19,7 +19,7 @@ from forkline.backup_schema import (
     RunVersions,
 )
 from forkline.errors import ConflictError, InvalidRequestError
-from forkline.metadata.model import Run
+from forkline.metadata.model import RequestLog, Run
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.replication.reducers import RecordCounts, Selection
 from forkline.service.background.run_mover import RunMover
@@ -123,10 +123,30 @@ async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
 
 
 def get_edit_versions(run: Run) -> EditVersions:
+    log = run.request_logs.get("labels", RequestLog())
     return EditVersions(
         pin_version=run.pin_version,
         label_version=run.label_version,
-        has_label_edit="labels" in run.request_logs,
+        label_edit_count=log.count,
+        label_edit_keys=log.keys,
+    )
+
+
+def continue_edit_versions(run: Run, versions: EditVersions | msgspec.UnsetType) -> Run:
+    """Return a run that has served no client, with the `versions` that it had before its loss.
+
+    Backups and segments from before the loss are compared with its later edits.
+    """
+    if not versions:
+        return run
+    is_same_pin = versions.pin_version % 2 == run.is_pinned
+    log = RequestLog(versions.label_edit_count, versions.label_edit_keys)
+    is_longer = log.count > get_edit_versions(run).label_edit_count
+    return replace(
+        run,
+        pin_version=max(run.pin_version, versions.pin_version if is_same_pin else 0),
+        label_version=max(run.label_version, versions.label_version),
+        request_logs=run.request_logs | ({"labels": log} if is_longer else {}),
     )
 
 
@@ -174,6 +194,7 @@ async def finish_restore(
                 edited_labels=None if completion.labels == run.config.labels else completion.labels,
                 label_version=run.label_version + 1,
             )
+            run = continue_edit_versions(run, completion.versions)
         if completion.may_lack_pin:
             run = replace(run, is_restored_with_uncertain_pin=True)
         return replace(run, is_restoring=False, is_suspended=False, restore_owner=None)

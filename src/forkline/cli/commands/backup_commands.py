@@ -38,10 +38,17 @@ def back_up_cluster(
     arguments["unavailable_timeout_seconds"] = connection.timeout
     with Client(connection.url, **arguments) as client:
         summary = write_backup(client, directory, is_full=is_full)
+    for error in summary.comparison_errors:
+        print_diagnostic(error, "error")
     if summary.failures:
         for run_id, reason in summary.failures.items():
             print_diagnostic(f"run {run_id}: {reason}", "error")
         raise UnavailableError(f"{summary.manifest_path} lacks {len(summary.failures)} runs")
+    if summary.comparison_errors:
+        raise UnavailableError(
+            f"{summary.manifest_path} has every run of the cluster, but could not be compared "
+            "with a damaged manifest. The next backup is compared with this one"
+        )
     message = f"Wrote {summary.manifest_path}: {_format_counts(summary.run_counts)}"
     message += " may have changed." if summary.is_incremental else "."
     document = {
