@@ -15,8 +15,8 @@
 
 **Cost.** The kernel cache replaces a private attribute of Numba's dispatcher. A large document's copy takes memory while it is parsed.
 
-**Unchanged.** `EIO` on a read of the log ends the replica without marking damage: the error may be transient, and the other replicas
-serve meanwhile. A hard descriptor limit below `--max-connections` is not refused, because nodes with few clients work under it;
+**Unchanged.** `EIO` on a read of the log ended the replica without marking damage, until [a later fix](bad-sector-crash-loops-a-node.md).
+A hard descriptor limit below `--max-connections` is not refused, because nodes with few clients work under it;
 a failed `accept` is logged and retried.
 
 **Tests.** `tests/node/test_system_errors.py` and `tests/reduce/partitions/test_tailer.py`. The use of `iif` has none, because it needs an old SQLite.

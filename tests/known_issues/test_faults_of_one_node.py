@@ -1,9 +1,6 @@
-"""A read error, a stalled disk, a paused reducer or a drain fails what a majority could serve."""
+"""A stalled disk, a paused reducer or a drain fails what a majority could serve."""
 
 import asyncio
-import errno
-
-import pytest
 
 from forkline.reduce.memory.memory_admission import MemoryAdmission
 from forkline.reduce.memory.node_usage import NodeUsage, UsageKind, create_usage_memory
@@ -14,92 +11,16 @@ from tests.known_issues.expected_failures import (
     expect_no_error,
     xfail_with_trigger,
 )
-from tests.simulator.disk import InjectedDiskError, SimulatedDisk
 from tests.simulator.event_loop import ProcessLoop, Scheduler
-from tests.simulator.reducers import count_records, create_record, decode_archive
-from tests.simulator.steps import RUN_ID, call_ingress, create_run, list_paths, submit_records
+from tests.simulator.reducers import count_records, decode_archive
+from tests.simulator.steps import RUN_ID, call_ingress, list_paths
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     get_outcome,
     get_run,
     get_stored_run,
-    set_draining,
     simulate,
 )
-
-
-@pytest.fixture
-def damage_files(monkeypatch):
-    """A function after which reads of a machine's matching files fail, until they are rewritten."""
-    bad_files, read_ranges, write = set(), SimulatedDisk.read_ranges, SimulatedDisk.write
-
-    def read_or_fail(disk, path, ranges):
-        if disk._file_system.files.get(path) in bad_files:
-            raise InjectedDiskError(errno.EIO, f"a bad sector in {path}")
-        return read_ranges(disk, path, ranges)
-
-    def write_and_remap(disk, path, offset, buffers):
-        if not offset:
-            bad_files.discard(disk._file_system.files.get(path))
-        write(disk, path, offset, buffers)
-
-    def damage(machine, name):
-        files = [file for path, file in machine.file_system.files.items() if name in path]
-        assert files
-        bad_files.add(files[0])
-
-    monkeypatch.setattr(SimulatedDisk, "read_ranges", read_or_fail)
-    monkeypatch.setattr(SimulatedDisk, "write", write_and_remap)
-    return damage
-
-
-@xfail_with_trigger("a read error during the start ends the process, at every start")
-@pytest.mark.parametrize("name", [".segment", "checkpoint."])
-def test_node_with_a_bad_sector_starts_and_recovers(damage_files, name, has_trigger):
-    async def steps(cluster):
-        first, _, third = cluster.machines
-        await create_run(first)
-        await submit_records(first, range(5))
-        await asyncio.sleep(1)
-        third.kill_node()
-        if has_trigger:
-            damage_files(third, name)
-        third.start()
-        await asyncio.sleep(5)
-        assert_correct(third.has_recovered(), repr(third.exit_error))
-
-    simulate(steps)
-
-
-@xfail_with_trigger("a peer's read error is neither damage nor unavailability")
-def test_commit_reads_its_part_from_a_peer_without_a_bad_sector(damage_files, has_trigger):
-    async def steps(cluster):
-        first, records = cluster.machines[0], [create_record(RUN_ID, 0)]
-        await create_run(first)
-        part_id = await call_ingress(first, lambda i: i.runs.stage_part(RUN_ID, records))
-        await asyncio.sleep(1)
-        if has_trigger:
-            damage_files(first, ".segment")
-        await call_ingress(first, lambda ingress: ingress.runs.commit_parts(RUN_ID, [part_id]))
-
-    with expect_no_error(InjectedDiskError):
-        simulate(steps)
-
-
-@xfail_with_trigger("a peer's read error is neither damage nor unavailability")
-def test_drain_copies_an_archive_from_a_peer_without_a_bad_sector(damage_files, has_trigger):
-    async def steps(cluster):
-        machine = cluster.machines[0]
-        await create_sealed_run(machine)
-        names = (await get_run(machine)).nodes
-        for name in names[:2] if has_trigger else ():
-            damage_files(cluster.nodes[name], ".archive")
-        await set_draining(machine, names[0], True)
-        await asyncio.sleep(10)
-        assert_correct(names[0] not in (await get_run(machine)).nodes, "the drain does not end")
-
-    with expect_no_error(InjectedDiskError):
-        simulate(steps, 4)
 
 
 @xfail_with_trigger("a reducer answers pings while the thread that reads its file is blocked")

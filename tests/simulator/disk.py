@@ -1,13 +1,14 @@
-"""A disk with a page cache, unsynced directory operations, torn writes and failed writes."""
+"""A disk with a page cache, unsynced directory operations, torn writes, I/O errors and stalls."""
 
 import asyncio
 import errno
 import random
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
 
 from forkline.storage.disk import Inode
+from forkline.storage.segment import PAGE_SIZE
 from tests.simulator.event_loop import ProcessLoop
 
 T = TypeVar("T")
@@ -15,6 +16,7 @@ T = TypeVar("T")
 # Smaller than a real sector, because simulated commits are small.
 SECTOR_SIZE = 64
 CAPACITY_BYTES = 2**30
+STALL_POLL_SECONDS = 0.05
 
 
 class Interrupted(BaseException):
@@ -30,6 +32,16 @@ class File:
     durable: bytes = b""
     cached: bytes = b""
     has_failed_sync: bool = False  # the kernel marked the cached pages clean without writing them
+    # The offsets of the pages whose reads fail. A write of a whole page repairs it.
+    bad_pages: set[int] = field(default_factory=set)
+
+    def get_readable_content(self) -> bytes:
+        """Return the cached bytes with zeros in place of the bad pages."""
+        content = self.cached
+        for start in self.bad_pages:
+            end = min(start + PAGE_SIZE, len(content))
+            content = content[:start] + bytes(max(end - start, 0)) + content[end:]
+        return content
 
 
 class Volume(NamedTuple):
@@ -50,6 +62,8 @@ class FileSystem:
         self.displaced_contents: set[bytes] = set()  # of the files that faults have taken away
         self.free_bytes = CAPACITY_BYTES
         self.latency_seconds = 0.001
+        self.failing_read_count = 0.0  # that many of the next reads fail, in whichever file
+        self.is_stalled = False  # no operation takes effect or returns meanwhile
         # The exception that a later mutation raises, after `fault_countdown` others.
         self.fault: BaseException | None = None
         self.fault_countdown = 0
@@ -111,6 +125,14 @@ class FileSystem:
         file.cached = bytes(content) if file.cached == file.durable else file.cached
         file.durable = bytes(content)
 
+    def add_bad_page(self, path: str) -> None:
+        file = self.files[path]
+        file.bad_pages.add(self._rng.randrange(0, len(file.durable), PAGE_SIZE))
+
+    def repair_pages(self) -> None:
+        for file in self.files.values():
+            file.bad_pages.clear()
+
     def take_fault(self) -> BaseException | None:
         if self.fault is None:
             return None
@@ -162,6 +184,9 @@ class SimulatedDisk:
 
     run_commit = run
 
+    def sleep(self, seconds: float) -> None:
+        """An operation takes no simulated time."""
+
     def get_absolute_path(self, path: str) -> str:
         return f"{self._file_system.name}/{path}"
 
@@ -195,8 +220,17 @@ class SimulatedDisk:
         }
 
     def read_ranges(self, path: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
-        content = self._file_system.files.get(path, File()).cached
-        return [content[offset : offset + size] for offset, size in ranges]
+        """As on Linux, a read that begins in a bad page fails, and an earlier one is short."""
+        file, contents = self._file_system.files.get(path, File()), []
+        if file.cached and self._file_system.failing_read_count:
+            self._file_system.failing_read_count -= 1
+            raise InjectedDiskError(errno.EIO, f"a failed read of {path}")
+        for offset, size in ranges:
+            end = min([offset + size, *(p for p in file.bad_pages if p + PAGE_SIZE > offset)])
+            if end <= offset < min(offset + size, len(file.cached)):
+                raise InjectedDiskError(errno.EIO, f"a bad sector in {path}")
+            contents.append(file.cached[offset:end])
+        return contents
 
     def write(self, path: str, offset: int, buffers: Sequence[bytes]) -> None:
         data = b"".join(buffers)
@@ -210,6 +244,9 @@ class SimulatedDisk:
         if fault and self._rng.random() < 0.3:
             data = data[: self._rng.randint(0, len(data))]
         old = file.cached
+        file.bad_pages -= {
+            p for p in file.bad_pages if offset <= p <= offset + len(data) - PAGE_SIZE
+        }
         file.cached = old[:offset].ljust(offset, b"\0") + data + old[offset + len(data) :]
         if fault:
             file.has_failed_sync = isinstance(fault, OSError)
@@ -261,6 +298,9 @@ class SimulatedDisk:
     def _execute(self, operation: Callable[[], object], future: asyncio.Future[Any]) -> None:
         """Stand for the worker thread, which a cancellation does not stop."""
         if not self._loop.is_alive:
+            return
+        if self._file_system.is_stalled:
+            self._controller.call_later(STALL_POLL_SECONDS, self._execute, operation, future)
             return
         try:
             self._loop.call_later(self._draw_latency(), resolve_future, future, operation())

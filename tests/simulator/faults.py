@@ -4,6 +4,7 @@ import asyncio
 import errno
 import functools
 import itertools
+import math
 from collections.abc import Awaitable, Callable, Iterable
 
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
@@ -38,7 +39,7 @@ class FaultInjector:
         self._snapshots: dict[str, list[dict[str, bytes]]] = {}  # by host
 
     def heal(self) -> None:
-        """End every fault. Flipped bits remain."""
+        """End every fault. Flipped bits and bad sectors remain."""
         cluster, network = self._cluster, self._cluster.network
         while self._reversals and self._rng.random() < 0.8:
             self._reversals.pop()()
@@ -51,6 +52,8 @@ class FaultInjector:
             network.unblock(blockage)
         for machine in cluster.machines:
             machine.file_system.fault = None
+            machine.file_system.failing_read_count = 0
+            machine.file_system.is_stalled = False
             machine.file_system.free_bytes = CAPACITY_BYTES
             machine.start()
             if machine.node_name in self.removed_names:
@@ -126,6 +129,33 @@ class FaultInjector:
 
     def slow_disk(self, machine: Machine) -> None:
         self._set_temporarily(machine.file_system, "latency_seconds", 0.2, 0.001)
+
+    def stall_disk(self, machine: Machine) -> None:
+        """Block every disk operation, often until the faults end."""
+        machine.file_system.is_stalled = True
+        delay_seconds = self.draw_duration(20)
+        self._controller.call_later(
+            delay_seconds, setattr, machine.file_system, "is_stalled", False
+        )
+
+    def fail_reads(self, machine: Machine) -> None:
+        """Fail a few reads, or all for a while. That is no damage, so any disk may do so."""
+        if self._rng.random() < 0.5:
+            self._set_temporarily(machine.file_system, "failing_read_count", math.inf, 0)
+        else:
+            machine.file_system.failing_read_count = self._rng.randint(1, 6)
+        if self._rng.random() < 0.5:
+            self.restart_replica(machine)
+
+    def add_bad_sector(self, machine: Machine) -> None:
+        files = machine.file_system.files
+        paths = [path for path, file in files.items() if "/" in path and file.durable]
+        if paths and self.budget.try_damage(machine, path := self._rng.choice(paths)):
+            self._cluster.record_event("bad sector in " + path.rpartition(".")[2][:7], path)
+            machine.may_be_corrupt = True
+            machine.file_system.add_bad_page(path)
+            if self._rng.random() < 0.5:
+                self.restart_replica(machine)
 
     def fill_disk(self, machine: Machine) -> None:
         free_bytes = self._rng.choice((0, RESERVED_DISK_BYTES // 16, RESERVED_DISK_BYTES // 2))

@@ -219,4 +219,5 @@ class SimulatedReducer:
         return sorted(records)
 
     def _read_file(self, absolute_path: str) -> bytes:
-        return self._file_system.files.get(absolute_path.partition("/")[2], File()).cached
+        file = self._file_system.files.get(absolute_path.partition("/")[2], File())
+        return file.get_readable_content()

@@ -256,6 +256,7 @@ class FaultSchedule:
         weights, majority_faults = store_faults.get_fault_weights(), self._list_majority_faults()
         faults = (*self._list_single_faults(), *self._list_composite_faults(), *weights)
         faults += (self.delete_behind_partition, self.silence_node, self.flap_node)
+        faults += (self._faults.stall_disk, self._faults.fail_reads, self._faults.add_bad_sector)
         fault = {fault.__name__: fault for fault in (*faults, *majority_faults)}[name]
         budget.is_cumulative = fault in weights
         budget.allows_majority |= fault in majority_faults

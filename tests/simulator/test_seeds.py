@@ -72,6 +72,12 @@ def test_promises_hold_while_nodes_are_replaced(fault_name):
     assert event_counts["drained_automatically"] == event_counts["rejoined"] > 0
 
 
+@pytest.mark.parametrize("fault_name", ["stall_disk", "fail_reads", "add_bad_sector"])
+def test_promises_hold_with_read_errors_and_stalls(fault_name):
+    event_counts = sum((run_seed(seed, fault_name).event_counts for seed in range(20)), Counter())
+    assert event_counts[fault_name] > 0
+
+
 @pytest.mark.parametrize("name", SEARCHED_BUGS)
 def test_planted_bug_is_found(name):
     """The search starts from scratch, because any change to the code changes every trace."""

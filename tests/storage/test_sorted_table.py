@@ -1,5 +1,6 @@
 """The SQLite table that holds a node's copy of the metadata."""
 
+import errno
 import random
 import sqlite3
 from contextlib import closing, suppress
@@ -9,6 +10,7 @@ import pytest
 
 from forkline.errors import CorruptDataError
 from forkline.storage import sorted_table
+from forkline.storage.disk import LocalDisk
 from forkline.storage.sorted_table import SqliteTable
 
 
@@ -325,3 +327,43 @@ def test_scrub_finds_a_used_page_in_the_free_list(tmp_path, monkeypatch, damage,
                 verify_free_pages()
         else:
             verify_free_pages()
+
+
+def fail_queries(monkeypatch, code, unreadable_names=()):
+    """Make SQLite fail with `code`, and the reads of the named files with `EIO`."""
+    read_ranges = LocalDisk.read_ranges
+
+    def read_or_fail(disk, path, ranges):
+        if path in unreadable_names:
+            raise OSError(errno.EIO, "a bad sector")
+        return read_ranges(disk, path, ranges)
+
+    error = sqlite3.DatabaseError("a failed query")
+    error.sqlite_errorcode = code
+    monkeypatch.setattr(SqliteTable, "_read_range", mock.Mock(side_effect=error))
+    monkeypatch.setattr(LocalDisk, "read_ranges", read_or_fail)
+    monkeypatch.setattr(LocalDisk, "sleep", mock.Mock())
+
+
+@pytest.mark.parametrize(
+    ("code", "unreadable_names", "error_type"),
+    [
+        (sqlite3.SQLITE_CORRUPT, [], OSError),
+        (sqlite3.SQLITE_CORRUPT, ["table"], CorruptDataError),
+        (sqlite3.SQLITE_CORRUPT, ["table", "table-journal", "identity.json"], OSError),
+        (sqlite3.SQLITE_IOERR_CORRUPTFS, ["table"], CorruptDataError),
+        (sqlite3.SQLITE_IOERR_CORRUPTFS, ["table-journal"], OSError),
+        (sqlite3.SQLITE_IOERR_FSYNC, ["table"], OSError),
+    ],
+)
+def test_only_a_lasting_read_error_is_damage(tmp_path, code, unreadable_names, error_type):
+    (tmp_path / "identity.json").write_text("{}")
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        table.write({"run": b"sealed result"})
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            fail_queries(monkeypatch, code, unreadable_names)
+            with pytest.raises(error_type):
+                table.scan("", "z", 1)
+    assert (tmp_path / "table-journal").exists() == (unreadable_names != ["table-journal"])
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        assert table.scan("", "z", 1) == {"run": b"sealed result"}

@@ -8,6 +8,7 @@ from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream
 from forkline.replication.reducers import Reducers
 from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.read_errors import convert_read_errors, require_readable_device
 
 VERIFICATION_REUSE_SECONDS = 120.0
 
@@ -42,6 +43,8 @@ class ArchiveVerifier:
             try:
                 await self.verify_file(stream, path)
             except CorruptDataError as error:
+                with convert_read_errors(path):  # an outage of the device is no damage of the file
+                    await disk.run(functools.partial(require_readable_device, disk))
                 if was_intact:
                     logger.error("the archive of %s is damaged: %s", stream_id, error)
                     self.corruption_count += 1

@@ -17,6 +17,7 @@ from forkline.records.formats.summary_format import SUMMARY_DIRECTORY, SUMMARY_S
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import FetchSummary, ScanSummaries
 from forkline.rpc.transport import Handlers
+from forkline.storage.read_errors import salvage_ranges
 from forkline.utils.concurrency import repeat_forever
 
 MAX_FILE_COUNT, MAX_TOTAL_BYTES = 2**14, 2**34
@@ -102,7 +103,9 @@ class SummaryKeeper:
 
         def describe_file(name: str) -> _SummaryFile:
             path = f"{SUMMARY_DIRECTORY}/{name}"
-            [header] = disk.read_ranges(path, [(0, summary_format.MAX_SUMMARY_HEADER_BYTES)])
+            [(header, _)] = salvage_ranges(
+                disk, path, [(0, summary_format.MAX_SUMMARY_HEADER_BYTES)]
+            )
             stream_id = summary_format.read_summary_stream_id(header)
             needs_upload = self._tier is not None and name.endswith(SUMMARY_SUFFIX)
             return _SummaryFile(stream_id, disk.get_size(path), needs_upload)

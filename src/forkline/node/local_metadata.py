@@ -23,7 +23,7 @@ from forkline.node.etcd_login import enable_authentication, load_or_create_login
 from forkline.node.listeners import open_listener, reserve_port
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
 from forkline.settings import MetadataLogin, TlsSettings
-from forkline.storage.sorted_table import SQLITE_ERRORS
+from forkline.storage.sqlite_errors import SQLITE_ERRORS
 from forkline.utils.tls import create_client_context
 
 MetadataKind = Literal["sqlite", "etcd"]

@@ -156,7 +156,9 @@ class Reconciler:
                 self._sweeper.sweep_files,
                 self._uploads.remove_expired_uploads,
                 self._run_reconciler.last_copies.count_holders,
-                SpaceReclaimer(self._replica, self._has_damaged_streams).free_space,
+                SpaceReclaimer(
+                    self._replica, self._has_damaged_streams, self.poller.active_runs.values
+                ).free_space,
             ):
                 group.create_task(repeat_forever(step, POLL_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._sweeper.check_archives, ARCHIVE_CHECK_SECONDS))

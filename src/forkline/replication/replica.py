@@ -184,10 +184,15 @@ class Replica:
         return StreamListings(self.get_epochs(self.epochs), items)
 
     async def fetch_batches(self, request: FetchBatches) -> list[Batch]:
+        """Return some of the batches. An empty reply means that this replica has none of them."""
+        has_batches = False
         async with aclosing(self.store.read_batches(request.stream_id, request.batches)) as groups:
             async for group in groups:
                 if group:
                     return group
+                has_batches = True
+        if has_batches:
+            raise UnavailableError(f"{self.name} cannot read the batches of {request.stream_id!r}")
         return []
 
     async def read_archive(self, request: ReadArchive) -> bytes:

@@ -1,7 +1,8 @@
 """Freeing the log's space, and reserving the space that this needs on a full disk."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
+from forkline.metadata.model import Run
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
 from forkline.storage.ballast import (
     TOMBSTONE_BYTES,
@@ -13,17 +14,24 @@ from forkline.storage.ballast import (
 
 
 class SpaceReclaimer:
-    def __init__(self, replica: Replica, has_damaged_streams: Callable[[], bool]) -> None:
+    def __init__(
+        self,
+        replica: Replica,
+        has_damaged_streams: Callable[[], bool],
+        list_active_runs: Callable[[], Iterable[Run]],
+    ) -> None:
         self._replica = replica
         self._has_damaged_streams = has_damaged_streams
+        self._list_active_runs = list_active_runs
         self._is_ballast_verified = False
 
     async def free_space(self) -> None:
         store = self._replica.store
+        if needs_old_segments := self._needs_old_segments():
+            await store.log.retry_unreadable_pages()
         reserved_bytes = self._replica.context.settings.reserved_disk_bytes
         free_bytes = store.log.disk.get_free_bytes()
-        # Files that are missing may return, and then match the old checkpoint with the others.
-        first_number = store.log.first_new_number if self._has_damaged_streams() else 0
+        first_number = store.log.first_new_number if needs_old_segments else 0
         is_urgent = free_bytes < 2 * reserved_bytes
         await store.compact(
             max_copy_bytes=self._compute_max_copy_bytes(free_bytes),
@@ -33,6 +41,24 @@ class SpaceReclaimer:
         await store.log.remove_recycled_files(is_urgent=is_urgent)
         if not store.log.released_segments:  # else the free space is about to change
             await self._adjust_ballast(first_number)
+
+    def _needs_old_segments(self) -> bool:
+        """Whether the segments of earlier processes may hold batches that no peer has supplied.
+
+        Files that are missing may return, and then match the old checkpoint with the others.
+        Unreadable pages may too, and can also hold the batches of a stream that awaits its archive.
+        """
+        replica = self._replica
+        if self._has_damaged_streams():
+            return True
+        return bool(replica.store.log.list_unreadable_segments()) and any(
+            stream.state == "closed"
+            and replica.name in stream.replicas
+            and not replica.archives.has_intact_archive(stream.stream_id)
+            and replica.store.find_missing(stream.stream_id, stream.manifest or {})
+            for run in self._list_active_runs()
+            for stream in run.streams
+        )
 
     def _compute_max_copy_bytes(self, free_bytes: int) -> int:
         """Repairs can use all of their share, and a deletion must free space even then."""

@@ -5,9 +5,10 @@ import hashlib
 import logging
 from collections.abc import Sequence
 
-from forkline.errors import UnavailableError
+from forkline.errors import CorruptDataError, UnavailableError
 from forkline.storage.disk import Disk
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
+from forkline.storage.read_errors import convert_read_errors, salvage_ranges
 from forkline.utils.call_batching import CallBatcher
 from forkline.utils.concurrency import Coalescer
 
@@ -124,8 +125,13 @@ class ArchiveStore:
         return changed_paths
 
     async def read(self, stream_id: str, offset: int, size: int) -> bytes:
+        """Raises `CorruptDataError` for an unreadable page. The caller has the file verified."""
         path = self.require_archive(stream_id)
-        [data] = await self.disk.run(lambda: self.disk.read_ranges(path, [(offset, size)]))
+        read = functools.partial(salvage_ranges, self.disk, path, [(offset, size)])
+        with convert_read_errors(path):
+            [(data, unreadable_offsets)] = await self.disk.run(read)
+        if unreadable_offsets:
+            raise CorruptDataError(f"cannot read {path} at offset {unreadable_offsets[0]}")
         return data
 
     async def install(self, stream_id: str, temporary_path: str) -> None:

@@ -20,6 +20,7 @@ from forkline.storage.batch_sets import (
 )
 from forkline.storage.log import Log, Segment
 from forkline.storage.positions import EXTENT, Extents
+from forkline.storage.read_errors import convert_read_errors, salvage_ranges
 from forkline.storage.segment import Batch, TableEntry, compute_checksum
 
 READ_BYTES = 2**20  # appends wait while a group is sent or copied
@@ -69,10 +70,11 @@ class BatchStore:
         self._live_bytes: Counter[int] = Counter()  # by segment number
         self._written_bytes: Counter[int] = Counter()  # likewise, with the dropped batches
         self._shared_numbers: set[int] = set()  # of the segments that several streams have written
-        self._damaged_numbers: set[int] = set()  # of the segments that have failed a scrub
+        self._damaged_numbers: set[int] = set()  # of the segments that failed a scrub or replay
 
     async def load(self) -> None:
         await self.log.disk.run(functools.partial(self.log.replay, self._index_entries))
+        self._damaged_numbers = {s.number for s in self.log.list_unreadable_segments()}
 
     def add(self, batch: Batch) -> None:
         """Append `batch` unless its ID is present."""
@@ -246,8 +248,10 @@ class BatchStore:
             if (segment := self.log.segments.get(number)) is None:
                 continue
             ranges = [(position.offset, position.size) for position in group]
-            read = functools.partial(self.log.disk.read_ranges, segment.get_path(), ranges)
-            for position, data in zip(group, await self.log.disk.run(read), strict=True):
+            read = functools.partial(salvage_ranges, self.log.disk, segment.get_path(), ranges)
+            with convert_read_errors(segment.get_path()):
+                contents = await self.log.disk.run(read)
+            for position, (data, _) in zip(group, contents, strict=True):
                 origin, sequence, _, _, _, record_count, checksum = position
                 if compute_checksum(data) == checksum:
                     batches.append(Batch(stream_id, origin, sequence, record_count, checksum, data))

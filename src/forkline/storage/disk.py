@@ -36,6 +36,9 @@ class Disk(Protocol):
     async def run_commit(self, operation: Callable[[], None]) -> None:
         """Run the log's write and fsync. A fast disk may block the event loop for them."""
 
+    def sleep(self, seconds: float) -> None:
+        """Block between two attempts of a read."""
+
     def get_absolute_path(self, path: str) -> str: ...
 
     def get_free_bytes(self) -> int:
@@ -101,6 +104,9 @@ class LocalDisk:
             self._time_commit(operation)
         else:
             await self.run(lambda: self._time_commit(operation))
+
+    def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)
 
     def get_absolute_path(self, path: str) -> str:
         return f"{self._root}/{path}"

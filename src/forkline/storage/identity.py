@@ -1,12 +1,12 @@
 """The file that ties a data directory to one node of one cluster, and to a format version."""
 
-import contextlib
 import logging
 import random
 
 import msgspec
 
 from forkline.storage.disk import Disk
+from forkline.storage.read_errors import convert_read_errors, salvage_ranges
 
 # Each version keeps earlier releases from opening records and archives that they cannot read.
 FORMAT_VERSION = 5
@@ -30,7 +30,7 @@ class Identity(msgspec.Struct):
 
 def read_identity(disk: Disk) -> Identity | None:
     """Return None if the directory has no readable identity file."""
-    [content] = disk.read_ranges(IDENTITY_PATH, [(0, MAX_IDENTITY_SIZE)])
+    [(content, _)] = salvage_ranges(disk, IDENTITY_PATH, [(0, MAX_IDENTITY_SIZE)])
     try:
         return msgspec.json.decode(content, type=Identity)
     except ValueError:
@@ -54,7 +54,7 @@ def claim_directory(disk: Disk, cluster_id: bytes, node_name: str, rng: random.R
     """
     expected = Identity(FORMAT_VERSION, cluster_id.hex(), node_name, rng.randbytes(8).hex())
     size = disk.list_files(".").get(IDENTITY_PATH, 0)
-    [content] = disk.read_ranges(IDENTITY_PATH, [(0, size)])
+    [(content, _)] = salvage_ranges(disk, IDENTITY_PATH, [(0, size)])
     try:
         found = msgspec.json.decode(content, type=Identity)
     except (msgspec.DecodeError, UnicodeDecodeError):
@@ -80,8 +80,8 @@ def claim_directory(disk: Disk, cluster_id: bytes, node_name: str, rng: random.R
 def repair_identity(disk: Disk, expected: bytes) -> bool:
     """Write the identity file again unless the device has `expected`. Return whether it was."""
     disk.evict(IDENTITY_PATH)
-    with contextlib.suppress(OSError):
-        if disk.read_ranges(IDENTITY_PATH, [(0, MAX_IDENTITY_SIZE)]) == [expected]:
+    with convert_read_errors(IDENTITY_PATH):
+        if salvage_ranges(disk, IDENTITY_PATH, [(0, MAX_IDENTITY_SIZE)])[0].data == expected:
             return False
     # In place, because a new inode makes the directory look like a copy.
     disk.resize(IDENTITY_PATH, len(expected))

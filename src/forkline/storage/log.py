@@ -6,10 +6,9 @@ import hashlib
 import logging
 import math
 import random
-from array import array
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, field, replace
 from typing import NoReturn
 
 from forkline.errors import CorruptDataError, UnavailableError
@@ -19,8 +18,10 @@ from forkline.storage.positions import (
     CommitMemory,
     ReplayedSegment,
     SegmentPosition,
+    build_replayed_segment,
     find_lost_entries,
 )
+from forkline.storage.read_errors import has_readable_page, salvage_ranges
 from forkline.storage.segment import (
     PAGE_SIZE,
     SALT_SIZE,
@@ -55,6 +56,7 @@ class Segment:
     size: int = 0
     batch_count: int = 0
     changed_at: float = 0.0  # event loop time
+    unreadable_offsets: Sequence[int] = ()  # of the pages that the replay could not read
 
     def get_path(self, suffix: str = "segment") -> str:
         return f"{LOG_DIRECTORY}/{self.number:010d}-{self.salt.hex()}.{suffix}"
@@ -126,9 +128,10 @@ class Log:
                 entries, damaged = self._load_entries(segment, sizes.get(f"{stem}.index", 0))
                 segment.batch_count = len(entries)
                 self.segments[segment.number] = segment
-                self.positions[segment.number] = segment.get_position(len(damaged))
-                offsets = array("I", [entry.offset for entry in entries])
-                self.replayed_segments[segment.salt] = ReplayedSegment(offsets, damaged)
+                self.positions[segment.number] = _find_position(segment, entries, damaged)
+                self.replayed_segments[segment.salt] = build_replayed_segment(
+                    entries, damaged, segment.unreadable_offsets
+                )
                 self._next_number = segment.number + 1
                 visit(segment.number, entries)
             elif suffix in ("spare", "marker") or (
@@ -272,6 +275,18 @@ class Log:
             is_intact = False
         return is_intact or segment.number not in self.segments
 
+    def list_unreadable_segments(self) -> list[Segment]:
+        """Return the segments of which the replay could not read every page."""
+        return [segment for segment in self.segments.values() if segment.unreadable_offsets]
+
+    async def retry_unreadable_pages(self) -> None:
+        """Stop the process if a page that its replay has missed is readable by now."""
+        for segment in self.list_unreadable_segments():
+            path, offsets = segment.get_path(), segment.unreadable_offsets
+            if await self.disk.run(functools.partial(has_readable_page, self.disk, path, offsets)):
+                logger.warning("%s is readable again, and the next start will replay it", path)
+                self.report_damaged_file(path)
+
     async def close(self) -> None:
         """Refuse further appends, and make the earlier ones durable."""
         self.is_closed = True
@@ -301,13 +316,15 @@ class Log:
     ) -> tuple[list[TableEntry], list[TableEntry]]:
         """Return the entries with intact data, and those with damaged data."""
         index_path = segment.get_path("index")
-        [index] = self.disk.read_ranges(index_path, [(0, index_size)])
+        [(index, _)] = salvage_ranges(self.disk, index_path, [(0, index_size)])
         entries = decode_index(segment.salt, index)
         if entries and entries[-1].offset + entries[-1].size <= segment.size:
             return entries, []
         self.disk.remove(index_path)
         self.disk.sync(segment.get_path())
-        [content] = self.disk.read_ranges(segment.get_path(), [(0, segment.size)])
+        [(content, segment.unreadable_offsets)] = salvage_ranges(
+            self.disk, segment.get_path(), [(0, segment.size)]
+        )
         entries, damaged = scan_segment(segment.salt, content)
         if damaged:
             logger.warning("skipped %d damaged batches in %s", len(damaged), segment.get_path())
@@ -393,6 +410,20 @@ class Log:
         await self.disk.run(functools.partial(self.disk.write, marker_path, 0, []))
         paths = sorted(self._damaged_paths)
         raise CorruptDataError(f"checksum failure in {', '.join(paths)}; restarting to recover")
+
+
+def _find_position(
+    segment: Segment, entries: list[TableEntry], damaged_entries: list[TableEntry]
+) -> SegmentPosition:
+    """Return a replayed segment's position, without an unreadable tail.
+
+    A failed fsync can leave such a tail. The next start would take it for a loss of batches.
+    """
+    size = min(segment.unreadable_offsets, default=segment.size)
+    if size == segment.size or any(entry.offset + entry.size > size for entry in entries):
+        return segment.get_position(len(damaged_entries))
+    earlier_entries = [entry for entry in damaged_entries if entry.offset + entry.size <= size]
+    return replace(segment, size=size).get_position(len(earlier_entries))
 
 
 def _run_operations(operations: list[Callable[[], None]]) -> None:

@@ -1,7 +1,9 @@
 """How far each segment of a log is durable, and the comparison of a replayed log with that."""
 
+import math
 import mmap
 import struct
+from array import array
 from bisect import bisect_left
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -9,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from forkline.storage.segment import TableEntry
+from forkline.storage.segment import PAGE_SIZE, TableEntry
 
 _FIELD = struct.Struct("<Q")
 _OWNER_OFFSET, _EPOCH_OFFSET, _WITNESS_OFFSET, _ADMISSION_OFFSET = range(0, 32, 8)
@@ -33,6 +35,31 @@ class SegmentPosition(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class ReplayedSegment(NamedTuple):
     intact_offsets: Sequence[int]  # of the batches, ascending
     damaged_entries: list[TableEntry]  # the table is intact, the data is not
+    first_unreadable_offset: float = math.inf  # of a page
+    # Of the first unreadable page that is not known to hold only batches, and so may hide a table.
+    first_unknown_offset: float = math.inf
+
+
+def build_replayed_segment(
+    intact_entries: list[TableEntry],
+    damaged_entries: list[TableEntry],
+    unreadable_offsets: Sequence[int],
+) -> ReplayedSegment:
+    unknown_offsets = (
+        offset
+        for offset in unreadable_offsets
+        if sum(
+            max(min(e.offset + e.size, offset + PAGE_SIZE) - max(e.offset, offset), 0)
+            for e in damaged_entries
+        )
+        < PAGE_SIZE
+    )
+    return ReplayedSegment(
+        array("I", [entry.offset for entry in intact_entries]),
+        damaged_entries,
+        min(unreadable_offsets, default=math.inf),
+        next(unknown_offsets, math.inf),
+    )
 
 
 def find_lost_entries(
@@ -41,15 +68,20 @@ def find_lost_entries(
     """Return the batches up to `positions` whose data has become damaged.
 
     Returns None if a segment or a table is missing, so that the lost batches are unknown.
+
+    Counts do not prove a segment with unreadable pages complete: a page that was unreadable when
+    the position was recorded may be readable again, and make up for another.
     """
     lost_entries = []
     for position in positions:
         segment = segments_by_salt.get(position.salt, ReplayedSegment((), []))
         batch_count = bisect_left(segment.intact_offsets, position.size)
         damaged_entries = [e for e in segment.damaged_entries if e.offset < position.size]
-        if batch_count + len(damaged_entries) < position.entry_count:
+        is_short = batch_count + len(damaged_entries) < position.entry_count
+        if is_short or segment.first_unknown_offset < position.size:
             return None
-        if batch_count < position.batch_count:  # otherwise the damage is an older torn write
+        # Otherwise the damage is an older torn write.
+        if batch_count < position.batch_count or segment.first_unreadable_offset < position.size:
             lost_entries += damaged_entries
     return lost_entries
 

@@ -18,6 +18,13 @@ from forkline.errors import CorruptDataError, StorageFullError
 from forkline.storage.free_list import are_pages_zeroed, read_free_leaves
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
 from forkline.storage.range_digests import END_KEY, KeyRange, RangeDigests
+from forkline.storage.read_errors import READ_ERRNOS
+from forkline.storage.sqlite_errors import (
+    READ_ERROR_CODES,
+    SQLITE_ERRORS,
+    inspect_database,
+    is_corruption_transient,
+)
 
 MAX_STATEMENT_ROWS = 48  # so few distinct statements all stay in the connection's cache
 BULK_STATEMENT_ROWS = 1000  # each statement can wait 5 ms for the interpreter lock
@@ -39,8 +46,6 @@ RANGE_ROW_COUNT = 40  # after a split; a range is split again at three times tha
 PAGE_CACHE_KIB = 2**16
 FREE_PAGE_COUNT = 2048  # that a scrub reads while it holds the lock
 _USER_VERSION_OFFSET = 60  # of a big-endian, signed 32-bit integer in the database header
-# SQLite quotes a damaged schema in its message, which Python then fails to decode.
-SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
 _IO_ERROR_CODES = (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_BUSY)
 
 _Row = tuple[str, bytes, bytes]  # key, value and checksum
@@ -218,6 +223,8 @@ class SqliteTable:
 
     def _verify_structure(self, connection: sqlite3.Connection) -> None:
         [(verdict,)] = connection.execute("PRAGMA integrity_check(1)").fetchall()
+        if any(f"error code={code}" in verdict for code in READ_ERROR_CODES):
+            raise OSError(errno.EIO, verdict, str(self._path))
         if verdict != "ok":
             raise CorruptDataError(f"{self._path}: {verdict}")
 
@@ -329,12 +336,24 @@ class SqliteTable:
                         raise
                 yield self._connection
             except SQLITE_ERRORS as error:
-                primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+                code = getattr(error, "sqlite_errorcode", 0)
+                primary_code = code & 0xFF
                 if primary_code == sqlite3.SQLITE_FULL:
                     raise StorageFullError(f"cannot write {self._path}: {error}") from error
-                if primary_code in _IO_ERROR_CODES:
+                is_io_error = primary_code in _IO_ERROR_CODES
+                if primary_code in (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CORRUPT):
+                    self.close()
+                    is_read_error = code in READ_ERROR_CODES or not is_io_error
+                    inspect_database(self._path, is_read_error=is_read_error)
+                    is_io_error = is_io_error or is_corruption_transient(self._path)
+                if is_io_error:
                     raise OSError(errno.EIO, str(error), str(self._path)) from error
                 raise CorruptDataError(f"{self._path}: {error}") from error
+            except OSError as error:
+                if error.errno in READ_ERRNOS:
+                    self.close()
+                    inspect_database(self._path, is_read_error=True)
+                raise
 
     def _open_database(self) -> sqlite3.Connection:
         self._path.touch(mode=0o600)

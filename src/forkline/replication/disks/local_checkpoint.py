@@ -24,6 +24,7 @@ from forkline.storage.positions import (
     SegmentPosition,
     find_lost_entries,
 )
+from forkline.storage.read_errors import salvage_file
 
 SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
 DECLARATION_MARKER_KIND = "current"
@@ -329,7 +330,7 @@ class LocalCheckpoint:
             await self._disk.run(functools.partial(self._slot_marker.write, _identify_slot(slot)))
 
     def _write_file(self, path: str, content: bytes) -> None:
-        is_new = not self._disk.read_ranges(path, [(0, 1)])[0]
+        is_new = not (self._disk.count_links(path) and self._disk.get_size(path))
         try:
             self._disk.write(path, 0, [content])
         except OSError as error:
@@ -346,17 +347,16 @@ class LocalCheckpoint:
                 self._disk.sync(".")
 
     def _read_slot(self, path: str) -> CheckpointSlot | None:
-        if not (size := self._disk.list_files(".").get(path, 0)):
+        if not self._disk.list_files(".").get(path):
             return None
         self._disk.sync(path)  # the previous process may have died before its fsync
-        [content] = self._disk.read_ranges(path, [(0, size)])
-        return decode_slot(content)
+        return decode_slot(salvage_file(self._disk, path).data)
 
 
 def read_last_checkpoint(disk: Disk) -> Checkpoint | None:
     """Return the checkpoint of the newer intact slot. It blocks."""
     sizes = disk.list_files(".")
-    contents = (disk.read_ranges(p, [(0, sizes[p])])[0] for p in SLOT_PATHS if sizes.get(p))
+    contents = (salvage_file(disk, path).data for path in SLOT_PATHS if sizes.get(path))
     slot = max(filter(None, map(decode_slot, contents)), key=lambda s: s.sequence, default=None)
     return slot.checkpoint if slot else None
 

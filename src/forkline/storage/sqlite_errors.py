@@ -1,0 +1,52 @@
+"""Tells damage of an SQLite file from a transient read error. SQLite's own codes do not.
+
+It reports `EIO` as `SQLITE_CORRUPT` or as `SQLITE_IOERR`, depending on the page that it was
+reading. Close the connection first: closing any descriptor of the file releases SQLite's lock.
+"""
+
+import logging
+import sqlite3
+from contextlib import closing, suppress
+from pathlib import Path
+
+from forkline.errors import CorruptDataError
+from forkline.storage.disk import LocalDisk
+from forkline.storage.read_errors import find_unreadable_page, has_read_error
+
+# SQLite quotes a damaged schema in its message, which Python then fails to decode.
+SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
+READ_ERROR_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
+INTEGRITY_CHECK_COUNT = 3
+
+logger = logging.getLogger(__name__)
+
+
+def inspect_database(path: Path, *, is_read_error: bool) -> None:
+    """After an error of SQLite, set an unreadable journal aside, and check the database's pages.
+
+    A failed write can leave pages that are unreadable only until the journal is rolled back, so
+    they are checked only if `is_read_error`.
+
+    Raises:
+        CorruptDataError: the database has an unreadable page, or needs its unreadable journal.
+        OSError: the whole device is failing.
+    """
+    disk, journal_name = LocalDisk(str(path.parent)), f"{path.name}-journal"
+    if find_unreadable_page(disk, journal_name) is not None:
+        logger.error("setting aside the unreadable journal of %s", path)
+        disk.rename(journal_name, f"{path.name}.unreadable-journal")
+        if not is_corruption_transient(path):
+            raise CorruptDataError(f"{path} fails its integrity check without its journal")
+    if is_read_error and (offset := find_unreadable_page(disk, path.name)) is not None:
+        raise CorruptDataError(f"cannot read {path} at offset {offset}")
+
+
+def is_corruption_transient(path: Path) -> bool:
+    """Return whether the file passes an integrity check, or read errors prevent a verdict."""
+    for _ in range(INTEGRITY_CHECK_COUNT):
+        with suppress(*SQLITE_ERRORS), closing(sqlite3.connect(path)) as connection:
+            if connection.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]:
+                return True
+        if has_read_error(LocalDisk(str(path.parent)), path.name):
+            return True
+    return False
