@@ -1,6 +1,7 @@
 """Machines that run the production replica and ingress services on simulated devices."""
 
 import asyncio
+import inspect
 import itertools
 import random
 import re
@@ -30,9 +31,11 @@ from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE, Handlers
 from forkline.service.background.node_replacer import RejoinError
 from forkline.service.background.replica_node import run_replica_node
+from forkline.service.background.stall_guard import guard_against_stalls
 from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.settings import MIB, NodeSettings
+from forkline.storage.disk_monitor import DiskMonitor
 from forkline.storage.log import Log
 from forkline.utils.concurrency import retry_until_available
 from tests.simulator.checker import Checker
@@ -377,7 +380,7 @@ class Machine:
             return None
         asyncio._set_running_loop(server.loop)  # the handler may read its process's clock
         try:
-            server.handlers[GetStatus](GetStatus()).send(None)
+            inspect.unwrap(server.handlers[GetStatus])(GetStatus()).send(None)
         except StopIteration as stop:
             return stop.value
         finally:
@@ -474,7 +477,7 @@ class Machine:
                 SimulatedTable(disk, cluster.old_disks.witness_writes[self.node_name]),
                 ReducerClient(context),
                 self.bucket and SimulatedObjectStore(cluster, self.bucket, self.replica_name),
-                serve,
+                guard_against_stalls(serve, DiskMonitor(disk, self.node_name)),
                 stop,
             )
         except Exception as error:

@@ -5,6 +5,7 @@ a state that holds both before and after a probe that passes.
 """
 
 import asyncio
+import inspect
 from collections.abc import Iterator
 from pathlib import PurePosixPath
 from typing import NamedTuple, NoReturn
@@ -211,7 +212,7 @@ def _list_unanswered_peers(cluster: Cluster, machine: Machine) -> set[str]:
     server = cluster.network.servers.get(machine.replica_name)
     if not (machine.is_listening() and CheckRedundancy in server.handlers):  # it is starting
         return set()
-    check = server.handlers[CheckRedundancy].__self__
+    check = inspect.unwrap(server.handlers[CheckRedundancy]).__self__
     names = check._catch_up.list_peers({other.node_name for other in cluster.machines})
     return {name for name in names if not check._has_answered(name)}
 

@@ -43,6 +43,7 @@ INDEX_BUDGET_FRACTION = 0.5
 POOL_BUDGET_FRACTION = 0.125
 SUMMARY_BUDGET_FRACTION = 0.25  # in addition too
 MAX_POOL_BYTES = 2**29
+HEARTBEAT_INTERVAL_SECONDS = 0.5
 EVICTION_INTERVAL_SECONDS = 0.2
 EVICTION_SECONDS_PER_INDEX = 0.0005  # a pass visits every index, so many lengthen the interval
 # More than the queues admit, so that a large run never keeps a small one from its turn.
@@ -125,10 +126,17 @@ async def run_reducer(
                 tailer = Tailer(context, storage, dispatcher, roots, Jobs(group))
                 group.create_task(repeat_forever(tailer.poll_replica, MIN_POLL_INTERVAL_SECONDS))
             group.create_task(maintain_heap(cache, pool_bytes))
+            group.create_task(_record_heartbeats(usage))
             while True:
                 index_seconds = len(cache.indexes) * EVICTION_SECONDS_PER_INDEX
                 await asyncio.sleep(max(EVICTION_INTERVAL_SECONDS, index_seconds))
                 cache.evict_indexes()
+
+
+async def _record_heartbeats(usage: NodeUsage) -> None:
+    while True:
+        usage.record_heartbeat()
+        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
 
 async def run_archiver(context: NodeContext, listener: socket.socket) -> None:

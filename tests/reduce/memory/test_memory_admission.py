@@ -15,7 +15,8 @@ from forkline.reduce.coordinator.poll_merger import PollMerger
 from forkline.reduce.memo import Memo
 from forkline.reduce.memory import index_cache, reservations
 from forkline.reduce.memory.index_cache import IndexCache
-from forkline.reduce.memory.node_usage import NodeUsage, create_usage_memory
+from forkline.reduce.memory.memory_admission import MemoryAdmission
+from forkline.reduce.memory.node_usage import NodeUsage, UsageKind, create_usage_memory
 from forkline.reduce.reducer_messages import Reduction
 from forkline.reduce.scheduling import ReduceQueues
 from forkline.reduce.streams.local_storage import StreamFiles
@@ -29,6 +30,7 @@ from tests.reduce.harness import (
     generate_records,
     wait_until,
 )
+from tests.simulator.event_loop import ProcessLoop, Scheduler
 
 
 @pytest.fixture
@@ -382,3 +384,30 @@ def test_build_waits_for_a_sibling_whose_build_takes_most_of_the_budget(cluster,
         assert await read == [200]
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_admission_waits_only_for_a_running_reducer(is_paused):
+    memory, kind, scheduler = create_usage_memory(2), UsageKind.ADMISSIONS, Scheduler()
+    usages = [NodeUsage(memory, slot) for slot in (0, 1)]
+    holder, waiter = (MemoryAdmission(100, usage, kind) for usage in usages)
+    holder.require_admission("first", 100)
+    loop = ProcessLoop(scheduler, "reducer")
+
+    async def build_for_a_minute():
+        for _ in range(120):
+            await asyncio.sleep(0.5)
+            if not is_paused:
+                usages[0].record_heartbeat()
+        holder.end_admission("first")
+
+    async def wait_for_admission():
+        with pytest.raises(UnavailableError) if is_paused else contextlib.nullcontext():
+            await waiter.wait_for_admission("second", 100)
+
+    loop.create_task(build_for_a_minute())
+    task = loop.create_task(wait_for_admission())
+    scheduler.run_until(task.done)
+    task.result()
+    loop.kill()
+    assert scheduler.now < 6 if is_paused else scheduler.now >= 60

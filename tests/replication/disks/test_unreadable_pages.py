@@ -26,7 +26,6 @@ from tests.simulator.unchecked_steps import (
     get_stored_run,
     set_draining,
     simulate,
-    stop_cleanly,
 )
 
 
@@ -70,7 +69,9 @@ def test_node_with_a_bad_sector_starts_and_recovers(suffix):
 def test_node_with_an_unreadable_index_scans_its_segment():
     async def steps(cluster):
         await create_open_run(cluster)
-        await stop_cleanly(cluster.machines)
+        for machine in cluster.machines:
+            machine.stop_replica()  # it writes the index
+        await asyncio.sleep(1)
         for machine in cluster.machines:
             add_bad_sector(machine, ".index")
         await restart_machines(cluster.machines)

@@ -4,9 +4,11 @@ import asyncio
 import threading
 from collections.abc import Hashable
 
+from forkline.errors import UnavailableError
 from forkline.reduce.memory.node_usage import NodeUsage, UsageKind
 
 CHECK_INTERVAL_SECONDS = 0.005
+MAX_HOLDER_SILENCE_SECONDS = 5.0  # of another reducer whose admissions block an operation
 
 
 class AdmissionRequiredError(Exception):
@@ -35,11 +37,16 @@ class MemoryAdmission:
             raise AdmissionRequiredError(self, size_bytes)
 
     async def wait_for_admission(self, operation: Hashable, size_bytes: float) -> None:
-        """Wait until `size_bytes` fit. Hold no lock that an admitted operation may need."""
+        """Wait until `size_bytes` fit. Hold no lock that an admitted operation may need.
+
+        Raises:
+            UnavailableError: a paused reducer holds the memory. Another node can compute the call.
+        """
         self._waiting_count += 1
         try:
             async with self._queue:
                 while not self._try_admission(operation, size_bytes, is_first=True):
+                    self._require_running_holders()
                     await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         finally:
             self._waiting_count -= 1
@@ -48,6 +55,14 @@ class MemoryAdmission:
         with self._lock:
             self._sizes.pop(operation, None)
             self._usage.set_own_value(self._kind, sum(self._sizes.values()))
+
+    def _require_running_holders(self) -> None:
+        """The end of this reducer's own operations may free enough, so it awaits those first."""
+        seconds = self._usage.measure_holder_silence(self._kind, asyncio.get_running_loop().time())
+        if seconds > MAX_HOLDER_SILENCE_SECONDS and not self._sizes:
+            raise UnavailableError(
+                f"another reducer of the node holds its memory, and has not run for {seconds:.0f} s"
+            )
 
     def _try_admission(self, operation: Hashable, size_bytes: float, *, is_first: bool) -> bool:
         size_bytes = min(size_bytes, self._limit_bytes)

@@ -11,6 +11,7 @@ class UsageKind(IntEnum):
     SMALL_ADMISSIONS = 3  # the same, for small runs
     DECISIONS = 4  # not bytes: the large seals and gates in progress
     EVICTION_RANK = 5  # not bytes: the highest of an idle index, or 0
+    HEARTBEATS = 6  # not bytes: it grows while the reducer's event loop runs
 
 
 def create_usage_memory(reducer_count: int) -> mmap.mmap:
@@ -33,11 +34,29 @@ class NodeUsage:
         self._counters = memoryview(memory or create_usage_memory(1)).cast("q")
         self._first_index = slot * len(UsageKind)
         self.reducer_count = len(self._counters) // len(UsageKind)
+        self._heartbeats: dict[int, tuple[int, float]] = {}  # by index: a count, and its first time
         for kind in UsageKind:  # a previous process of this slot may have been killed
             self.set_own_value(kind, 0)
 
     def set_own_value(self, kind: UsageKind, value: float) -> None:
         self._counters[self._first_index + kind] = int(value)
+
+    def record_heartbeat(self) -> None:
+        self._counters[self._first_index + UsageKind.HEARTBEATS] += 1
+
+    def measure_holder_silence(self, kind: UsageKind, now: float) -> float:
+        """Return the longest time without a heartbeat among the other reducers that hold `kind`.
+
+        It counts from the first call that saw a reducer's latest heartbeat.
+        """
+        silence_seconds = 0.0
+        for index in range(0, len(self._counters), len(UsageKind)):
+            count = self._counters[index + UsageKind.HEARTBEATS]
+            if index not in self._heartbeats or self._heartbeats[index][0] != count:
+                self._heartbeats[index] = count, now
+            if index != self._first_index and self._counters[index + kind]:
+                silence_seconds = max(silence_seconds, now - self._heartbeats[index][1])
+        return silence_seconds
 
     def get_other_maximum(self, kind: UsageKind) -> int:
         """Return the highest value of the node's other reducers, or 0."""

@@ -4,6 +4,7 @@ import asyncio
 import math
 import os
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -40,6 +41,8 @@ T = TypeVar("T")
 MAX_LOCATED_BATCHES = 2048
 # A replica that needs longer is far behind, and another node will answer sooner.
 REPLICA_TIMEOUT_SECONDS = 3
+MAX_DIGEST_READ_SECONDS = 1.0  # for a few pages
+DIGEST_THREAD_COUNT = 4
 READ_BYTES = 2**19
 READ_RECORD_COUNT = 2048  # dictionary-coded batches expand
 
@@ -118,6 +121,9 @@ class LocalStorage:
         self._read_archive_digest = read_archive_digest
         self._pending_calls: dict[asyncio.Future[Any], None] = {}  # an ordered set
         self._replied_at = -math.inf  # event loop time
+        # These threads wait only for the disk. The default executor also queues jobs for the CPU.
+        self._digest_executor = ThreadPoolExecutor(DIGEST_THREAD_COUNT)
+        self._digest_reads: dict[asyncio.Future[str], float] = {}  # each one's start time
 
     def call_replica(self, request: PeerRequest, reply_type: type[R]) -> asyncio.Future[R]:
         endpoint = Endpoint(self._context.settings.name)
@@ -135,8 +141,12 @@ class LocalStorage:
         """Answer only once the replica has answered a recent call and all earlier ones.
 
         A reducer cannot read new batches while its replica is paused or waits for a slow disk, so
-        it counts as silent then, and its standby keeps the runs.
+        it counts as silent then, and its standby keeps the runs. So it does while its own read of
+        an archive's digest, which precedes every use of the archive, is overdue.
         """
+        min_time = asyncio.get_running_loop().time() - MAX_DIGEST_READ_SECONDS
+        if any(started_at < min_time for started_at in self._digest_reads.values()):
+            raise UnavailableError(f"a read of an archive takes over {MAX_DIGEST_READ_SECONDS} s")
         if asyncio.get_running_loop().time() > self._replied_at + PING_INTERVAL_SECONDS:
             await self.call_replica(Ping(), object)
         if self._pending_calls:
@@ -207,10 +217,12 @@ class LocalStorage:
         An intact file can hold other records, if it was written before a restore of the metadata
         store.
         """
+        loop = asyncio.get_running_loop()
+        read = loop.run_in_executor(self._digest_executor, self._read_archive_digest, archive_path)
+        self._digest_reads[read] = loop.time()
+        read.add_done_callback(self._digest_reads.pop)
         try:
-            check_archive_digest(
-                stream, await asyncio.to_thread(self._read_archive_digest, archive_path)
-            )
+            check_archive_digest(stream, await read)
         except (CorruptDataError, OSError) as error:
             raise self.report_corruption(stream, error) from None
 

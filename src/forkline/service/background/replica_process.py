@@ -17,7 +17,9 @@ from forkline.rpc.node_context import NodeContext, serve_peers
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import REPLICA_ROLE, Handlers
 from forkline.service.background.replica_node import run_replica_node
+from forkline.service.background.stall_guard import guard_against_stalls
 from forkline.storage.disk import LocalDisk
+from forkline.storage.disk_monitor import DiskMonitor
 from forkline.storage.log import Log
 from forkline.storage.sorted_table import SqliteTable
 from forkline.utils.concurrency import wait_unless_stopped
@@ -67,6 +69,7 @@ async def run_replica(
     with closing(SqliteTable(path)) as table:
         if not host.image_memory.read_value():  # else the store is down, and the directory in use
             await wait_unless_stopped(release_unused_directory(context, log.disk, table), stop)
+        guarded = guard_against_stalls(serve, DiskMonitor(log.disk, settings.name))
         await run_replica_node(
-            context, host, node, log, table, ReducerClient(context), object_store, serve, stop
+            context, host, node, log, table, ReducerClient(context), object_store, guarded, stop
         )
