@@ -184,6 +184,12 @@ class SimulatedDisk:
 
     run_commit = run
 
+    async def run_probe(self, operation: Callable[[], None]) -> None:
+        """Draws no latency, so that the probes do not change the order of other events."""
+        while self._file_system.is_stalled:
+            await asyncio.sleep(STALL_POLL_SECONDS)
+        operation()
+
     def sleep(self, seconds: float) -> None:
         """An operation takes no simulated time."""
 

@@ -6,6 +6,7 @@ import fcntl
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -35,6 +36,9 @@ class Disk(Protocol):
 
     async def run_commit(self, operation: Callable[[], None]) -> None:
         """Run the log's write and fsync. A fast disk may block the event loop for them."""
+
+    async def run_probe(self, operation: Callable[[], None]) -> None:
+        """Like `run`, but `operation` waits only for the device, and not for other operations."""
 
     def sleep(self, seconds: float) -> None:
         """Block between two attempts of a read."""
@@ -94,6 +98,7 @@ class LocalDisk:
     def __init__(self, data_directory: str) -> None:
         self._root = str(Path(data_directory).resolve())
         self._fast_commit_count = 0  # consecutive ones
+        self._probe_executor = ThreadPoolExecutor(1)  # its thread starts at the first use
 
     async def run(self, operation: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(None, operation)
@@ -104,6 +109,9 @@ class LocalDisk:
             self._time_commit(operation)
         else:
             await self.run(lambda: self._time_commit(operation))
+
+    async def run_probe(self, operation: Callable[[], None]) -> None:
+        await asyncio.get_running_loop().run_in_executor(self._probe_executor, operation)
 
     def sleep(self, seconds: float) -> None:
         time.sleep(seconds)

@@ -50,7 +50,7 @@ class DiskMonitor:
 
     async def _probe_device(self) -> bool:
         try:
-            await self._disk.run(functools.partial(require_readable_device, self._disk))
+            await self._disk.run_probe(functools.partial(require_readable_device, self._disk))
         except OSError as error:
             return error.errno not in READ_ERRNOS  # a lack of descriptors is no fault of the disk
         return True
