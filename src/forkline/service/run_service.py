@@ -51,6 +51,7 @@ from forkline.rpc.liveness import IsolatedError
 from forkline.rpc.node_context import NodeContext
 from forkline.schema import RunConfig, RunFilter, RunInfo, RunPage
 from forkline.service import archive_files, bucket_restore
+from forkline.service.archive_download import download_archive
 from forkline.service.cluster_identity import mark_restored_copy
 from forkline.service.gate_requests import build_gate_request, resolve_run_options
 from forkline.service.lifecycle import (
@@ -311,7 +312,8 @@ class RunService:
 
     async def open_archive(self, run_id: str, kind: StreamKind) -> AsyncGenerator[bytes, None]:
         attempt = partial(archive_files.locate_archive, self._lifecycle, run_id, kind)
-        return archive_files.iterate_archive(self._context, *await self._retry_attempt(attempt))
+        locate = partial(self._retry_attempt, attempt)
+        return download_archive(self._context, locate, *await locate())
 
     async def write_upload(self, run_id: str, upload_id: str, offset: int, data: bytes) -> None:
         await self._retry_attempt(
