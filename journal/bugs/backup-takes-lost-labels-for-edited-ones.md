@@ -7,6 +7,7 @@
 **Cause.** The backup compared only `label_version`, which counts the edits of whichever history the cluster has.
 
 **Fix.** An entry has the keys of the run's last label edits. A later version counts only if its log continues the saved one.
+The pruning of the bucket's segments had the same mistake, and compares the logs too.
 
 **Cost.** 15 bytes in an entry for each of up to 64 edits. More than 63 edits between two backups still excuse a lost label.
 

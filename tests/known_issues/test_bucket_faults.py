@@ -1,4 +1,4 @@
-"""A reboot of all nodes, a full bucket or a full disk blocks uploads, deletions or exports."""
+"""Faults of the bucket, or beside it, that block work or pass the status."""
 
 import asyncio
 
@@ -15,6 +15,7 @@ from tests.simulator.steps import (
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
+    get_cluster_status,
     get_outcome,
     get_stored_run,
     simulate,
@@ -66,3 +67,19 @@ def test_uploads_continue_after_all_nodes_have_rebooted(has_trigger):
         assert_correct(get_stored_run(cluster).streams[0].stored_object, "nothing is uploaded")
 
     simulate(steps, archive_cache_bytes=2**30)
+
+
+@xfail_with_trigger("only a scrub or a read finds a missing object if the newest segment exists")
+def test_status_fails_on_a_copy_of_the_prefix_that_lacks_an_archive(has_trigger):
+    async def steps(cluster):
+        [machine], bucket = cluster.machines, cluster.bucket
+        await create_sealed_run(machine)
+        machine.kill_node()
+        bucket.damage_object(bucket.list_archive_keys()[0], is_removal=True)
+        await start_machines([machine])
+        if not has_trigger:
+            await call_ingress(machine, lambda ingress: ingress.cluster.start_scrub())
+        await asyncio.sleep(10)
+        assert_correct((await get_cluster_status(machine)).problems, "the status passes")
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)

@@ -71,12 +71,12 @@ def includes_run(later: Run | None, earlier: Run) -> bool:
         later.pin_version >= earlier.pin_version
         and later.placement_version >= earlier.placement_version
         and later.label_version >= earlier.label_version
-        and (later.is_deleted or _includes_label_edits(later, earlier))
+        and (later.is_deleted or includes_label_edits(later, earlier))
         and has_facts(later, list_facts_with_result(earlier))
     )
 
 
-def _includes_label_edits(later: Run, earlier: Run) -> bool:
+def includes_label_edits(later: Run, earlier: Run) -> bool:
     """Return whether the label log of `later` continues that of `earlier`.
 
     A restored store can reach the same `label_version` through other edits.
@@ -95,7 +95,7 @@ def _includes_label_edits(later: Run, earlier: Run) -> bool:
 
 
 def _have_forked_labels(left: Run, right: Run) -> bool:
-    return not (_includes_label_edits(left, right) or _includes_label_edits(right, left))
+    return not (includes_label_edits(left, right) or includes_label_edits(right, left))
 
 
 def _index_label_edits(run: Run) -> dict[int, bytes]:

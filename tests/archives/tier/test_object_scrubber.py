@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from forkline.archives.tier import object_scrubber
 from forkline.archives.tier.object_scrubber import ObjectScrubber
 from forkline.reconciliation.sweeper import Sweeper
 from tests.simulator.rolling_replacement import wipe_disk
@@ -79,3 +80,31 @@ def test_scrub_reads_the_share_of_a_node_that_leaves_it_unfinished(change):
         assert get_stored_run(cluster).streams[0].stored_object is None
 
     simulate(steps, 4, archive_cache_bytes=0)
+
+
+def test_restarts_during_a_scrub_repeat_only_the_unfinished_page(monkeypatch):
+    async def steps(cluster):
+        async def hang_on_last_run(key):
+            if key == last_key and not has_restarted:
+                await asyncio.Event().wait()
+            if key.endswith(".archive"):
+                read_keys.append(key)
+            async for chunk in read_object(key):
+                yield chunk
+
+        for run_id in "abcdef":
+            await create_sealed_run(cluster.machines[0], run_id)
+        last_key = get_stored_run(cluster, "f").streams[0].stored_object.key
+        has_restarted, read_keys, read_object = False, [], cluster.bucket.read_object
+        cluster.bucket.read_object = hang_on_last_run
+        await start_scrub(cluster.machines[0])
+        await asyncio.sleep(3)
+        has_restarted = True
+        for machine in cluster.machines:
+            machine.kill_node()
+        await start_machines(cluster.machines)
+        await asyncio.sleep(3)
+        assert sorted(read_keys) == sorted(cluster.bucket.list_archive_keys())
+
+    monkeypatch.setattr(object_scrubber, "PAGE_SIZE", 1)
+    simulate(steps, archive_cache_bytes=0)

@@ -15,6 +15,7 @@ from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.archives.tier.saved_pins import SavedPins
 from forkline.errors import UnavailableError
 from forkline.metadata.change_log import ChangeCursor, read_changes
+from forkline.metadata.history import includes_label_edits
 from forkline.metadata.model import Run
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.rpc.node_context import NodeContext
@@ -85,11 +86,12 @@ def is_replaced(saved: Run, current: Run | None) -> bool:
         return {stream.record_set_digest for stream in run.streams if stream.stored_object}
 
     has_labels = saved.labels.items() <= current.labels.items()
+    is_edited = saved.label_version < current.label_version and includes_label_edits(current, saved)
     return (
         saved.hash_result() in (None, current.hash_result())
         and list_uploaded_digests(saved) <= list_uploaded_digests(current)
         and not _lacks_pin(current, saved)
-        and (has_labels or saved.label_version < current.label_version)
+        and (has_labels or is_edited)
     )
 
 
