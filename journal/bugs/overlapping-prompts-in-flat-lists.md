@@ -21,4 +21,7 @@
 
 **Cost.** Flat lists with overlapping prompts that have no effect are 1.2 times as wide as before (0.233 to 0.279). Four sound designs without such prompts kept their width to within 1%.
 
+**What remains.** A list of 80 sampled tests, 20 private tests, three prompts and five observations has 83 shared IDs and 25 private ones. So has a list of 83 sampled tests, 17 private ones and eight
+observations. If the prompts' effects are too weak to be significant beside the workers' effects, the records are nearly the same, and the first design misses.
+
 **Tests.** `tests/pooling/means/test_hidden_settings.py`, and `python -m calibration.shared_tests 'overlapping|optional'`.

@@ -27,7 +27,9 @@ The disagreement of such means is measured against the larger variances. A fit t
 
 **What failed.** Limiting a test's variance by the range, without recognizing a precision that already allows for repeats, took the sound pass rates from 0.246 to 0.446.
 Counting only a list's own IDs left flat lists with observations narrower than the same IDs by kind.
+Counting all of a list's shared IDs as tests missed in 5.6% and 4.8% of 1,000 runs of a random design with few-shot examples. With the IDs that all workers hold, it misses in 1.3% and 1.2%.
 
 **What remains.** A flat list of 100 tests with two repeats each and 100 observations has one ID for each sample. So has a list of 200 tests, and the records of the two designs can be equal.
+The same holds for any multiple: a random design with 252 IDs and 500 samples, which were five repeats of 100 tests, missed in 13% and 11% of 400 runs.
 
 **Tests.** `tests/pooling/means/test_repeated_tests.py`, and `python -m calibration.shared_tests sample_precisions`.

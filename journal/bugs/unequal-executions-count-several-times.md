@@ -16,6 +16,7 @@ Shards that share four or more rare tests, and have further ones, are one shard 
 |---|---|
 | Each record's mean share of its rare tests, as for means (rejected on paper) | Executions with 20, 16 and 12 tests add up to 1.21 workers. That bias does not shrink with the run's size |
 | Linking shards with further tests in the only hypothesis | The workers that reach the last tests of a suite look like one shard. An existing test's lower margin fell from over 0.09 to 0.084, for Student's 0.098 |
+| No link for an execution with fewer than four of the shard's tests, beside further ones | A random design missed in 4.5% of 1,000 runs. With that link, it misses in 3.0% of 2,000 |
 
 **Cost.** The median widths of the two designs go from 0.27 to 0.33, and from 0.29 to 0.35. A run whose test sets have uneven weights takes one more round. It takes a second fit if
 several shards share rare tests, and a comparison of two such runs takes four fits. The search reads at most 2²² pairs of holders, and omits the tests with the most holders first.

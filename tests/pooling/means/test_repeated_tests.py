@@ -65,6 +65,16 @@ def test_margin_is_at_least_that_of_the_shared_tests(
     assert get_half_width(result) > 0.85 * Z_95 * means.std() * np.sqrt(shared_count) / 40
 
 
+def test_examples_do_not_hide_the_repeats_of_a_flat_list() -> None:
+    rng = np.random.default_rng(1)
+    records = build_run(rng.normal(size=(32, 40)), 40, observation_count=400)
+    for record in records:
+        record["evidence"]["prompt"] = [f"example-{n}" for n in rng.choice(300, 170, replace=False)]
+        record["estimate"] += rng.normal(0, 0.1)
+
+    assert get_half_width(forkline.pool(map(flatten_evidence, records))) > 0.85 * Z_95 / 40**0.5
+
+
 def test_passes_of_all_repeats_have_the_bound_of_their_tests() -> None:
     record = forkline.Record.from_scores(
         [True] * 400, {"test_case": list_ids("t", 40)}, worker_id="w"

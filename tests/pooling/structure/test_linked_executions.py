@@ -33,8 +33,9 @@ def list_links(test_lists: list[str], partition_count: int = 1) -> list[list[lis
         (["abcdx", "abcdy", "abcdy"], [[1, 2]], [[0, 1, 2]]),
         (["ab", "bc", "cd"], [], []),
         (["a", "ab", "ac", "ac"], [[2, 3]], [[2, 3]]),
+        (["abcdefgh", "abcdefgx", "ay"], [], [[0, 1, 2]]),
     ],
-    ids=["prefixes", "parts", "further_tests", "chain", "test_of_several_shards"],
+    ids=["prefixes", "parts", "further_tests", "chain", "test_of_several_shards", "early_end"],
 )
 def test_links(
     test_lists: list[str], shards: list[list[int]], groups: list[list[int]], partition_count: int

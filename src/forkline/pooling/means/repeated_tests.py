@@ -87,7 +87,12 @@ class RepeatedMeans:
         low = yield from bound_flat_variance(columns, view, design.variances, weights)
         if not low or self._allows_for_repeats():
             return low
-        shared_counts = (yield from view.sum_holder_range(2, len(view.rows))).id_counts
+        shared, common = yield from gather_rounds(
+            view.sum_holder_range(limit, len(view.rows)) for limit in (2, len(view.rows))
+        )
+        # Examples or inherited observations may be the IDs that only some units share.
+        has_common_tests = _may_be_tests(common.id_counts, sample_counts)
+        shared_counts = np.where(has_common_tests, common.id_counts, shared.id_counts)
         has_tests = find_diluted_lists(columns, view.rows)
         has_tests &= _may_be_tests(shared_counts, sample_counts)
         repeat_counts = np.maximum(1, sample_counts // np.maximum(1, shared_counts) * has_tests)

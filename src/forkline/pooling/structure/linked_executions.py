@@ -65,12 +65,16 @@ def link_executions(test_set_indexes: Integers, rows: Integers) -> Rounds[Linked
     rare = holdings[:, : int(np.count_nonzero(is_rare))]
     overlaps = (rare @ rare.sign().T).tocoo()
     edges = np.array([overlaps.row, overlaps.col])[:, overlaps.data >= _MIN_GROUP_TEST_COUNT]
-    groups = _find_stars(np.hstack([nested, edges]), counts, shards)
+    # An execution that ended early may share fewer tests with one that is already linked.
+    is_linked = np.bincount(edges[0], edges[0] != edges[1], len(rows)) > 0
+    edges = np.hstack([nested, edges, subsets[:, is_linked[subsets[1]]]])
+    groups = _find_stars(edges, counts, shards)
     # The bits of the odds against a given other row having all shared tests of a row by chance.
     bit_counts = holdings @ (np.frexp(len(rows) / sizes[:set_count])[1] - 1)
     is_unlikely = bit_counts[subsets[0]] >= (_MIN_SUBSET_ODDS * len(rows)).bit_length()
     labels = _find_stars(subsets[:, is_unlikely], shared_counts, np.arange(len(rows)))
-    groups = np.where(np.bincount(labels)[labels] > 1, len(rows) + labels, groups)
+    is_larger = np.bincount(labels)[labels] > np.bincount(groups)[groups]
+    groups = np.where(is_larger, len(rows) + labels, groups)
     return LinkedExecutions(shards, groups[shards])
 
 
