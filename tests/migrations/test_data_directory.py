@@ -12,7 +12,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from forkline.errors import ConfigurationError
+from forkline.errors import ConfigurationError, StorageFullError
 from forkline.metadata.model import Generation
 from forkline.migrations import witness_table
 from forkline.migrations.data_directory import upgrade_data_directory
@@ -22,13 +22,16 @@ from forkline.node.listeners import reserve_port
 from forkline.node.local_cluster import LocalCluster
 from forkline.replication.disks.disk_history import Checkpoint, EpochSpan, Trust
 from forkline.replication.disks.local_checkpoint import SLOT_PATHS, LocalCheckpoint
+from forkline.replication.witness import witness_store
 from forkline.replication.witness.listing_index import list_index_keys
 from forkline.replication.witness.witness_store import (
+    UNSETTLED_PREFIX,
     WITNESS_FILE_NAME,
     WitnessDamagedError,
     WitnessHeader,
     WitnessStore,
 )
+from forkline.storage.ballast import BALLAST_PATH
 from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import IDENTITY_PATH, Identity, claim_directory
 from forkline.storage.name_marker import NameMarker
@@ -179,3 +182,32 @@ def test_second_upgrade_after_a_power_loss_damages_no_disk(tmp_path, monkeypatch
     asyncio.run(local.write(replace(checkpoint, is_final=True)))
     upgrade_data_directory(directory, allows_unclean_stop=False)
     assert asyncio.run(is_disk_current(directory))
+
+
+@pytest.mark.parametrize("free_bytes", [0, 2**30], ids=["full", "filled_meanwhile"])
+def test_table_of_0_4_0_opens_on_a_full_disk_without_its_index(tmp_path, monkeypatch, free_bytes):
+    async def list_unsettled_runs():
+        header = WitnessHeader(cluster_id=b"", generation=Generation())
+        store = WitnessStore(LocalDisk(str(directory)), table, header)
+        assert await store.load()
+        first_page = await store.list_unsettled_runs("", 2)
+        assert len(first_page) == 2
+        return store, first_page + await store.list_unsettled_runs(first_page[-1].run_id, 100)
+
+    def refuse_write(*_):
+        raise StorageFullError("no space left")
+
+    directory = extract_node("0.4.0-six-nodes", tmp_path)
+    (directory / BALLAST_PATH).write_bytes(b"ballast")
+    monkeypatch.setattr(witness_store, "PASS_PAGE_SIZE", 1)
+    with closing(SqliteTable(directory / WITNESS_FILE_NAME)) as table:
+        with monkeypatch.context() as full_disk:
+            full_disk.setattr(LocalDisk, "get_free_bytes", lambda _: free_bytes)
+            full_disk.setattr(SqliteTable, "write", refuse_write)
+            store, scanned_runs = asyncio.run(list_unsettled_runs())
+        assert (directory / BALLAST_PATH).read_bytes() == b"ballast"
+        asyncio.run(store.write(store.header))  # must not declare the index complete
+        _, indexed_runs = asyncio.run(list_unsettled_runs())
+        assert len(table.scan(UNSETTLED_PREFIX, f"{UNSETTLED_PREFIX}z", 100)) == len(indexed_runs)
+    all_runs, _ = load_runs_and_keys(directory)
+    assert scanned_runs == indexed_runs == [run for run in all_runs if not run.is_settled]

@@ -1,8 +1,8 @@
 """The upgrade of a node's data directory, which its supervisor runs before any other write.
 
 The replica then stores the new format version in the identity file, and indexes the unsettled runs
-of 0.4.0, which on a full disk needs its ballast. What needs a quorum follows in its background
-work: checksums and corrected digests for 0.3.0, and descriptions for the archives of 0.1.0.
+of 0.4.0 if the disk has space. What needs a quorum follows in its background work: checksums and
+corrected digests for 0.3.0, and descriptions for the archives of 0.1.0.
 """
 
 import logging
@@ -13,8 +13,10 @@ from forkline.migrations.preconditions import require_upgradable
 from forkline.migrations.witness_table import convert_witness_table
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.storage.disk import LocalDisk
-from forkline.storage.identity import FORMAT_VERSION, read_identity
+from forkline.storage.identity import read_identity
 from forkline.storage.sorted_table import rename_damaged_database
+
+FIRST_UNCONVERTED_VERSION = 5  # the files of 0.5.0 need no conversion
 
 logger = logging.getLogger(__name__)
 
@@ -28,7 +30,7 @@ def upgrade_data_directory(directory: Path, *, allows_unclean_stop: bool) -> Non
     """
     disk = LocalDisk(str(directory))
     identity = read_identity(disk)
-    if identity and identity.format_version >= FORMAT_VERSION:
+    if identity and identity.format_version >= FIRST_UNCONVERTED_VERSION:
         return
     require_upgradable(disk, allows_unclean_stop=allows_unclean_stop)
     if (table_path := directory / WITNESS_FILE_NAME).exists():

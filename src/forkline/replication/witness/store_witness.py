@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from forkline.errors import StorageFullError, UnavailableError
+from forkline.errors import ConfigurationError, StorageFullError, UnavailableError
 from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, Names, get_slot
 from forkline.metadata.history import includes_node, includes_run
 from forkline.metadata.model import Node, NodeRestartError, Run, encode_value
@@ -32,7 +32,6 @@ from forkline.replication.witness.witness_messages import StaleMetadataError
 from forkline.replication.witness.witness_store import (
     FOREIGN_PREFIX,
     RESULTLESS_PREFIX,
-    UNSETTLED_PREFIX,
     ClockReading,
     Completeness,
     RunCopy,
@@ -328,7 +327,7 @@ class Witness:
 
     async def list_unsettled_runs(self, after: str, limit: int) -> list[Run]:
         with self._defer_fatal_errors():
-            return await self.copies.list_indexed_runs(UNSETTLED_PREFIX, after, limit)
+            return await self.copies.list_unsettled_runs(after, limit)
 
     async def list_foreign_runs(self, after: str, limit: int) -> list[Run]:
         with self._defer_fatal_errors():
@@ -588,7 +587,10 @@ class Witness:
             if self.copies.header.anchor:
                 await claim_store(store, self.copies.header.cluster_id)
             raise self._build_refusal("it is empty, or belongs to another cluster")
-        generation = decode_generation(entry)
+        try:
+            generation = decode_generation(entry)
+        except ConfigurationError as error:  # the next start exits with this error
+            raise NodeRestartError(f"a later release has upgraded the store: {error}") from None
         if generation.state == "stale":
             raise StaleMetadataError(generation.reason)
         if generation.number > own.number:

@@ -19,6 +19,7 @@ import functools
 import logging
 import zlib
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from typing import Literal, NoReturn, TypeVar
 
 import msgspec
@@ -189,26 +190,31 @@ class WitnessStore:
             )
         if version < FIRST_INDEXED_VERSION:
             await self._discard_table(f"format version {version} in a directory that was upgraded")
-        header = msgspec.msgpack.decode(values[HEADER_KEY], type=WitnessHeader)
-        self.header = msgspec.structs.replace(header, format_version=FORMAT_VERSION)
+        self.header = msgspec.msgpack.decode(values[HEADER_KEY], type=WitnessHeader)
         if NODES_KEY in values:
             self.nodes = msgspec.msgpack.decode(values[NODES_KEY], type=dict[str, Node])
         for value in (await self._run_operation(self._table.read_values, [COVERAGE_KEY])).values():
             self.coverage = msgspec.msgpack.decode(value, type=TokenCoverage)
         if version < FORMAT_VERSION:
-            await self._index_unsettled_runs()
+            with suppress(StorageFullError):
+                await self._index_unsettled_runs()
         return True
 
     async def _index_unsettled_runs(self) -> None:
         """Build the index of unsettled runs, which the table of an earlier release lacks.
 
-        Each start repeats this until the next write has stored the new format version.
+        Each start repeats this until the next write has stored the new format version. On a full
+        disk the header keeps its version, and `list_unsettled_runs` scans the copies. The ballast
+        and the table's free pages then remain for deletions.
         """
+        if self._disk.get_free_bytes() < self._disk.get_size(WITNESS_FILE_NAME):
+            return
         after = ""
         while runs := await self.list_runs(after, PASS_PAGE_SIZE):
             keys = (UNSETTLED_PREFIX + run.run_id for run in runs if not run.is_settled)
-            await self._write_values(dict.fromkeys(keys, b""), may_use_ballast=True)
+            await self._run_operation(self._table.write, dict.fromkeys(keys, b""))
             after = runs[-1].run_id
+        self.header = msgspec.structs.replace(self.header, format_version=FORMAT_VERSION)
 
     def get_cached_copy(self, run_id: str) -> RunCopy | None:
         return self._active_copies.get(run_id) or self._recent_copies.get(run_id)
@@ -239,6 +245,16 @@ class WitnessStore:
         start, end = f"{COPIES_PREFIX}{after}\x01", COPIES_PREFIX + PREFIX_END
         values = await self._run_operation(self._table.scan, start, end, limit)
         return [copy.run for copy in _decode_copies(values).values()]
+
+    async def list_unsettled_runs(self, after: str, limit: int) -> list[Run]:
+        """Like `list_runs`, for the copies without `Run.is_settled`."""
+        if self.header.format_version == FORMAT_VERSION:
+            return await self.list_indexed_runs(UNSETTLED_PREFIX, after, limit)
+        runs: list[Run] = []
+        while len(runs) < limit and (page := await self.list_runs(after, PASS_PAGE_SIZE)):
+            runs += (run for run in page if not run.is_settled)
+            after = page[-1].run_id
+        return runs[:limit]
 
     async def list_indexed_runs(self, prefix: str, after: str, limit: int) -> list[Run]:
         """Like `list_runs`, for an index of run IDs such as `UNSETTLED_PREFIX`."""
