@@ -10,6 +10,7 @@ import sys
 
 import pytest
 from msgspec.structs import replace
+from xxhash import xxh3_64_digest
 
 import forkline
 from forkline.backup import restore_backup, write_backup
@@ -17,8 +18,8 @@ from forkline.cli import main
 from forkline.cli.exit_codes import ExitCode
 from forkline.cli.views.result_views import summarize_result
 from forkline.metadata import open_store
-from forkline.metadata.model import format_stream_id
-from forkline.metadata.registry import Registry
+from forkline.metadata.model import FORMAT_VERSION, format_stream_id
+from forkline.metadata.registry import GENERATION_KEY, Registry
 from forkline.node.local_cluster import LocalCluster
 from forkline.pooling.numerics.reference_intervals import compute_reference_intervals
 from forkline.records.formats.archive import read_description
@@ -240,6 +241,20 @@ def test_peers_find_the_run_that_a_node_of_0_1_0_created_beside_them(start_clust
         assert_pools(client.get_result("unnoticed"), records)
         assert [run.run_id for run in client.list_runs()] == ["template", "unnoticed"]
         assert_pools(client.seal("unnoticed"), records)
+
+
+def test_running_node_exits_once_a_later_release_upgrades_the_store(start_cluster):
+    async def upgrade_store():
+        store = open_store(cluster.metadata.urls, login=cluster.metadata.login, timeout_seconds=10)
+        version = FORMAT_VERSION + 1
+        value = bytes([version]) + xxh3_64_digest(b"\x80", seed=version) + b"\x80"
+        await store.commit({}, {GENERATION_KEY: value})
+        await store.close()
+
+    cluster = start_cluster(1)
+    asyncio.run(upgrade_store())
+    assert cluster.nodes[0].wait_for_exit()
+    assert f"this release reads up to {FORMAT_VERSION}" in cluster.nodes[0].log_path.read_text()
 
 
 def check_runs(cluster, client, runs):

@@ -65,8 +65,8 @@ def test_version_1_values_decode(name, expected):
 
 
 def test_a_later_version_is_refused():
-    with pytest.raises(ConfigurationError, match="format version 5"):
-        decode_value(b"\x05" + xxh3_64_digest(b"\x80", seed=5) + b"\x80", Run)
+    with pytest.raises(ConfigurationError, match="format version 6"):
+        decode_value(b"\x06" + xxh3_64_digest(b"\x80", seed=6) + b"\x80", Run)
 
 
 def test_only_a_run_with_an_object_needs_version_4():

@@ -16,7 +16,9 @@ from forkline.storage.batch_sets import BatchSet
 
 # Version 1 has no checksum. Only a run with a `StoredObject` or an abridged result has version 4,
 # which is compressed: a reader of version 2 would ignore those fields. Version 3 is uncompressed.
-FORMAT_VERSION = 4
+# Only a `Generation` has version 5, which is otherwise 2. See `forkline.metadata.store_upgrade`.
+FORMAT_VERSION = 5
+COMPRESSED_FORMAT_VERSION = 4
 UNCOMPRESSED_FORMAT_VERSION = 2
 # Deflate's preset dictionary, and so part of the format.
 COMPRESSION_DICTIONARY = (
@@ -467,12 +469,13 @@ def get_run_id(stream_id: str) -> str:
 
 def encode_value(value: msgspec.Struct) -> bytes:
     payload = msgspec.msgpack.encode(value)
-    version = UNCOMPRESSED_FORMAT_VERSION
+    version = FORMAT_VERSION if isinstance(value, Generation) else UNCOMPRESSED_FORMAT_VERSION
     if isinstance(value, Run) and (
         value.result_digest or value.has_stored_objects or value.is_deleted
     ):
         compressor = zlib.compressobj(wbits=-12, memLevel=4, zdict=COMPRESSION_DICTIONARY)
-        version, payload = FORMAT_VERSION, compressor.compress(payload) + compressor.flush()
+        version = COMPRESSED_FORMAT_VERSION
+        payload = compressor.compress(payload) + compressor.flush()
     return bytes([version]) + xxh3_64_digest(payload, seed=version) + payload
 
 
@@ -487,7 +490,7 @@ def decode_value(data: bytes, value_type: type[T]) -> T:
             f"metadata has format version {version}; this release reads up to {FORMAT_VERSION}"
         )
     try:
-        if version == FORMAT_VERSION:
+        if version == COMPRESSED_FORMAT_VERSION:
             payload = zlib.decompressobj(-12, COMPRESSION_DICTIONARY).decompress(payload)
         return msgspec.msgpack.decode(payload, type=value_type)
     except (zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:

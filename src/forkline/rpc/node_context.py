@@ -19,6 +19,7 @@ from forkline.metadata.endpoints import MetadataAccessError
 from forkline.metadata.model import Generation, Node
 from forkline.metadata.registry import Registry
 from forkline.metadata.store import Entry
+from forkline.metadata.store_upgrade import describe_earlier_peer, needs_upgrade, upgrade_store
 from forkline.rpc.liveness import LivenessMonitor
 from forkline.rpc.node_updates import follow_replica_nodes
 from forkline.rpc.peer_connection import WIRE_VERSION, derive_key
@@ -28,12 +29,13 @@ from forkline.rpc.shared_listener import SharedListener
 from forkline.rpc.transport import REPLICA_ROLE, Endpoint, Handlers, Transport
 from forkline.settings import NodeSettings
 from forkline.storage.disk import LocalDisk
-from forkline.storage.identity import read_cluster_id
+from forkline.storage.identity import READABLE_VERSIONS, read_cluster_id, read_identity
 from forkline.utils.concurrency import retry_until_available
 from forkline.utils.restart_memory import RestartMemory
 from forkline.utils.tls import create_client_context, create_server_context
 
 logger = logging.getLogger(__name__)
+_warn_once = functools.cache(logger.warning)
 
 
 @dataclass(frozen=True)
@@ -145,12 +147,28 @@ async def _join_cluster(
         stored_id = await registry.load_generation(
             new_cluster_id if may_found_cluster else None, awaits_init=not settings.auto_init
         )
+        cluster_id = own_id or stored_id
+        if stored_id and stored_id == cluster_id and needs_upgrade(registry):
+            if role != REPLICA_ROLE:
+                raise UnavailableError("the metadata store has yet to be upgraded")
+            await _upgrade_own_store(settings, registry)
     except MetadataAccessError as error:
         raise ConfigurationError(str(error)) from error
-    cluster_id = own_id or stored_id
     if cluster_id is None or not (_is_in_order(registry, cluster_id) or role == REPLICA_ROLE):
         raise UnavailableError("the metadata store is empty, stale or being recovered")
     return cluster_id
+
+
+async def _upgrade_own_store(settings: NodeSettings, registry: Registry) -> None:
+    """Upgrade the store, unless the replica is about to refuse its data directory."""
+    identity = read_identity(LocalDisk(settings.data_directory))
+    if identity is None:
+        if problem := await describe_earlier_peer(registry, settings.name, WIRE_VERSION):
+            _warn_once("the start is waiting: %s", problem)
+            raise UnavailableError(problem)
+    elif identity.node != settings.name or identity.format_version not in READABLE_VERSIONS:
+        return
+    await upgrade_store(registry)
 
 
 def _is_in_order(registry: Registry, cluster_id: bytes) -> bool:

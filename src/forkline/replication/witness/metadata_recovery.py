@@ -297,7 +297,8 @@ class _Recovery:
         Returns the last such entry.
         """
         store = self._registry.store
-        if generation or (await store.list_prefix(RUNS_PREFIX, limit=1)).entries:
+        is_first_generation = decode_generation(generation) == Generation()
+        if not is_first_generation or (await store.list_prefix(RUNS_PREFIX, limit=1)).entries:
             raise ConfigurationError(
                 f"the metadata store belongs to cluster {cluster.value.hex()}, and the data "
                 f"directory to cluster {self._copies.header.cluster_id.hex()}; check the metadata "
