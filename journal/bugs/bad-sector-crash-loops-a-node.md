@@ -20,10 +20,12 @@ the files before the table is given up. An unreadable journal is set aside if th
 | Compaction frees such a segment while a sealed run has no archive yet | The segment stays until the node has every batch or archive |
 | A page that has healed makes up for a new bad one in the counts of a position | Counts never prove a segment with an unreadable page complete |
 | That rule takes the tail of a failed fsync for damage at the second start | The position of a replayed segment omits an unreadable tail |
+| All nodes gave up an unreadable `witness.sqlite3` or `identity.json`, and needed `accept-loss` after a fault of 12 s | Only a start gives such a file up, and only if the other nodes are an intact quorum |
+| Archives that were unreadable on all nodes stayed marked until the next scrub | A marked file is verified again after 10 s, and then at doubling intervals |
 | A replica that cannot read a part replied "absent", and with one that lacked it, made a majority | It replies `unavailable` |
 
-**Cost.** Each read of a bad page takes about 1 s before the failover. A bad sector in the log restarts the replica once. An unreadable page of
-`identity.json` or `witness.sqlite3` counts as damage of the whole disk or copy even if it heals later, so on a majority at once it needs `accept-loss`.
+**Cost.** Each read of a bad page takes about 1 s before the failover. A bad sector in the log restarts the replica once. A node with an unreadable
+`identity.json` or `witness.sqlite3` does not start while etcd or too many of its peers are down, or if it has no peers; its error names the file.
 
 **Tests.** `tests/replication/disks/test_unreadable_pages.py`, `tests/storage/test_read_errors.py`, `test_only_a_lasting_read_error_is_damage`, and
 the simulator's faults `add_bad_sector` and `fail_reads`.

@@ -346,24 +346,25 @@ def fail_queries(monkeypatch, code, unreadable_names=()):
 
 
 @pytest.mark.parametrize(
-    ("code", "unreadable_names", "error_type"),
+    ("code", "unreadable_names", "is_marked"),
     [
-        (sqlite3.SQLITE_CORRUPT, [], OSError),
-        (sqlite3.SQLITE_CORRUPT, ["table"], CorruptDataError),
-        (sqlite3.SQLITE_CORRUPT, ["table", "table-journal", "identity.json"], OSError),
-        (sqlite3.SQLITE_IOERR_CORRUPTFS, ["table"], CorruptDataError),
-        (sqlite3.SQLITE_IOERR_CORRUPTFS, ["table-journal"], OSError),
-        (sqlite3.SQLITE_IOERR_FSYNC, ["table"], OSError),
+        (sqlite3.SQLITE_CORRUPT, [], False),
+        (sqlite3.SQLITE_CORRUPT, ["table"], True),
+        (sqlite3.SQLITE_CORRUPT, ["table", "table-journal", "identity.json"], False),
+        (sqlite3.SQLITE_IOERR_CORRUPTFS, ["table"], True),
+        (sqlite3.SQLITE_IOERR_CORRUPTFS, ["table-journal"], False),
+        (sqlite3.SQLITE_IOERR_FSYNC, ["table"], False),
     ],
 )
-def test_only_a_lasting_read_error_is_damage(tmp_path, code, unreadable_names, error_type):
+def test_only_a_lasting_read_error_is_damage(tmp_path, code, unreadable_names, is_marked):
     (tmp_path / "identity.json").write_text("{}")
     with closing(SqliteTable(tmp_path / "table")) as table:
         table.write({"run": b"sealed result"})
         with pytest.MonkeyPatch.context() as monkeypatch:
             fail_queries(monkeypatch, code, unreadable_names)
-            with pytest.raises(error_type):
+            with pytest.raises(OSError, match="Errno 5"):
                 table.scan("", "z", 1)
+    assert (tmp_path / "table.unreadable").exists() == is_marked
     assert (tmp_path / "table-journal").exists() == (unreadable_names != ["table-journal"])
     with closing(SqliteTable(tmp_path / "table")) as table:
         assert table.scan("", "z", 1) == {"run": b"sealed result"}

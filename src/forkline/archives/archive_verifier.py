@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 
 from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream
@@ -11,6 +12,7 @@ from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.read_errors import convert_read_errors, require_readable_device
 
 VERIFICATION_REUSE_SECONDS = 120.0
+MIN_RECHECK_SECONDS, MAX_RECHECK_SECONDS = 10.0, 600.0
 
 logger = logging.getLogger(__name__)
 
@@ -22,14 +24,15 @@ class ArchiveVerifier:
         self.corruption_count = 0
         self._archives = archives
         self._reducers = reducers
-        self._reverified_ids: set[str] = set()  # streams whose damaged file has had a second check
+        # By stream whose damaged file has had a second check: the time and the delay of the next.
+        self._next_checks: dict[str, tuple[float, float]] = {}
         # A second check of a damaged file would count it again, and could mark its replacement.
         self._verification_lock = asyncio.Lock()
         self._recent_verifications: dict[str, asyncio.Task[None]] = {}  # by stream ID
 
     def has_unverified_file(self, stream_id: str) -> bool:
         """Whether the stream has a file that has not failed a second check."""
-        return self._archives.has_file(stream_id) and stream_id not in self._reverified_ids
+        return self._archives.has_file(stream_id) and stream_id not in self._next_checks
 
     async def verify_archive(self, stream: Stream) -> None:
         """Check the installed archive on the device, and set or clear its mark as damaged."""
@@ -69,17 +72,20 @@ class ArchiveVerifier:
         await asyncio.shield(tasks[stream_id])
 
     async def reverify_archive(self, stream: Stream) -> None:
-        """Verify an archive that is marked as damaged again, once in each process.
+        """Verify an archive that is marked as damaged again: at once, then at doubling intervals.
 
         The mark is durable, but the read error may have been transient, or the file may have been
         restored.
         """
         stream_id, archives = stream.stream_id, self._archives
+        loop = asyncio.get_running_loop()
+        due_at, delay_seconds = self._next_checks.get(stream_id, (-math.inf, 0.0))
         if archives.has_intact_archive(stream_id):
-            self._reverified_ids.discard(stream_id)
-        elif archives.has_file(stream_id) and stream_id not in self._reverified_ids:
+            self._next_checks.pop(stream_id, None)
+        elif archives.has_file(stream_id) and loop.time() >= due_at:
             await self.verify_archive(stream)
-            self._reverified_ids.add(stream_id)
+            delay_seconds = min(max(2 * delay_seconds, MIN_RECHECK_SECONDS), MAX_RECHECK_SECONDS)
+            self._next_checks[stream_id] = loop.time() + delay_seconds, delay_seconds
 
     async def verify_file(self, stream: Stream, path: str) -> None:
         absolute_path = self._archives.disk.get_absolute_path(path)

@@ -1,5 +1,6 @@
 """The file that ties a data directory to one node of one cluster, and to a format version."""
 
+import errno
 import logging
 import random
 
@@ -54,7 +55,9 @@ def claim_directory(disk: Disk, cluster_id: bytes, node_name: str, rng: random.R
     """
     expected = Identity(FORMAT_VERSION, cluster_id.hex(), node_name, rng.randbytes(8).hex())
     size = disk.list_files(".").get(IDENTITY_PATH, 0)
-    [(content, _)] = salvage_ranges(disk, IDENTITY_PATH, [(0, size)])
+    [(content, unreadable_offsets)] = salvage_ranges(disk, IDENTITY_PATH, [(0, size)])
+    if unreadable_offsets:  # a new ID would make the disk count as damaged even if the error ends
+        raise OSError(errno.EIO, "cannot read the file", disk.get_absolute_path(IDENTITY_PATH))
     try:
         found = msgspec.json.decode(content, type=Identity)
     except (msgspec.DecodeError, UnicodeDecodeError):

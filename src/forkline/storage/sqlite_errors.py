@@ -4,6 +4,7 @@ It reports `EIO` as `SQLITE_CORRUPT` or as `SQLITE_IOERR`, depending on the page
 reading. Close the connection first: closing any descriptor of the file releases SQLite's lock.
 """
 
+import errno
 import logging
 import sqlite3
 from contextlib import closing, suppress
@@ -17,6 +18,7 @@ from forkline.storage.read_errors import find_unreadable_page, has_read_error
 SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
 READ_ERROR_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
 INTEGRITY_CHECK_COUNT = 3
+READ_ERROR_MARKER_SUFFIX = ".unreadable"  # after the name of the database; an empty file
 
 logger = logging.getLogger(__name__)
 
@@ -28,8 +30,9 @@ def inspect_database(path: Path, *, is_read_error: bool) -> None:
     they are checked only if `is_read_error`.
 
     Raises:
-        CorruptDataError: the database has an unreadable page, or needs its unreadable journal.
-        OSError: the whole device is failing.
+        CorruptDataError: the database needs its unreadable journal.
+        OSError: the whole device is failing, or the database has an unreadable page. A marker then
+            tells the next start, which decides whether to give the file up.
     """
     disk, journal_name = LocalDisk(str(path.parent)), f"{path.name}-journal"
     if find_unreadable_page(disk, journal_name) is not None:
@@ -38,7 +41,8 @@ def inspect_database(path: Path, *, is_read_error: bool) -> None:
         if not is_corruption_transient(path):
             raise CorruptDataError(f"{path} fails its integrity check without its journal")
     if is_read_error and (offset := find_unreadable_page(disk, path.name)) is not None:
-        raise CorruptDataError(f"cannot read {path} at offset {offset}")
+        disk.write(path.name + READ_ERROR_MARKER_SUFFIX, 0, [])
+        raise OSError(errno.EIO, f"cannot read the page at offset {offset}", str(path))
 
 
 def is_corruption_transient(path: Path) -> bool:

@@ -99,6 +99,38 @@ def test_unreadable_tail_of_a_failed_commit_is_no_damage_at_any_start():
     simulate(steps)
 
 
+@pytest.mark.parametrize("machine_count", [2, 3])
+def test_majority_keeps_its_unreadable_identity_files(machine_count):
+    async def steps(cluster):
+        await create_open_run(cluster)
+        for machine in (machines := cluster.machines[:machine_count]):
+            add_bad_sector(machine, "identity.json")
+        await restart_machines(machines)
+        for machine in machines:
+            machine.file_system.repair_pages()
+        await asyncio.sleep(5)
+        document = await seal_run(cluster.machines[0])
+        assert (len(document.records), document.lost_disks) == (5, [])
+
+    simulate(steps)
+
+
+def test_archives_that_become_readable_on_all_nodes_are_served_again():
+    async def steps(cluster):
+        await create_sealed_run(first := cluster.machines[0])
+        for machine in cluster.machines:
+            add_bad_sector(machine, ".archive")
+        await call_ingress(first, lambda ingress: ingress.cluster.start_scrub())
+        await asyncio.sleep(20)
+        assert "no intact copy" in (await get_problems(first))[0]
+        for machine in cluster.machines:
+            machine.file_system.repair_pages()
+        await asyncio.sleep(60)
+        assert await get_problems(first) == []
+
+    simulate(steps)
+
+
 @pytest.mark.parametrize("is_sealed", [False, True])
 def test_pages_that_become_readable_on_all_nodes_return_without_an_operator(is_sealed):
     async def steps(cluster):

@@ -27,6 +27,10 @@ from forkline.replication.disks.disk_history import (
 )
 from forkline.replication.disks.hosts import Host, find_final_memory
 from forkline.replication.disks.local_checkpoint import LocalCheckpoint
+from forkline.replication.recovery.unreadable_files import (
+    list_unreadable_files,
+    set_aside_unreadable_files,
+)
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import GetStatus
 from forkline.replication.streams import StreamTable
@@ -62,7 +66,10 @@ async def load_storage(context: NodeContext, log: Log) -> tuple[str, BatchStore,
     """Return the data directory's ID and its content."""
     disk, name = log.disk, context.settings.name
 
-    def claim_and_read_identity() -> tuple[str, bytes]:
+    def claim_and_read_identity() -> tuple[str, bytes] | list[str]:
+        """Return the directory's ID and the identity file, or the paths of unreadable files."""
+        if unreadable_paths := list_unreadable_files(disk):
+            return unreadable_paths
         directory_id = claim_directory(disk, context.cluster_id, name, context.rng)
         return directory_id, disk.read_ranges(IDENTITY_PATH, [(0, MAX_IDENTITY_SIZE)])[0]
 
@@ -70,7 +77,9 @@ async def load_storage(context: NodeContext, log: Log) -> tuple[str, BatchStore,
         if await disk.run(functools.partial(repair_identity, disk, identity)):
             log.report_damaged_file(IDENTITY_PATH)  # the next epoch records the file's inode
 
-    directory_id, identity = await disk.run(claim_and_read_identity)
+    while isinstance(outcome := await disk.run(claim_and_read_identity), list):
+        await set_aside_unreadable_files(context, disk, outcome)
+    directory_id, identity = outcome
     log.scrub_listeners.append(scrub_identity)
     store, archives = BatchStore(log), ArchiveStore(disk)
     await store.load()
