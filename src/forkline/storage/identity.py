@@ -9,9 +9,9 @@ import msgspec
 from forkline.storage.disk import Disk
 from forkline.storage.read_errors import convert_read_errors, salvage_ranges
 
-# Each version keeps earlier releases from opening records and archives that they cannot read.
-FORMAT_VERSION = 5
-READABLE_VERSIONS = (1, 2, 3, 4, 5)
+# Each version keeps earlier releases from opening a directory whose content they would misread.
+FORMAT_VERSION = 6
+READABLE_VERSIONS = (1, 2, 3, 4, 5, 6)
 IDENTITY_PATH = "identity.json"
 MAX_IDENTITY_SIZE = 4096
 
