@@ -33,7 +33,7 @@ from forkline.reconciliation import reconciler
 from forkline.reduce import client
 from forkline.reduce.streams import local_storage
 from forkline.replication import appender, checkpoints, metadata_poller, replica
-from forkline.replication.recovery import repair, resumption, startup
+from forkline.replication.recovery import holder_probe, repair, resumption
 from forkline.replication.witness import confirmation, handoff, metadata_recovery, run_recall
 from forkline.rpc import liveness
 from forkline.service import cluster_service, run_service
@@ -113,7 +113,9 @@ SHORT_DELAYS = {
     (replica_node, "SHUTDOWN_TIMEOUT_SECONDS"): 1.0,
     (resumption, "OUTAGE_POLL_COUNT"): 0.5,  # also saves images between successful polls
     (resumption, "SAVE_INTERVAL_SECONDS"): 0.1,
-    (startup, "PROBE_TIMEOUT_SECONDS"): 0.05,
+    (holder_probe, "PROBE_TIMEOUT_SECONDS"): 0.05,
+    (holder_probe, "STORE_PROBE_TIMEOUT_SECONDS"): 0.3,  # can miss a poll, as under load
+    (holder_probe, "STORE_PROBE_INTERVAL_SECONDS"): 0.01,
 }
 PRODUCTION_DELAY_PROBABILITY = 0.15
 RETIREMENT_PROBABILITY = 0.06

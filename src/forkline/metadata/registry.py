@@ -4,7 +4,7 @@ Keys, under one prefix:
 
     cluster_id
     awaits_init           and restored_copy: see `forkline.metadata.cluster_flags`
-    generation            absent until a node finds the store stale, or recovers it
+    generation            see `Generation`, and `forkline.metadata.store_upgrade`
     generation/ID         empty; written with cluster_id when that generation begins
     former_cluster        see `forkline.replication.witness.former_cluster`
     layout                the groups of nodes; absent until the cluster has enough nodes for one
@@ -71,6 +71,7 @@ CHANGES_PREFIX = "forkline/changes/"
 LOSSES_PREFIX = "forkline/losses/"
 NOTIFICATIONS_PREFIX = "forkline/notices/"
 CURSORS_PREFIX = "forkline/cursors/"
+UNUSED_RUN_ID = "-"  # no valid run ID
 EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archive
 PAGE_SIZE = 250
 SCAN_PAGE_SIZE = 1250
@@ -499,9 +500,16 @@ class Registry:
 
     async def invalidate_notification_cursor(self, node_name: str) -> None:
         """Make the node compare all runs with its disk, also if it is running."""
-        # No run has the ID "-". The node finds its cursor missing when it clears that notification.
-        writes = {CURSORS_PREFIX + node_name: None, _format_notification_key(node_name, "-"): b"0"}
-        await self.commit({}, writes)
+        # The node finds its cursor missing when it clears the notification.
+        key = _format_notification_key(node_name, UNUSED_RUN_ID)
+        await self.commit({}, {CURSORS_PREFIX + node_name: None, key: b"0"})
+
+    async def commit_empty_notification(self, node_name: str) -> None:
+        """Leave a notification that names no run, which the node's replica merely clears."""
+        await self.commit({}, {_format_notification_key(node_name, UNUSED_RUN_ID): b"0"})
+
+    async def has_empty_notification(self, node_name: str) -> bool:
+        return bool(await self.store.get(_format_notification_key(node_name, UNUSED_RUN_ID)))
 
     async def _list_active_entries(self) -> tuple[list[Entry], int]:
         """Return the entries, and the lowest revision at which a page was read."""

@@ -27,16 +27,15 @@ from forkline.replication.disks.disk_history import (
 )
 from forkline.replication.disks.hosts import Host, find_final_memory
 from forkline.replication.disks.local_checkpoint import LocalCheckpoint
+from forkline.replication.recovery.holder_probe import is_answering, is_polling_store
 from forkline.replication.recovery.unreadable_files import (
     list_unreadable_files,
     set_aside_unreadable_files,
 )
 from forkline.replication.replica import Replica
-from forkline.replication.replica_messages import GetStatus
 from forkline.replication.streams import StreamTable
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.node_context import NodeContext
-from forkline.rpc.transport import REGISTERED_REPLICA_ROLE, Endpoint
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
 from forkline.storage.disk import Disk
@@ -52,7 +51,6 @@ from forkline.storage.segment import TableEntry
 from forkline.utils.concurrency import retry_until_available
 
 SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
-PROBE_TIMEOUT_SECONDS = 1.0
 REMOVAL_POLL_SECONDS = 1.0
 REMOVAL_MESSAGE = "the node was removed; stop it, or restart it to rejoin"
 # A node that has never started, or has run only 0.1.0, has cast no vote that its disk could lack.
@@ -372,7 +370,9 @@ class _Start:
             used_ids = {
                 checkpoint.directory_id for checkpoint in (last, *history.list_absent_disks())
             }
-            if self._node.directory_id in used_ids and await self._is_answering(holder):
+            # A recovery of the store forgets the absent disks, but each has its own checkpoint.
+            is_used = self._node.directory_id in used_ids or self._local_checkpoint.get_checkpoint()
+            if is_used and await self._is_holder_running(holder, last):
                 raise SupersededError(
                     f"node {name!r} is running at {holder.url}; stop it before you start the "
                     "node on an earlier data directory or a copy"
@@ -381,15 +381,21 @@ class _Start:
             await disk.run(functools.partial(disk.remove, SUPERSEDED_MARKER_PATH))
             await disk.run(functools.partial(disk.sync, "."))
 
-    async def _is_answering(self, holder: Node) -> bool:
-        if holder.addresses == self._node.addresses:  # the request would reach this process
-            return False
-        endpoint = Endpoint(holder.name, REGISTERED_REPLICA_ROLE)
-        try:
-            await self._context.transport.call(endpoint, GetStatus(), object, PROBE_TIMEOUT_SECONDS)
-        except UnavailableError:
-            return False
-        return True
+    async def _is_holder_running(self, holder: Node, last: Checkpoint) -> bool:
+        """Return whether the process of the `last` checkpoint shows that it runs.
+
+        If that process ran on this very directory, this start usually follows a reboot, and does
+        not wait for the probe through the store.
+        """
+        assert last.process is not None
+        if await is_answering(self._context, holder, self._node):
+            return True
+        is_own_directory = (
+            last.directory_id == self._node.directory_id
+            and last.process.directory_inode == self._process.directory_inode
+            and self._local_checkpoint.has_reached_epoch(last.epoch)
+        )
+        return not is_own_directory and await is_polling_store(self._context, holder)
 
     def _log_verdict(self, epoch: int, last: Checkpoint, trust: Trust) -> None:
         if last.epoch == 0:
