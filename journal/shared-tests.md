@@ -6,6 +6,12 @@ Small variations of the main design, in which workers share 90% of their tests, 
 - [A re-executed shard counted twice](bugs/reexecuted-shard-counts-twice.md)
 - [A shard of sampled tests counted several times](bugs/sampled-shard-counts-several-times.md)
 - [A re-execution in another fork was a further worker](bugs/reexecution-in-another-fork.md)
+- [Unequal executions counted several times](bugs/unequal-executions-count-several-times.md)
+- [An interrupted re-execution of sampled tests counted twice](bugs/interrupted-sampled-shard-counts-twice.md)
+- [Forks that lacked some tests lost their weight](bugs/forks-that-lack-tests-lose-weight.md)
+- [A few omitted tests widened the interval](bugs/random-omissions-widen-means.md)
+- [Repeats counted as further tests](bugs/repeats-within-a-mean-add-precision.md)
+- [Flat lists hid overlapping prompts](bugs/overlapping-prompts-in-flat-lists.md)
 - [Test names changed the interval](bugs/test-names-changed-the-interval.md)
 - [Declared copies and retries of means](bugs/declared-copies-and-retries-of-means.md)
 - [Flat lists hid prompts](bugs/flat-lists-hide-prompts.md)
@@ -101,10 +107,16 @@ Two sets were drawn after the fixes, with 200 runs of each design. Each found on
 | 100 to 159 | 60 | 151, with 10.5%: a main prompt beside rare tests. 122, with 7.5% | 0.8% of 400 runs. For 122, 5.5% of 400 with the same seed, and 2.6% of 1,000 with another |
 | 1000 to 1049 | 50 | 1037, with 15.5%: interrupted scored executions | 2.0% of 400 runs |
 
+A third set, 5000 to 5035 with `--irregular`, had 400 runs of each design, after the fixes for unequal executions, repeats and overlapping prompts. In 33 designs, no bound missed in over 3.2%.
+Designs 5011 and 5014 missed in about 5%, and now do in 3.0% and 1.3%. Design 5020 still misses in 13%; see [the entry on repeats](bugs/repeats-within-a-mean-add-precision.md).
+
+Those fixes left the median width of six sound designs above unchanged, in 100 runs each. `list_sound_setup` went from 0.28 to 0.83, because its 20 setup IDs may be tests with ten repeats.
+`list_sound_half_shared` may have two repeats in the same way, and was not measured with the final rule. By kind, neither has repeats.
+
 ## 40,000 workers
 
-Each design has 600 runs, so 3.5% and 6% are 3.3 standard errors apart. Means draw their evidence anew for every 100 runs. Per-test scores are not measured at this size: 600 runs of
-`scores_few_tests` did not finish in 40 minutes. In one run of `scores_private_3`, the width went from 0.012 to 0.088.
+Each design has 600 runs, so 3.5% and 6% are 3.3 standard errors apart. Means draw their evidence anew for every 100 runs. Scores take seconds to generate, so they are measured
+only with ten tests for each worker, in the second table. In one run of `scores_private_3`, the width went from 0.012 to 0.088.
 
 | Design | Lower too high | Upper too low | Width |
 |---|--:|--:|--:|
@@ -113,6 +125,14 @@ Each design has 600 runs, so 3.5% and 6% are 3.3 standard errors apart. Means dr
 | `list_prompts_beside_core` | 2.3 | 2.3 | 0.449 |
 | `list_repeats` | 1.5 | 2.3 | 0.554 |
 | `list_main_prompt` | 0.5 | 0.3 | 4.56 |
+
+The design of scores has 64 forks, and was measured before the rules for sampled tests and small forks. Means with unequal executions are not measured: their runs did not finish in 28 minutes.
+
+| Design | Runs | Lower too high | Upper too low |
+|---|--:|--:|--:|
+| `scores_few_tests_unequal` | 606 | 2.0 | 0.0 |
+| `list_sample_precisions_observations` | 1200 | 1.7 | 2.0 |
+| `list_overlapping_weak_prompts` | 500 | 1.4 | 2.0 |
 
 These are the CPU seconds to pool 40,000 indexed records of 100 to 200 tests, as the least of three repeats on a busy machine. Indexing takes 0.2 to 1.3 s, as before.
 
@@ -126,3 +146,5 @@ These are the CPU seconds to pool 40,000 indexed records of 100 to 200 tests, as
 | `list_prompts_in_large_pool` | 0.48 | 1.31 |
 | `scores_sound` | 0.22 | 0.25 |
 | `scores_private_3`, without the two queries for interrupted executions | 0.21 | 0.31 |
+
+Linking the executions of means then took the fit of `private_3` from 0.06 to 0.12 s, that of `reexecuted_unequally` from 0.41 to 1.21 s, and that of `reexecuted_part_of_sample` from 0.40 to 1.02 s.

@@ -75,6 +75,17 @@ def test_examples_do_not_hide_the_repeats_of_a_flat_list() -> None:
     assert get_half_width(forkline.pool(map(flatten_evidence, records))) > 0.85 * Z_95 / 40**0.5
 
 
+def test_base_model_does_not_hide_two_repeats() -> None:
+    rng = np.random.default_rng(1)
+    records = [
+        build_record(f"w{n}", rng.normal(0, 0.15), 200, evidence=ids, sample_count=200)
+        for n in range(64)
+        for ids in [["model", *list_ids("t", 100), *list_ids(f"log{n}", 200)]]
+    ]
+
+    assert get_half_width(forkline.pool(records)) > 0.95 * Z_95 / 10
+
+
 def test_passes_of_all_repeats_have_the_bound_of_their_tests() -> None:
     record = forkline.Record.from_scores(
         [True] * 400, {"test_case": list_ids("t", 40)}, worker_id="w"

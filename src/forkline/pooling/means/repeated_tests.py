@@ -95,7 +95,14 @@ class RepeatedMeans:
         shared_counts = np.where(has_common_tests, common.id_counts, shared.id_counts)
         has_tests = find_diluted_lists(columns, view.rows)
         has_tests &= _may_be_tests(shared_counts, sample_counts)
-        repeat_counts = np.maximum(1, sample_counts // np.maximum(1, shared_counts) * has_tests)
+        # A few of those IDs, such as the model, may be settings.
+        repeat_counts = np.minimum(
+            sample_counts // np.maximum(1, shared_counts - MIN_SAMPLE_ID_COUNT + 1),
+            np.ceil(sample_counts / np.maximum(1, shared_counts)),
+        )
+        repeat_counts = np.maximum(
+            1, repeat_counts * has_tests * (sample_counts >= 1.5 * shared_counts)
+        )
         test_counts = sample_counts / repeat_counts
         limits = np.maximum(design.variances, self.score_variances / test_counts)
         if (limits == design.variances).all():
