@@ -6,7 +6,9 @@ from forkline import Client, ForklineError
 from forkline.client import batches
 from forkline.client.delivery import ClientSession
 from forkline.client.node_selector import NodeSelector
-from tests.client.scripted_node import encode_reply, reply_with
+from tests.client.scripted_node import encode_reply, reply_with, reply_with_stream
+from tests.client.test_deadlines import DESCRIBE_RUN
+from tests.client.test_retries import NO_HEDGING
 from tests.client.test_worker_requests import build_inputs
 
 FOREIGN_REPLIES = {
@@ -61,6 +63,26 @@ def test_commit_pin_and_export_pass_another_server(cluster, run_id, foreign_url,
                 assert len(list(client.export_records(run_id))) == 3
         assert operator.get_result(run_id).record_count == 3
         assert operator.get_run(run_id).is_pinned
+
+
+def test_requests_for_documents_pass_another_server(cluster, run_id, foreign_url, monkeypatch):
+    urls = [foreign_url, *cluster.urls]
+    monkeypatch.setattr(NodeSelector, "order_urls", lambda *_: list(urls))
+    with Client(urls, use_run_nodes=False) as client:
+        client.create_run(run_id)
+        client.submit_many(run_id, build_inputs("abc"))
+        assert client.edit_labels(run_id, {"model": "m7"}).labels == {"model": "m7"}
+        assert client.seal(run_id).record_count == 3
+        assert client.export_result(run_id)
+        assert client.get_survey(run_id).marked_gaps == []
+
+
+@pytest.mark.parametrize("method_name", ["export_records", "export_scores", "summarize_tests"])
+def test_malformed_line_of_an_export_is_a_forkline_error(start_node, method_name):
+    is_stream = method_name == "export_records"
+    node = start_node(*[DESCRIBE_RUN] * (not is_stream), reply_with_stream(b"text\n"))
+    with Client(node.url, **NO_HEDGING) as client, pytest.raises(ForklineError, match="line"):
+        list(getattr(client, method_name)("r1" if is_stream else ["r1"]))
 
 
 @pytest.mark.parametrize("has_header", [False, True])

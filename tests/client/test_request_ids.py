@@ -30,3 +30,14 @@ def test_id_is_replaced_only_after_it_was_superseded(start_node, method):
         getattr(client, method)(*ARGUMENTS_BY_METHOD[method])
     first_id, second_id, third_id = (r.headers[REQUEST_ID_HEADER] for r in node.requests)
     assert first_id == second_id != third_id
+
+
+@pytest.mark.parametrize("request_id", ["1\r\nAuthorization: other", "é", 5])
+def test_request_id_that_is_no_header_value_is_refused(start_node, request_id):
+    node = start_node()
+    with (
+        Client(node.url) as client,
+        pytest.raises(forkline.InvalidRequestError, match="request_id"),
+    ):
+        client.edit_labels("r1", {}, request_id=request_id)
+    assert not node.requests

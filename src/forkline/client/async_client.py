@@ -310,7 +310,7 @@ class AsyncClient:
     async def export_result(self, run_id: str) -> bytes:
         """Return the JSON of `get_result` as the cluster sends it."""
         request = ApiRequest("GET", build_run_path(run_id, "/result"), run_id=run_id, is_long=True)
-        reply = await self._fetch_reply(request)
+        reply = await self._fetch_reply(request, _RecordCount)
         reply.decode_document(request.path, _RecordCount)
         return reply.body
 
@@ -487,7 +487,7 @@ class AsyncClient:
     async def get_survey(self, run_id: str) -> SurveySummary:
         """Return what a gate must know of the run's records beyond its result."""
         request = ApiRequest("GET", build_run_path(run_id, "/survey"), run_id=run_id, is_long=True)
-        reply = await self._fetch_reply(request)
+        reply = await self._fetch_reply(request, _SurveyOutline)
         reply.decode_document(request.path, _SurveyOutline)
         return reply.decode_document(request.path, SurveySummary)
 
@@ -641,6 +641,8 @@ class AsyncClient:
                 yield spool
         except OSError as error:
             raise build_spool_error(error) from error
+        except msgspec.DecodeError as error:
+            raise _build_line_error(error) from None
 
     async def export_ndjson(
         self, run_id: str, *, late: bool = False, raw: bool = False, for_gate: bool = False
@@ -725,7 +727,8 @@ class AsyncClient:
 
     async def upload_archive(self, run_id: str, upload_id: str, offset: int, data: bytes) -> None:
         """Store a part of an archive for `restore_archived_run`."""
-        path = build_run_path(run_id, f"/restore/archives?upload_id={upload_id}&offset={offset}")
+        path = build_run_path(run_id, "/restore/archives")
+        path += build_query(upload_id=upload_id, offset=offset)
         await self._get_session().send(ApiRequest("PUT", path, data, ARCHIVE_TYPE, run_id))
 
     async def restore_archived_run(self, run_id: str, restoration: ArchivedRunRestoration) -> None:
@@ -772,13 +775,16 @@ class AsyncClient:
         return run
 
     async def _fetch_document(self, request: ApiRequest, document_type: type[T]) -> T:
-        return (await self._fetch_reply(request)).decode_document(request.path, document_type)
+        reply = await self._fetch_reply(request, document_type)
+        return reply.decode_document(request.path, document_type)
 
-    async def _fetch_reply(self, request: ApiRequest) -> ApiReply:
-        return await self._get_session().send(dataclasses.replace(request, has_document=True))
+    async def _fetch_reply(self, request: ApiRequest, document_type: type) -> ApiReply:
+        request = dataclasses.replace(request, has_document=True, document_type=document_type)
+        return await self._get_session().send(request)
 
     async def _fetch_change(self, request: ApiRequest, document_type: type[T]) -> T:
-        reply = await self._send_change(dataclasses.replace(request, has_document=True))
+        request = dataclasses.replace(request, has_document=True, document_type=document_type)
+        reply = await self._send_change(request)
         return reply.decode_document(request.path, document_type)
 
     async def _send_change(self, request: ApiRequest) -> ApiReply:
@@ -795,7 +801,15 @@ class AsyncClient:
 
 def decode_records(ndjson: bytes) -> list[Record]:
     """Return the records of whole NDJSON lines."""
-    return [Record.from_dict(fields) for fields in msgspec.json.Decoder().decode_lines(ndjson)]
+    try:
+        documents = msgspec.json.Decoder().decode_lines(ndjson)
+    except msgspec.DecodeError as error:
+        raise _build_line_error(error) from None
+    return [Record.from_dict(fields) for fields in documents]
+
+
+def _build_line_error(error: msgspec.DecodeError) -> ForklineError:
+    return ForklineError(f"a line of the export is not a Forkline record: {error}")
 
 
 def _import_analysis_modules() -> None:

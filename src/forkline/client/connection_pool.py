@@ -239,6 +239,13 @@ class ConnectionPool:
         has_content = request.has_document or request.stream_type
         if is_anonymous and not has_content and not await self._is_header_removed(url):
             return classify_foreign_success(url, request, 204)
+        if isinstance(outcome, ApiReply) and is_anonymous and request.has_document:
+            try:
+                outcome.decode_document(request.path, request.document_type)
+            except ConflictError:
+                pass  # an old node's result, which the caller reports
+            except ForklineError as error:
+                return AttemptFailure(error, RetryScope.OTHER_NODE, True)
         if isinstance(outcome, ApiReply) and not self.cluster_id:
             self.cluster_id = outcome.cluster_id
         return outcome

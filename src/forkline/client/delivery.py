@@ -91,7 +91,9 @@ class ClientSession:
         path = (build_run_path(request.run_id) if request.run_id else "/v1/cluster") + "/request_id"
         deadline, round_count = self._compute_deadline(request), 0
         while True:
-            lookup = ApiRequest("GET", path, run_id=request.run_id, has_document=True)
+            lookup = ApiRequest(
+                "GET", path, run_id=request.run_id, has_document=True, document_type=RequestId
+            )
             reply = await self.send(lookup, deadline)
             request_id = reply.decode_document(path, RequestId).request_id
             with contextlib.suppress(RequestSupersededError):

@@ -48,7 +48,8 @@ class ApiRequest:
     `run_id` selects the preferred nodes. `is_long` marks a request that waits for a reduce.
 
     A node answers with a stream of the media type `stream_type`, or with a JSON document if
-    `has_document`, and otherwise with 204. Any other 2xx reply is that of another server.
+    `has_document`, and otherwise with 204. Any other 2xx reply is that of another server, and so is
+    one without a cluster's ID that is no `document_type`.
     """
 
     method: str
@@ -59,8 +60,17 @@ class ApiRequest:
     is_long: bool = False
     stream_type: str | None = None
     has_document: bool = False
+    document_type: type = object
     request_id: str | None = None
     processing_seconds: float = 0.0  # the node's nominal work beyond that for `body`
+
+    def __post_init__(self) -> None:
+        text = self.request_id
+        if text is not None and not (isinstance(text, str) and re.fullmatch("[!-~]*", text)):
+            raise InvalidRequestError(
+                f"request_id must be a value of issue_request_id, got {text!r:.100}",
+                field="request_id",
+            )
 
     @property
     def is_hedged_early(self) -> bool:
@@ -95,7 +105,10 @@ def build_options_query(options: Mapping[str, object], **parameters: str | None)
 
 def build_query(**parameters: str | float | None) -> str:
     """Return the query string of the parameters that are not None."""
-    query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    try:
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    except UnicodeEncodeError as error:
+        raise InvalidRequestError(f"{error.object!r:.100} has a lone surrogate") from None
     return query and f"?{query}"
 
 
