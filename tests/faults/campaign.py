@@ -94,6 +94,7 @@ def run_campaign(
     schedule: Schedule,
     *,
     network: Network | None = None,
+    is_secured: bool = False,
     requests_per_second: float = 100,
 ) -> Report:
     """Leave history.jsonl, faults.log and each server's log in `directory`.
@@ -104,9 +105,10 @@ def run_campaign(
     history_path = directory / "history.jsonl"
     fault_counts: Counter[str] = Counter()
     rng, loss_periods = random.Random(seed), []
-    with run_servers(directory, node_count, network) as servers:
+    with run_servers(directory, node_count, network, is_secured=is_secured) as servers:
         urls = [node.url for node in servers.nodes]
-        driver = LoadDriver(urls, Recorder(history_path, TOKEN), seed, requests_per_second)
+        recorder = Recorder(history_path, TOKEN, servers.ssl_context)
+        driver = LoadDriver(urls, recorder, seed, requests_per_second)
         injector = Injector(servers, driver, rng)
         store_injector = StoreInjector(servers, driver, rng)
         with closing(driver):

@@ -2,17 +2,21 @@
 
 A file in DIRECTORY arms the failpoint of its name, and holds a signal number. The first process to
 reach that failpoint renames the file to NAME.fired-PID and sends itself the signal. A file
-clock-NODE holds the seconds to add to that node's wall clock from its next start.
+clock-NODE holds the seconds to add to that node's wall clock from its next start. While the file
+slow-lookups exists, every lookup of a name takes 5 s.
 """
 
 import contextlib
 import os
+import socket
 import sys
 import time
 from pathlib import Path
 
 SEAL_STEPS = ("checked", "fenced", "listed", "written_back", "reduced", "committed")
 MOVE_STEPS = ("added", "announced")
+SLOW_LOOKUPS_NAME = "slow-lookups"
+SLOW_LOOKUP_SECONDS = 5.0  # glibc's timeout for one name server
 
 
 def install_failpoints(directory: Path) -> None:
@@ -84,12 +88,22 @@ def shift_clock(directory: Path) -> None:
         time.time = lambda: get_time() + offset_seconds
 
 
+def delay_lookups(directory: Path) -> None:
+    def look_up_host(host, *arguments, **options):
+        if host == "localhost" and (directory / SLOW_LOOKUPS_NAME).exists():
+            time.sleep(SLOW_LOOKUP_SECONDS)
+        return look_up_promptly(host, *arguments, **options)
+
+    look_up_promptly, socket.getaddrinfo = socket.getaddrinfo, look_up_host
+
+
 if __name__ == "__main__":
     from forkline.cli import main
     from forkline.node.supervisor import BLAS_THREAD_VARIABLES
 
     os.environ.update(dict.fromkeys(BLAS_THREAD_VARIABLES, "1"))  # the supervisor would be too late
     shift_clock(Path(sys.argv[1]))
+    delay_lookups(Path(sys.argv[1]))
     remove_partition_limit()
     install_failpoints(Path(sys.argv.pop(1)))
     main()

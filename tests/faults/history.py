@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import ssl
 import threading
 import time
 from collections.abc import Iterator
@@ -61,7 +62,10 @@ class Operation(msgspec.Struct, frozen=True, kw_only=True):
 class Recorder:
     """Sends each request exactly once, on the calling thread's connection, and records it."""
 
-    def __init__(self, path: Path, token: str | None) -> None:
+    def __init__(
+        self, path: Path, token: str | None, ssl_context: ssl.SSLContext | None = None
+    ) -> None:
+        self._ssl_context = ssl_context
         self._file = path.open("wb")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._lock = threading.Lock()
@@ -95,18 +99,30 @@ class Recorder:
         return operation
 
     def exchange(
-        self, url: str, method: str, path: str, body: str = "", timeout_seconds: float = 3.0
+        self,
+        url: str,
+        method: str,
+        path: str,
+        body: str = "",
+        timeout_seconds: float = 3.0,
+        authorization: str | None = None,
     ) -> tuple[int, str]:
         """Return the status and body of the reply, without recording them."""
         key = threading.current_thread(), url
         if key not in self._connections:
-            self._connections[key] = http.client.HTTPConnection(urlsplit(url).netloc)
+            address = urlsplit(url).netloc
+            self._connections[key] = (
+                http.client.HTTPSConnection(address, context=self._ssl_context)
+                if url.startswith("https:")
+                else http.client.HTTPConnection(address)
+            )
         connection = self._connections[key]
         connection.timeout = timeout_seconds
         try:
             if connection.sock is not None:
                 connection.sock.settimeout(timeout_seconds)
-            connection.request(method, path, body.encode() or None, self._headers)
+            headers = {"Authorization": authorization} if authorization else self._headers
+            connection.request(method, path, body.encode() or None, headers)
             reply = connection.getresponse()
             return reply.status, reply.read().decode()
         except (OSError, http.client.HTTPException) as error:

@@ -29,6 +29,7 @@ from tests.faults.driver import (
     LoadDriver,
     ProgressError,
 )
+from tests.faults.failpoints import SLOW_LOOKUPS_NAME
 from tests.faults.testbed import RESERVED_DISK_BYTES, Servers
 
 Fault = Iterator[str | None]
@@ -108,6 +109,19 @@ class Injector:
         wait_until(is_removed, f"{node.name} is removed")
         yield f"{fault.__name__} {node.name}"
         next(fault, None)
+
+    def slow_name_server(self) -> Fault:
+        """Delay every lookup, as a dead first name server does. A restarted node must serve."""
+        path, node = (
+            self._servers.failpoint_directory / SLOW_LOOKUPS_NAME,
+            self._rng.choice(self._nodes),
+        )
+        path.touch()
+        node.kill()
+        node.start()
+        self._driver.require_progress()
+        yield f"with a restart of {node.name}"
+        path.unlink()
 
     def kill_all_nodes(self) -> Fault:
         yield from self._kill_together(self._nodes)
@@ -355,8 +369,9 @@ class Injector:
     def _find_etcd_leader(self) -> LocalProcess:
         """Return the leader, or any member during an election."""
         for member in self._servers.etcd_members:
+            token = self._servers.log_in(self._driver.recorder, member, timeout_seconds=2)
             code, body = self._driver.recorder.exchange(
-                member.url, "POST", "/v3/maintenance/status", "{}", timeout_seconds=0.5
+                member.url, "POST", "/v3/maintenance/status", "{}", 0.5, token
             )
             status = json.loads(body) if code == 200 else {}
             if "leader" in status and status["leader"] == status["header"]["member_id"]:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from forkline.node.local_process import LocalProcess, wait_until_ready
 from tests.faults.driver import FAILOVER_SECONDS, LoadDriver
+from tests.faults.history import TIMEOUT_SECONDS
 from tests.faults.injector import Fault, wait_until
 from tests.faults.testbed import RETENTION_SECONDS, Servers
 
@@ -79,9 +80,12 @@ class StoreInjector:
         self._may_need_recovery = True
         self._swap_directories("original", "old" if has_snapshot else None)
         wait_until_ready(self._members)
-        body = json.dumps({"key": "b3RoZXI="})
+        if not has_snapshot:
+            self._servers.enable_authentication()
+        body, recorder = json.dumps({"key": "b3RoZXI="}), self._driver.recorder
+        token = self._servers.log_in(recorder, self._members[0], TIMEOUT_SECONDS)
         for _ in range(self._rng.choice([0, CATCH_UP_WRITE_COUNT])):
-            self._driver.recorder.exchange(self._members[0].url, "POST", "/v3/kv/put", body)
+            recorder.exchange(self._members[0].url, "POST", "/v3/kv/put", body, authorization=token)
         is_put_back = self._rng.random() < 0.3
         yield "until it is put back" if is_put_back else "until a recovery"
         if is_put_back:

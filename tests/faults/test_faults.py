@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from tests.faults.campaign import Episode, run_campaign
+from tests.faults.campaign import FAILPOINTS, Episode, run_campaign
 from tests.faults.failpoints import SEAL_STEPS
 
 # The long test hits every round. Here the supervisor's restart delays would dominate the duration.
@@ -54,13 +54,36 @@ SCHEDULES = {
         ],
     ),
 }
+# DNS names, TLS on all links and an etcd with authentication, as in docs/deployment.md.
+SCHEDULES["secured"] = (
+    3,
+    [
+        *(item for item in SCHEDULES["three_nodes"][1] if item.fault_names[0] not in FAILPOINTS),
+        Episode(("seal_reduced",), 0.0),
+        Episode(("slow_name_server", "kill_process"), 0.5),
+    ],
+)
 
 
-@pytest.mark.parametrize("schedule_name", SCHEDULES)
+@pytest.mark.parametrize(
+    "schedule_name",
+    # The two longest must not run one after the other.
+    [
+        pytest.param(name, marks=[pytest.mark.starts_first] * (name == "secured"))
+        for name in SCHEDULES
+    ],
+)
 def test_guarantees_hold_under_faults(tmp_path, schedule_name):
     node_count, episodes = SCHEDULES[schedule_name]
 
-    report = run_campaign(tmp_path, node_count, 1, lambda _: episodes, requests_per_second=30)
+    report = run_campaign(
+        tmp_path,
+        node_count,
+        1,
+        lambda _: episodes,
+        is_secured=schedule_name == "secured",
+        requests_per_second=30,
+    )
 
     assert report.violations == []
     assert report.fault_counts.keys() == {name for e in episodes for name in e.fault_names}
