@@ -37,6 +37,7 @@ timers before it notices that TCP has connected, so every client took all three 
 
 **Cost.** A new client passes a hung process after 0.3 s, not 0.1 s. If its first two choices are both hung, it waits 8 to 12 s for a third
 connection. A refill shorter than the queue would give every sandbox of a burst a third connection. Killed processes and dead hosts are passed as before.
+A [timeout for handshakes](bugs/hung-tls-handshakes-failed-submissions.md) later cut that wait to 3 to 4 s.
 
 The first budget also stopped the probes of a long request, which is otherwise hedged only after 10 s. After a handshake of over 0.1 s, a new client had a
 balance of 1, and a probe needs 2. With 0.11 s added to each round trip, and one node of five paused as it received a seal, the seal took 11.2 and 11.4 s,

@@ -1,0 +1,28 @@
+# With TLS, a hung node failed submissions that other nodes could take
+
+**Found by** an independent tester (a model), on real nodes.
+
+**How it showed.** Behind a load balancer, with one of three nodes paused, 9 and 14 of 150 new clients failed after 30 s. With six URLs and three hung nodes, 11 of 90 never tried a fourth.
+A new client whose first two nodes hung waited 8 to 12 s. Release 0.4.0 had none of this.
+
+**Cause.** A handshake had no timeout, so that a client would keep its position in a busy node's queue. Only a successful probe replaced it, and the [budget of handshakes](../tls-overload.md) allowed the first probe after 8 to 12 s.
+Three such attempts also filled the limit of attempts in flight.
+
+**Fix.** When a request's newest handshake has waited for 3 to 4 s, all its handshakes count as lost. The oldest stays open, the others are closed, and one connection to the URL that has stalled least often takes their place.
+A node skips the handshake of a closed connection, so a burst still holds at most two positions for each sandbox. The time for which the client's event loop was late does not count.
+
+A timeout for every handshake would fail on a link or a queue that is slower than it. A faster refill of the budget would leave all connections open, and with them their cost to the node.
+
+**Measured,** in single trials on a shared machine with a load average near 50. Behind the balancer, 0 of 150 failed, and the slowest took 15.3 s. With three hung nodes, 0 of 90 failed, and the slowest took 8.9 s.
+
+A burst of 4,000 new Python clients was acknowledged in full in every trial:
+
+| Three nodes with | Connections each, before | After | Slowest, before | After |
+|---|--:|--:|--:|--:|
+| Two cores each | 1.00 | 1.01 | 2.3 s | 2.3 s |
+| One core each | 1.31 | 1.02 | 3.2 s | 3.1 s |
+| One core in all | 2.53 | 3.08 | 17.6 s | 20.0 s |
+
+**Cost.** A sandbox that waits in a node's queue opens one more connection every 3 to 4 s, where it was every 8 to 12 s. A client still cannot tell a hung node from a busy one, so each hung node after the first costs 3 to 4 s.
+
+**Tests.** `test_hung_handshakes_are_passed_without_a_refill` and `test_oldest_handshake_outlasts_its_replacements` in `tests/client/test_handshake_budget.py`.
