@@ -41,6 +41,16 @@ def test_harbor_job_with_two_configurations_needs_a_choice(tmp_path):
     assert pool_files(tmp_path, allow_mixed_models=True).estimate == 0.5
 
 
+@pytest.mark.parametrize("version", ["unknown", None])
+def test_harbor_trial_that_failed_before_its_setup_has_the_jobs_version(tmp_path, version):
+    write_harbor_job(tmp_path, {"agent": [[1, 0]] * 10})
+    for attempt, value in enumerate(("1.0", version)):
+        update_trials(
+            tmp_path, f"*__agent{attempt}", agent_info={"name": "agent", "version": value}
+        )
+    assert pool_files(tmp_path).estimate == 0.5
+
+
 def test_harbor_task_that_changed_during_its_job_is_refused(tmp_path):
     write_harbor_job(tmp_path, {"agent": [[1, 0]] * 10}, task_checksum="a")
     update_trials(tmp_path, "task-3__agent1", task_checksum="b")

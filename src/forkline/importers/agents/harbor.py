@@ -33,6 +33,7 @@ _NEUTRAL_SETTING = re.compile(
 )
 _SCORING_SETTING = re.compile(r"(verifier\.(?!.*timeout_sec)|user_agent\.|override_error_policy).*")
 _PATH_SETTING = re.compile(r".*(_paths?|\.skills|\.extra_docker_compose|\.load_trajectory)")
+_UNKNOWN_VERSIONS = {None, "unknown"}
 # Releases that do not write a setting behave as with this value.
 _DEFAULT_SETTINGS: dict[str, object] = {
     "install_only": False,
@@ -220,7 +221,19 @@ def read_harbor_job(data: bytes, path: Path | None) -> list[AgentJob]:
     return jobs
 
 
+def _complete_versions(trials: list[_Trial]) -> None:
+    """A trial that fails before the agent is installed has no version. It takes that of a peer.
+
+    Otherwise such failures would be a configuration of their own, which a selection omits.
+    """
+    if unknown := [trial for trial in trials if trial.agent_info.version in _UNKNOWN_VERSIONS]:
+        versions = {trial.agent_info.version for trial in trials} - _UNKNOWN_VERSIONS
+        for trial in unknown:
+            trial.agent_info.version = min(filter(None, versions), default=trial.agent_info.version)
+
+
 def _build_job(job: _Job, key: str, trials: list[_Trial]) -> AgentJob:
+    _complete_versions(trials)
     names = {name for trial in trials for name in trial.get_rewards()} or {"reward"}
     metric = min(names) if len(names) == 1 else "reward" if "reward" in names else None
     reported_name = "mean" if len(names) == 1 else metric or ""
