@@ -76,6 +76,25 @@ def test_old_host_takes_the_name_from_a_replacement_that_has_died():
     simulate(steps)
 
 
+def test_start_that_repeats_its_commit_probes_a_silent_holder_once(monkeypatch):
+    async def change_node_and_time_out(context, holder):
+        probed_epochs.append(holder.epoch)
+        if len(probed_epochs) == 1:  # fails the start's first commit
+            await context.registry.modify_node(holder.name, lambda node: node)
+        return False
+
+    async def steps(cluster):
+        old, _ = await replace_machine(cluster)
+        monkeypatch.setattr(startup, "is_polling_store", change_node_and_time_out)
+        cluster.reinstate_machine(old)
+        await asyncio.sleep(5)
+        assert old.has_recovered()
+        assert len(probed_epochs) == 1
+
+    probed_epochs = []
+    simulate(steps)
+
+
 def test_reboot_does_not_wait_for_the_probe_through_the_store(monkeypatch):
     async def steps(cluster):
         machine = cluster.machines[0]

@@ -25,7 +25,7 @@ from forkline.replication.disks.disk_history import (
     advance_history,
     derive_history,
 )
-from forkline.replication.disks.hosts import Host, find_final_memory
+from forkline.replication.disks.hosts import Host, ProcessIdentity, find_final_memory
 from forkline.replication.disks.local_checkpoint import LocalCheckpoint
 from forkline.replication.recovery.holder_probe import is_answering, is_polling_store
 from forkline.replication.recovery.unreadable_files import (
@@ -180,6 +180,7 @@ class _Start:
         self._node = node
         self._log = log
         self._process = host.identify_process()
+        self._silent_process: ProcessIdentity | None = None  # a retry does not wait for it again
 
     async def try_commit(self) -> tuple[Checkpoint, DiskHistory] | None:
         """Store the next epoch. Returns None if the store has changed meanwhile."""
@@ -395,7 +396,11 @@ class _Start:
             and last.process.directory_inode == self._process.directory_inode
             and self._local_checkpoint.has_reached_epoch(last.epoch)
         )
-        return not is_own_directory and await is_polling_store(self._context, holder)
+        if is_own_directory or last.process == self._silent_process:
+            return False
+        is_running = await is_polling_store(self._context, holder)
+        self._silent_process = None if is_running else last.process
+        return is_running
 
     def _log_verdict(self, epoch: int, last: Checkpoint, trust: Trust) -> None:
         if last.epoch == 0:
