@@ -8,7 +8,7 @@
 
 **Fix.** Unless the holder ran on this very directory, the start also leaves it an empty notification in the store. A running replica clears that at its next poll, and the start then exits. Any directory with a checkpoint counts as an earlier one.
 
-**What failed.** The first version waited again whenever the start's commit met a conflict, and a simulator seed then made no progress for 5 s. A start now waits once for each process.
+**What failed.** The first version waited again whenever the start's commit met a conflict, and a simulator seed then made no progress for 5 s. A start now waits once for each process. In another seed, peers deleted the notification with those of a removed node, and the start exited. The holder's cursor must therefore have advanced too.
 
 **Not built.** Watching the holder's checkpoints, which an idle node does not write. Counting a refused handshake as an answer, which covers no reused address.
 

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.metadata.model import NodeRestartError
+from forkline.metadata.registry import NOTIFICATIONS_PREFIX, UNUSED_RUN_ID
 from forkline.replication.recovery import startup
 from tests.simulator.faults import list_process_names
 from tests.simulator.steps import create_run, restart_to_recover, start_machines
@@ -92,6 +93,22 @@ def test_start_that_repeats_its_commit_probes_a_silent_holder_once(monkeypatch):
         assert len(probed_epochs) == 1
 
     probed_epochs = []
+    simulate(steps)
+
+
+def test_notification_that_a_peer_deletes_is_no_answer_of_the_holder():
+    async def steps(cluster):
+        old, _ = await replace_machine(cluster)
+        cluster.reinstate_machine(old)
+        key = f"{NOTIFICATIONS_PREFIX}{old.node_name}/{UNUSED_RUN_ID}"
+        async with asyncio.timeout(5):
+            while key not in cluster.metadata.entries:
+                await asyncio.sleep(0.1)
+        cluster.metadata.commit({}, {key: None})  # as after the node's removal
+        await asyncio.sleep(5)
+        assert old.has_recovered()
+        assert not cluster.event_counts["superseded"]
+
     simulate(steps)
 
 

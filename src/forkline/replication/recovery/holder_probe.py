@@ -32,10 +32,13 @@ async def is_polling_store(context: NodeContext, holder: Node) -> bool:
     Unlike a request, this needs neither the holder's address nor the cluster's current secret.
     """
     registry, loop = context.registry, asyncio.get_running_loop()
+    _, first_revision = await registry.read_notification_cursor(holder.name)
     await registry.commit_empty_notification(holder.name)
     deadline = loop.time() + STORE_PROBE_TIMEOUT_SECONDS
     while loop.time() < deadline:
         await asyncio.sleep(STORE_PROBE_INTERVAL_SECONDS)
         if not await registry.has_empty_notification(holder.name):
-            return True
+            # Peers delete a removed node's notifications, but only the holder advances its cursor.
+            _, revision = await registry.read_notification_cursor(holder.name)
+            return revision > first_revision
     return False
