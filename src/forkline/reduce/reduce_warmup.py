@@ -37,6 +37,11 @@ def load_kernels() -> None:
         record | {"worker_id": str(i), "evidence": [str(i * n % 11) for n in range(1, 8)]}
         for i in range(1, 11)
     )
+    # One execution of a shard has ended early.
+    explain(
+        record | {"worker_id": str(i), "evidence": {"test_case": list(tests)}}
+        for i, tests in enumerate(("ab", "abc", "def", "ghi"))
+    )
     holder_lists.load_kernels()
     read_ranges([])
     # Workers that share a trial, with metadata that gates read.
