@@ -330,8 +330,6 @@ class SubmissionOptions(msgspec.Struct, frozen=True, kw_only=True):
     weight_by: str | None
     has_planned_repeats: bool
     auto_seal: bool
-    model_hash: str | None  # of the label `imported_model`
-    has_named_tests: bool  # whether the label `imported_test_id` is "name"
 
 
 class RequestId(msgspec.Struct, frozen=True):

@@ -10,6 +10,7 @@ import inspect_ai
 import pytest
 from inspect_ai import Epochs
 from inspect_ai.log import (
+    EvalLog,
     ProvenanceData,
     invalidate_samples,
     merge_eval_log_shards,
@@ -201,6 +202,50 @@ def test_live_report_to_an_imported_run_counts_each_test_once(
         write_log(samples)
     test_count = client.seal(run_id).design.test_count
     assert test_count == 10, test_count
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_task_without_a_score_marks_an_imported_run_until_it_has_its_log(
+    write_log, try_on_cluster, assert_run_equals_logs, run_id, has_failed, has_trigger
+):
+    first, second = (
+        write_log([make_sample([1, n % 2], f"{name} {n}") for n in range(10)], name=name, epochs=2)
+        for name in "ab"
+    )
+    assert try_on_cluster("runs", "submit", run_id, first.location, "--create")[0] == PASSED
+    reporter = inspect_reporter.InspectReporter(os.environ["FORKLINE_URL"], run_id)
+    reporter.start_task(EvalLog(eval=second.eval, plan=second.plan))
+    if has_failed:
+        reporter.fail_task(second.eval.eval_id)
+    assert reporter.wait_until_sent()
+    if has_trigger:
+        assert try_on_cluster("runs", "seal", run_id).exit_code == PASSED
+        outcome = try_on_cluster("check", run_id, "--at-least=0")
+        assert (outcome.exit_code, "lacks the logs of b" in outcome.stderr) == (REFUSED, True)
+    else:
+        assert try_on_cluster("runs", "submit", run_id, second.location).exit_code == PASSED
+        assert_run_equals_logs(may_refuse=False)
+
+
+def test_live_report_follows_the_records_of_a_run_without_the_test_id_label(
+    write_log, report_live, try_on_cluster, client, run_id, has_trigger
+):
+    samples, options = make_samples(*[[1]] * 10), ["--test-id=name"] * has_trigger
+    log = write_log(samples)
+    assert try_on_cluster("runs", "submit", run_id, log.location, "--create", *options)[0] == PASSED
+    client.edit_labels(run_id, {"imported_test_id": None})  # as release 0.5.0 left it
+    with report_live():
+        write_log(samples)
+    assert try_on_cluster("runs", "submit", run_id, "logs/").exit_code == PASSED
+    assert client.seal(run_id).design.test_count == 10
+
+
+def test_submission_options_depend_on_no_label(client, run_id, has_trigger):
+    client.create_run(run_id, metric="accuracy")
+    expected = client.get_submission_options(run_id)
+    labels = {"imported_model": "ckpt-700"} if has_trigger else {"imported_test_id": "name"}
+    client.edit_labels(run_id, labels)
+    assert client.get_submission_options(run_id) == expected
 
 
 def test_two_models_that_start_at_once_do_not_share_a_run(

@@ -356,6 +356,14 @@ class FileSet:
             if attempt.rank < other_attempt.rank:
                 superseded_ids.add(id(log))
                 self._on_notice(f"{log.file_name}: superseded by its retry {other.file_name}")
+            # The identities compare the scores of one scorer. A copy may select another scorer.
+            elif attempt == other_attempt and log.scores.get(log.metric) != other.scores.get(
+                other.metric
+            ):
+                raise ConflictError(
+                    f"{log.file_name} and {other.file_name} are one evaluation with different "
+                    "scores; pass only one of them"
+                )
         return [log for log in self.logs if id(log) not in superseded_ids]
 
     def _check_logs(self) -> None:

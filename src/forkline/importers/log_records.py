@@ -20,7 +20,7 @@ from forkline.importers.model.imported_log import (
     RepeatsByTest,
     hash_content,
 )
-from forkline.records import record_limits
+from forkline.records import Record, record_limits
 from forkline.records.canonical import encode_fields
 from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
@@ -130,17 +130,40 @@ def encode_absent_logs(
     """
     if not (absent_logs and log.selected_scores):
         return []
-    test_id, records = min(log.selected_scores), []
+    test_id = min(log.selected_scores)
     trial = min(x.trial or "" for x in log.executions.get(test_id) or [Execution(None)]) or None
     description = msgspec.to_builtins(describe_import(log, options))
     null_log = dataclasses.replace(log, scores={log.metric: {test_id: [None]}})
+    fields = build_fields(null_log, Execution(trial), [test_id], description)
+    return _encode_marks(fields, absent_logs)
+
+
+def encode_absent_logs_on_record(record: Record, absent_logs: Sequence[AbsentLog]) -> list[bytes]:
+    """Return `encode_absent_logs`, with the nulls for an attempt of the imported `record`."""
+    assert record.scores is not None
+    assert record.metadata is not None
+    test_id = min(record.scores)
+    value, tags = record.scores[test_id], (record.tags or {}).get(test_id)
+    # With these counts, a mark would stand in for a record that its file lacks.
+    description = record.metadata[IMPORT_FIELD] | {"execution_count": 1, "test_count": None}
+    fields = {
+        "worker_id": record.worker_id,
+        "lineage": list(record.lineage),
+        "metadata": {**record.metadata, IMPORT_FIELD: description},
+        "scores": {test_id: {x: [None] for x in value} if isinstance(value, dict) else [None]},
+        "tags": {test_id: tags} if tags else None,
+        "trial": record.trial,
+    }
+    return _encode_marks(fields, absent_logs)
+
+
+def _encode_marks(fields: dict[str, Any], absent_logs: Sequence[AbsentLog]) -> list[bytes]:
+    records, metadata = [], fields["metadata"]
     for start in range(0, len(absent_logs), _MAX_ABSENT_LOG_COUNT):
         marks = msgspec.to_builtins(absent_logs[start : start + _MAX_ABSENT_LOG_COUNT])
         retry = record_limits.MAX_RETRY - 1 - int(hash_content(marks)[:12], 16)
-        marked = description | {"absent_logs": marks}
-        records.append(
-            encode_fields(build_fields(null_log, Execution(trial, retry), [test_id], marked))
-        )
+        marked = metadata | {IMPORT_FIELD: metadata[IMPORT_FIELD] | {"absent_logs": marks}}
+        records.append(encode_fields(fields | {"metadata": marked, "retry": retry}))
     return records
 
 

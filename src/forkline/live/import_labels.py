@@ -1,10 +1,15 @@
-"""Labels a run with the model and the test IDs of its first import."""
+"""The model and the test IDs of the first import of a run."""
 
 import contextlib
+from itertools import islice
 
 from forkline.client import Client
 from forkline.errors import RequestExpiredError, RequestSupersededError
+from forkline.importers.checks.score_definition import read_import_description
 from forkline.importers.model.run_labels import MODEL_LABEL
+from forkline.records import Record
+
+_PROBED_RECORD_COUNT = 1000
 
 
 def set_import_labels(client: Client, run_id: str, labels: dict[str, str]) -> dict[str, str]:
@@ -20,3 +25,14 @@ def set_import_labels(client: Client, run_id: str, labels: dict[str, str]) -> di
             return run.labels
         with contextlib.suppress(RequestSupersededError, RequestExpiredError):
             return client.edit_labels(run_id, labels, request_id=request_id).labels
+
+
+def find_record_with_content_ids(client: Client, run_id: str) -> Record | None:
+    """Return the run's first record of an Inspect AI log, unless it identifies tests by name."""
+    with contextlib.closing(client.export_records(run_id, raw=True)) as records:
+        for record in islice(records, _PROBED_RECORD_COUNT):
+            description = read_import_description(record.metadata or {}, record.scores or {})
+            # Without a trial, a null on one of its tests would count as a further attempt.
+            if description and description.definition.kind == "Inspect AI log" and record.trial:
+                return None if description.definition.test_id == "name" else record
+    return None

@@ -14,13 +14,18 @@ from forkline.client import Client
 from forkline.errors import ConflictError, ForbiddenError, RunExistsError, RunNotFoundError
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.inspect.running_task import RunningTask
-from forkline.importers.log_records import encode_absent_logs, encode_logs
+from forkline.importers.log_records import (
+    encode_absent_logs,
+    encode_absent_logs_on_record,
+    encode_logs,
+)
 from forkline.importers.model.field_sketches import FieldSketch, list_lost_tags
 from forkline.importers.model.import_description import AbsentLog
 from forkline.importers.model.imported_log import ImportedLog
-from forkline.importers.model.run_labels import build_import_labels, hash_model_label
-from forkline.live.import_labels import set_import_labels
+from forkline.importers.model.run_labels import MODEL_LABEL, TEST_ID_LABEL, build_import_labels
+from forkline.live.import_labels import find_record_with_content_ids, set_import_labels
 from forkline.live.record_sender import RecordSender
+from forkline.records import Record
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import NO_CLUSTERS
 
@@ -47,7 +52,7 @@ class InspectReporter:
         # A mark needs a test that the run has. A task may plan none, and then uses another task's.
         self._unsent_marks: list[AbsentLog] = []
         self._last_log: tuple[ImportedLog, ImportOptions] | None = None
-        self._has_named_tests = True
+        self._imported_record: Record | None = None  # if the run identifies its tests by content
         self._sent_logs: dict[str, _SentLog] = {}  # by task ID
 
     def start_task(self, header: EvalLog) -> None:
@@ -79,7 +84,7 @@ class InspectReporter:
     def describe_failure(self) -> str:
         """Return what to tell the user after `wait_until_sent` has returned False."""
         command = f"forkline runs submit {shlex.quote(self._run_id)} LOG_DIRECTORY --create"
-        command += " --test-id name" if self._has_named_tests else ""
+        command += "" if self._imported_record else " --test-id name"
         summary = f"Forkline has not stored all scores; complete the run with `{command}`"
         # The full-screen display repeats the lines with this word when it closes.
         return "\n".join(f"WARNING: {line}" for line in (*self._sender.list_warnings(), summary))
@@ -87,9 +92,9 @@ class InspectReporter:
     def _encode_plan(self, task: RunningTask) -> list[bytes]:
         options = self._prepare_run(task)
         self._tasks[task.header.eval.eval_id] = task, options
+        if self._imported_record:  # A plan has only the names of its samples.
+            return encode_absent_logs_on_record(self._imported_record, [task.absent_log])
         self._unsent_marks.append(task.absent_log)
-        if not options.test_id:  # A plan has only the names of its samples.
-            return []
         return self._encode_provisional_log(
             task.convert_plan(options), task.select_options(options)
         )
@@ -107,15 +112,15 @@ class InspectReporter:
         return encode_absent_logs(log, marks, options)
 
     def _encode_failure(self, eval_id: str) -> list[bytes]:
-        if eval_id in self._tasks and not self._last_log:
+        if eval_id in self._tasks and self._unsent_marks and not self._last_log:
             task, options = self._tasks[eval_id]
             self._last_log = task.convert_failure(options), task.select_options(options)
         return self._encode_marks()
 
     def _prepare_run(self, task: RunningTask) -> ImportOptions:
         """Create or label the run, and return how its options read a log."""
-        client, run_id, model = self._client, self._run_id, task.header.eval.model
-        labels = build_import_labels(model, has_named_tests=True)
+        client, run_id = self._client, self._run_id
+        labels = build_import_labels(task.header.eval.model, has_named_tests=True)
         try:
             run = client.get_submission_options(run_id)
         except RunNotFoundError:
@@ -128,22 +133,13 @@ class InspectReporter:
                 "it has auto_seal, so the nulls of a task's plan would seal it; submit the logs "
                 "when the evaluation has ended"
             )
-        if run.model_hash is None:
-            with contextlib.suppress(ForbiddenError):  # The token may only submit.
-                set_import_labels(client, run_id, labels)
-                run = client.get_submission_options(run_id)
-        if run.model_hash not in (None, hash_model_label(labels)):
-            raise ConflictError(
-                f"it holds another model, so {model!r} is not reported; give each model its own "
-                "FORKLINE_RUN"
-            )
-        # Only `runs submit` names a model without naming the tests.
-        self._has_named_tests = run.has_named_tests or run.model_hash is None
+        with contextlib.suppress(ForbiddenError):  # The token may only submit.
+            self._follow_first_import(labels)
         return ImportOptions(
             metric=run.metric,
             is_run_metric=True,
-            test_id="name" if self._has_named_tests else None,
-            is_run_test_id=self._has_named_tests,
+            test_id=None if self._imported_record else "name",
+            is_run_test_id=not self._imported_record,
             cluster_by=None if run.cluster_by == NO_CLUSTERS else run.cluster_by,
             stratify_by=run.stratify_by,
             weight_by=run.weight_by,
@@ -151,15 +147,29 @@ class InspectReporter:
             allow_unscored=True,
         )
 
+    def _follow_first_import(self, labels: dict[str, str]) -> None:
+        """Set `labels` on a run without an import. Otherwise take its model and its test IDs."""
+        client, run_id, model = self._client, self._run_id, labels[MODEL_LABEL]
+        run_labels = set_import_labels(client, run_id, labels)
+        if (run_model := run_labels.get(MODEL_LABEL, model)) != model:
+            raise ConflictError(
+                f"it holds the model {run_model!r}, so {model!r} is not reported; give each model "
+                "its own FORKLINE_RUN"
+            )
+        # `runs submit` of release 0.5.0 set no such label, whichever IDs it used.
+        if run_labels.get(TEST_ID_LABEL) != "name" and not self._imported_record:
+            self._imported_record = find_record_with_content_ids(client, run_id)
+            if not self._imported_record and client.get_run(run_id).state == "open":
+                client.edit_labels(run_id, {TEST_ID_LABEL: "name"})
+
     def _encode_sample(self, eval_id: str, sample: EvalSample) -> list[bytes]:
         if eval_id not in self._tasks:
             return []
         task, options = self._tasks[eval_id]
-        if (log := task.convert_sample(sample, options)) is None:
+        # A content ID may depend on the other samples.
+        if not options.test_id or (log := task.convert_sample(sample, options)) is None:
             return []
-        records = self._encode_provisional_log(log, task.select_options(options))
-        # A content ID may depend on the other samples, so only the task's mark risks one.
-        return records if options.test_id else []
+        return self._encode_provisional_log(log, task.select_options(options))
 
     def _encode_log(self, eval_id: str, location: str) -> list[bytes]:
         if eval_id not in self._tasks:

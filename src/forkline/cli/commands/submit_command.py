@@ -105,8 +105,7 @@ def submit_files(
             is_part_of_run=is_existing_run or not seal,
             omits_other_tasks=True,
         )
-        labels_of_run = run.labels if run else _read_test_id_label(client, run_id)
-        options = apply_run_labels(options, labels_of_run)
+        options = apply_run_labels(options, run.labels if run else {})
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
         _check_worker_id(source, worker_id, run)
@@ -162,16 +161,6 @@ def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | 
     with contextlib.suppress(ForbiddenError, *missing_errors):
         return client.get_run(run_id)
     return None
-
-
-def _read_test_id_label(client: "Client", run_id: str) -> dict[str, str]:
-    """Return the one label that a submit token can learn. A run that does not exist has none."""
-    from forkline.importers.model.run_labels import TEST_ID_LABEL
-
-    with contextlib.suppress(RunNotFoundError):
-        if client.get_submission_options(run_id).has_named_tests:
-            return {TEST_ID_LABEL: "name"}
-    return {}
 
 
 def _check_worker_id(source: "FileSource", worker_id: str | None, run: "RunInfo | None") -> None:

@@ -4,7 +4,6 @@ from collections.abc import Mapping
 from dataclasses import replace
 
 from forkline.importers.model.import_options import ImportOptions
-from forkline.importers.model.imported_log import hash_content
 from forkline.schema import MAX_LABEL_LENGTH, RunInfo, SubmissionOptions
 
 MODEL_LABEL = "imported_model"
@@ -24,13 +23,8 @@ def build_import_labels(model: str, has_named_tests: bool) -> dict[str, str]:
     return labels | {TEST_ID_LABEL: "name"} if has_named_tests else labels
 
 
-def hash_model_label(labels: Mapping[str, str]) -> str | None:
-    """Return a hash of the model that `labels` name, if they name one."""
-    return hash_content(labels[MODEL_LABEL])[:16] if MODEL_LABEL in labels else None
-
-
 def build_submission_options(run: RunInfo) -> SubmissionOptions:
-    """Return the part of `run` that a submit token may read."""
+    """Return the part of `run` that a submit token may read. It depends on no label."""
     return SubmissionOptions(
         metric=run.metric,
         cluster_by=run.cluster_by,
@@ -38,6 +32,4 @@ def build_submission_options(run: RunInfo) -> SubmissionOptions:
         weight_by=run.weight_by,
         has_planned_repeats=run.repeats == "planned",
         auto_seal=run.auto_seal,
-        model_hash=hash_model_label(run.labels),
-        has_named_tests=run.labels.get(TEST_ID_LABEL) == "name",
     )
