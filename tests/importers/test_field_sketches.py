@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+import forkline
 from forkline.importers.model.field_sketches import build_sketch, list_lost_tags
 from tests.known_issues.commands import PASSED, REFUSED, try_command, try_on_cluster
 
@@ -50,3 +51,74 @@ def test_tables_are_refused_until_they_are_submitted_together(try_on_cluster, ru
     )
     outcome = try_on_cluster("check", f"{run_id}-2", "--at-least=0", "--json")
     assert outcome.parse_json()["result"]["interval"] == expected
+
+
+@pytest.fixture
+def write_tables(tmp_path):
+    """A function that writes a table for each list of rows, and returns the paths."""
+
+    def write(header, tables):
+        paths = [tmp_path / f"table-{index}.csv" for index in range(len(tables))]
+        for path, rows in zip(paths, tables, strict=True):
+            path.write_text("\n".join([header, *rows]))
+        return paths
+
+    return write
+
+
+@pytest.fixture
+def gate_submissions(try_on_cluster, run_id):
+    """A function that submits each list of paths in one command, and returns the gate's code."""
+
+    def gate(submissions, *run_options):
+        try_on_cluster("runs", "create", run_id, "--branch-depth=0", *run_options)
+        for paths in submissions:
+            assert try_on_cluster("runs", "submit", run_id, *paths).exit_code == PASSED
+        assert try_on_cluster("runs", "seal", run_id).exit_code == PASSED
+        outcome = try_on_cluster("check", run_id, "--at-least=0")
+        assert outcome.exit_code == PASSED or "groups tests" in outcome.stderr, outcome
+        return outcome.exit_code
+
+    return gate
+
+
+def test_one_submission_loses_no_tag(write_tables, gate_submissions):
+    tables = [[f"{size}-q{n},p{n},{n % 2}" for n in range(size)] for size in (25, 30)]
+    assert gate_submissions([write_tables("test_id,passage,score", tables)]) == PASSED
+
+
+@pytest.mark.parametrize(
+    ("prefix", "run_options", "expected_code"),
+    [("", ["--cluster-by=repo"], PASSED), ("p", ["--cluster-by=repo"], REFUSED), ("", [], REFUSED)],
+)
+def test_numbers_are_measurements_beside_declared_clusters(
+    write_tables, gate_submissions, try_on_cluster, run_id, prefix, run_options, expected_code
+):
+    tables = [[f"q{x}-{n},r{x}-{n % 5},{prefix}{n},{n % 2}" for n in range(30)] for x in range(3)]
+    paths = write_tables("test_id,repo,length,score", tables)
+    assert gate_submissions([[path] for path in paths], *run_options) == expected_code
+    try_on_cluster("runs", "export", run_id, "--output", "run.csv")
+    outcome = try_on_cluster("check", "run.csv", "--at-least=0", "--branch-depth=0", *run_options)
+    assert outcome.exit_code == expected_code, outcome
+
+
+@pytest.mark.parametrize(
+    ("prefix", "value_count", "expected_code"),
+    [("r", 20, REFUSED), ("r", 2, PASSED), ("", 20, PASSED)],
+)
+def test_field_of_single_test_tables_is_found(
+    write_tables, gate_submissions, prefix, value_count, expected_code
+):
+    tables = [[f"case-{n},{prefix}{n % value_count},{n % 2}"] for n in range(40)]
+    paths = write_tables("test_id,repo,score", tables)
+    assert gate_submissions([[path] for path in paths]) == expected_code
+
+
+def test_field_of_shards_from_read_records_is_found(write_tables, client, run_id):
+    tables = [[f"q{shard}-{n},p{n},{n % 2}" for n in range(30)] for shard in range(2)]
+    client.create_run(run_id, branch_depth=0)
+    for path in write_tables("test_id,passage,score", tables):
+        client.submit_many(run_id, list(forkline.read_records(path)))
+    client.seal(run_id)
+    with pytest.raises(forkline.ConflictError, match="field passage"):
+        client.evaluate_gate(run_id, at_least=0)

@@ -90,3 +90,28 @@ def test_records_without_graders_are_compared_only_with_their_own_model(write_lo
     check_compared_scores([earlier, define_scores(logs[0])], ImportOptions())
     with pytest.raises(ConflictError, match="the grader"):
         check_compared_scores([earlier, define_scores(logs[1])], ImportOptions())
+
+
+@scorer(metrics=[accuracy()])
+def ask_grader(model=None):
+    async def score(state, target):
+        await get_model(model).generate("Is it right?")
+        return Score(value=1)
+
+    return score
+
+
+@pytest.mark.parametrize(("grader", "expected_code"), [("mockllm/a", PASSED), (None, REFUSED)])
+def test_named_grader_has_no_settings_of_the_evaluation(
+    write_log, compare_logs, grader, expected_code
+):
+    logs = [
+        write_log(
+            make_samples(*[[1]] * 10),
+            model="mockllm/a",
+            scorer=ask_grader(grader),
+            eval_options={"temperature": temperature},
+        )
+        for temperature in (0.1, 0.9)
+    ]
+    assert compare_logs(logs) == expected_code

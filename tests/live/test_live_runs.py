@@ -89,6 +89,26 @@ def test_live_run_is_not_compared_with_logs_of_other_questions(
     assert outcome.exit_code == (REFUSED if has_trigger else PASSED), outcome
 
 
+def test_live_run_is_not_compared_with_a_named_import_of_other_questions(
+    write_log, report_live, try_on_cluster, run_id, has_trigger
+):
+    with report_live():
+        write_log([make_sample([1], f"new {n}") for n in range(10)])
+    assert try_on_cluster("runs", "seal", run_id).exit_code == PASSED
+    baseline, other = f"{run_id}-baseline", f"{run_id}-other"
+    for run, edition in (baseline, "old" if has_trigger else "new"), (other, "other"):
+        log = write_log([make_sample([0], f"{edition} {n}") for n in range(10)])
+        options = "--create", "--seal", "--test-id=name"
+        assert try_on_cluster("runs", "submit", run, log.location, *options).exit_code == PASSED
+    outcome = try_on_cluster("compare", run_id, baseline, "--at-least=0")
+    assert outcome.exit_code == (REFUSED if has_trigger else PASSED), outcome
+    assert (
+        try_on_cluster("compare", run_id, baseline, "--at-least=0", "--test-id=name")[0] == PASSED
+    )
+    # Both imports have declared that a name identifies a test.
+    assert try_on_cluster("compare", other, baseline, "--at-least=-0.9").exit_code == PASSED
+
+
 def test_shards_of_samples_with_one_prompt_stay_distinct(
     write_log, report_live, try_on_cluster, run_id, has_trigger
 ):

@@ -41,7 +41,7 @@ from forkline.records.export_mark import (
 )
 from forkline.records.gate_metadata import IMPORT_FIELD
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.schema import RunInfo
+from forkline.schema import MethodOptions, RunInfo
 
 LineReader: TypeAlias = Callable[[], Iterable[bytes]]  # Each call starts at the first record.
 
@@ -149,12 +149,20 @@ class _ExportSummary:
         )
         return marks
 
+    def _get_cluster_by(self) -> str | None:
+        """Return the `cluster_by` of the exported run."""
+        text = self.marks.get(OPTIONS_EXPORT_FIELD, "{}")
+        try:
+            return msgspec.json.decode(text, type=MethodOptions).cluster_by
+        except msgspec.DecodeError:  # A record's metadata can have any text under that name.
+            return None
+
     def list_omissions(self) -> list[str]:
         """Return a sentence for each thing that a gate would see in the run, and not in a table."""
         imports = self.imports.build_summary()
         omissions = imports.list_gaps(self.imports.name)
-        if imports.lost_tags:
-            omissions.append(imports.describe_lost_tags())
+        if problem := imports.describe_lost_tags(self._get_cluster_by()):
+            omissions.append(problem)
         if count := self.counts[False]:
             omissions.append(f"{count:,} records have no scores, and have no row in the table")
         if self._has_altered_text:

@@ -525,12 +525,14 @@ def _iterate_file_records(
     report_diagnostic: DiagnosticHandler,
 ) -> Iterator[bytes]:
     path = "<table>" if isinstance(source, ArrowTable) else source
+    # The caller may submit these records to a run, or pool them with those of other files.
+    options = dataclasses.replace(options or ImportOptions(), is_part_of_run=True)
     with FileSet([source], options, report_diagnostic) as file_set:
         for gap in (gaps := file_set.gaps):
             report_diagnostic(gap)
-        if (cluster_by := file_set.get_pooling_arguments().get("cluster_by")) and not (
-            options and options.cluster_by
-        ):
+        if (
+            cluster_by := file_set.get_pooling_arguments().get("cluster_by")
+        ) and not options.cluster_by:
             report_diagnostic(f"{path}: the log declares clusters; pool it with {cluster_by=}")
         file_set.remove_other_metrics()
         for text in filter(None, map(format_run_options, file_set.archived_runs.configs)):

@@ -41,7 +41,7 @@ from forkline.records.gate_metadata import IMPORT_FIELD as IMPORT_FIELD
 from forkline.records.gate_metadata import LEGACY_IMPORT_FIELD, may_be_imported
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import SURPLUS_EXPORT_FIELD
-from forkline.results import Result
+from forkline.results import NO_CLUSTERS, Result
 
 # It keeps a record's metadata within its limit.
 _MAX_NAME_COUNT = 100
@@ -271,6 +271,7 @@ class ImportSummary(msgspec.Struct, frozen=True, kw_only=True):
     revised_worker_id: str | None = None  # this and the next are those of `AttemptVersions`
     retried_worker_id: str | None = None
     lost_tags: list[str] = []  # of `list_lost_tags`
+    text_fields: list[str] = []  # the sketched fields that have other values than numbers
 
     def list_scores(self, name: str, metric: str) -> list[DefinedScores]:
         """Return the scores of each definition, where `metric` is the one that is pooled."""
@@ -287,10 +288,14 @@ class ImportSummary(msgspec.Struct, frozen=True, kw_only=True):
             for definition, worker, tests, digests in self.groups
         ]
 
-    def describe_lost_tags(self) -> str:
-        """Return the problem of `lost_tags`, and its remedy."""
+    def describe_lost_tags(self, cluster_by: str | None) -> str | None:
+        """Return the problem of the `lost_tags` that matter under `cluster_by`, and its remedy."""
+        # If the caller has named the clusters, another field of numbers counts as a measurement.
+        names = [name for name in self.lost_tags if cluster_by is None or name in self.text_fields]
+        if not names or cluster_by == NO_CLUSTERS:
+            return None
         return (
-            f"the field {format_names(self.lost_tags)} groups tests of several submissions, and "
+            f"the field {format_names(names)} groups tests of several submissions, and "
             "some of them did not keep it as a tag, so the interval may be too narrow; submit all "
             "files in one command, to this run if it is open"
         )
@@ -424,4 +429,5 @@ class ImportedRecords:
             revised_worker_id=self._versions.revised_worker_id,
             retried_worker_id=self._versions.retried_worker_id,
             lost_tags=list_lost_tags(self._field_sketches),
+            text_fields=sorted({x.name for x in self._field_sketches if not x.is_numeric}),
         )

@@ -4,6 +4,8 @@ A scorer that names no model gets the evaluated one, and neither its options nor
 log then show the grader. The events of a sample do, also after `inspect score --model`.
 """
 
+import json
+
 from inspect_ai.event import EventTreeSpan, ModelEvent, event_sequence, event_tree
 from inspect_ai.log import EvalLog, EvalSample
 
@@ -45,11 +47,17 @@ def describe_implicit_grader(log: EvalLog, scorer: str) -> list[object] | None:
     models = _find_called_models(log, scorer)
     if _has_default_grader(log, scorer):
         models = models or {log.eval.model}
-    elif log.eval.model not in models or log.eval.model in _list_role_models(log):
+    elif log.eval.model not in models or _is_named_grader(log, scorer):
         return None
     return [sorted(models), get_model_settings(log) if log.eval.model in models else None]
 
 
-def _list_role_models(log: EvalLog) -> list[str]:
+def _is_named_grader(log: EvalLog, scorer: str) -> bool:
+    """Return whether a role or an option of `scorer` names the evaluated model.
+
+    The log then records the grader, which does not receive the settings of the evaluation.
+    """
     roles = (log.eval.model_roles or {}).values()
-    return [model.model for item in roles for model in (item if isinstance(item, list) else [item])]
+    names = [x.model for item in roles for x in (item if isinstance(item, list) else [item])]
+    options = [item.options for item in log.eval.scorers or () if item.name == scorer]
+    return log.eval.model in names or json.dumps(log.eval.model) in json.dumps(options, default=str)

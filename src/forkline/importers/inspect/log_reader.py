@@ -35,6 +35,9 @@ _MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags
 _REMOVED_MEDIA = "<base64-data-removed>"  # what a log written with --no-log-images holds
 # A streamed sample differs from its log in such content. The log escapes lone surrogates.
 _ALTERED_CONTENT = re.compile(f"{_REMOVED_MEDIA}|[\ud800-\udfff]")
+# A further version of each sample whose caller has declared that its name identifies it. Two such
+# samples always agree, whereas the sample of a live run agrees only by its content.
+_DECLARED_NAME = "declared name"
 
 
 def _read_log(source: Path | IO[bytes], log_format: Literal["eval", "json"]) -> EvalLog:
@@ -235,12 +238,15 @@ def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) ->
         identities = _identify_samples(log.eval.task, samples)
         test_ids = {name: test_id for name, (test_id, _) in identities.items()}
         imported.origins = dict(identities.values())
-    elif options.is_run_test_id:  # Nobody has declared that a name identifies its sample.
+    else:
         for name, (_, origin) in _identify_samples(log.eval.task, samples).items():
             imported.origins[names[name]] = origin
             question = _describe_question(samples[name])
             if not _ALTERED_CONTENT.search(json.dumps(question, ensure_ascii=False)):
-                imported.content_hashes[names[name]] = hash_content(question)
+                content = hash_content(question)
+                imported.content_hashes[names[name]] = (
+                    content if options.is_run_test_id else frozenset([content, _DECLARED_NAME])
+                )
     if any(sample.scores for sample in log.samples) or log.status != "success":
         _add_scores(imported, log, options, test_ids)
     else:

@@ -111,8 +111,8 @@ class ImportedLog:
     test_names: dict[str, str] = field(default_factory=dict)  # for people, by test ID
     # Keys that identify a test in every file of a data set, and the test ID that each has here.
     test_ids_by_key: dict[Hashable, str] = field(default_factory=dict)
-    # By test ID, if the tests are identified by name although the caller has not chosen that.
-    content_hashes: dict[str, str] = field(default_factory=dict)
+    # By test ID, if the tests are identified by name. A set has equivalent versions.
+    content_hashes: dict[str, str | frozenset[str]] = field(default_factory=dict)
     origins: dict[str, SampleOrigin] = field(default_factory=dict)  # by test ID
     # Those other than `result_ids`, `test_ids_by_key`, `content_hashes` and `origins`.
     identities: dict[IdentityScope, Mapping[Any, object]] = field(default_factory=dict)

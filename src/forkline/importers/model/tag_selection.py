@@ -3,8 +3,11 @@
 import json
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import islice
 
-from forkline.importers.model.field_sketches import build_sketch
+from msgspec import structs
+
+from forkline.importers.model.field_sketches import build_sketch, hash_submission
 from forkline.importers.model.imported_log import (
     MAX_AUTOMATIC_TAG_COUNT,
     MAX_AUTOMATIC_TAG_LENGTH,
@@ -79,14 +82,23 @@ def assign_tags(logs: Sequence[ImportedLog], is_part_of_run: bool = False) -> No
         for source, names in kept_names.items()
     }
     names = sorted(counts, key=lambda name: (ranks[name] is not None, -counts[name], name))
-    for source, log in {x.tag_fields: x for x in reversed(logs) if is_part_of_run}.items():
-        log.field_sketches = [
+    first_logs = {x.tag_fields: x for x in reversed(logs) if is_part_of_run}
+    for source, log in first_logs.items():
+        sketches = (
             build_sketch(name, columns[name][source], name in kept_names[source])
             for name in names
-            if source in columns[name] and counts[name] > 1
+            if source in columns[name]
             # A field that repeats here is omitted only for the limit on tags, as among all files.
-            if ranks[name] != 0 or name in kept_names[source]
-        ][:MAX_AUTOMATIC_TAG_COUNT]
+            if ranks[name] != 0 or (name in kept_names[source] and counts[name] > 1)
+        )
+        # The one number of a single test is usually a measurement, such as its step count.
+        sketches = (x for x in sketches if counts[x.name] > 1 or not x.is_numeric)
+        log.field_sketches = list(islice(sketches, MAX_AUTOMATIC_TAG_COUNT))
+    digest = hash_submission(x for log in first_logs.values() for x in log.field_sketches)
+    for log in first_logs.values():
+        log.field_sketches = [
+            structs.replace(x, submission_hash=digest) for x in log.field_sketches
+        ]
     for log in logs:
         source = log.tag_fields
         log.tags, log.omitted_tags = tags[source], all_names[source] - kept_names[source]

@@ -32,7 +32,7 @@ from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
 from forkline.records.record_limits import LATE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
 from forkline.records.set_digest import hash_sorted_ids
-from forkline.results import NO_CLUSTERS, Result, SurveySummary
+from forkline.results import Result, SurveySummary
 
 
 class RecordSurvey(msgspec.Struct, frozen=True):
@@ -210,10 +210,8 @@ def check_imported_options(evidence: GateEvidence, surveys: Sequence[RecordSurve
     scores = {x.get(metric) if isinstance(x, dict) else x for x in declared} - {None, 0}
     for side, (run, survey) in enumerate(zip(evidence.inputs, surveys, strict=True)):
         imports = survey.imports or ImportSummary()
-        if imports.lost_tags and evidence.options.cluster_by != NO_CLUSTERS:
-            raise ConflictError(
-                f"{run.name}: {imports.describe_lost_tags()}, or pass --cluster-by none"
-            )
+        if problem := imports.describe_lost_tags(evidence.options.cluster_by):
+            raise ConflictError(f"{run.name}: {problem}, or pass --cluster-by none")
         missing_score = evidence.options.select_side(side).missing_score
         if isinstance(missing_score, dict):
             missing_score = missing_score.get(metric)
