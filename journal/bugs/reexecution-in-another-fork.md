@@ -19,3 +19,7 @@ hypothesis, in which all workers of a branch are siblings. That design misses in
 **Cost.** The design's median width goes from 0.23 to 0.29, which it has with re-executions under the same fork. That of the second design goes from 0.127 to 0.145. Such runs have one more factor to sum.
 
 **Tests.** `test_reexecution_in_another_fork_is_no_further_worker` and `test_executions_in_two_forks_share_the_effect_of_their_shard` in `tests/pooling/design/test_worker_shares.py`.
+
+**A regression,** found by the test suite. Replicates that omit failures each have a set of their own, and their roster's placeholders share one in every fork.
+That set was one dominant shard, and a lower bound fell from 0.54 to 0.32. A set that more than half of the branches run, and over three, is now no shard
+(`test_slice_is_pooled_with_the_attempts_outside_it_filled_in`).

@@ -35,6 +35,7 @@ FactorKind = Literal["branches", "workers", "fork", "context", "lineages"]
 _REPLICATE_SCORE_COUNT = 30
 # Fewer test sets with several workers each are the parts of a suite, and the workers its seeds.
 _MIN_SHARD_COUNT = 20
+_MAX_SHARD_BRANCH_COUNT = 3  # of a shard that ran again, even if those are most branches
 
 
 @dataclass(frozen=True, eq=False)
@@ -346,8 +347,11 @@ def _find_shard_factors(records: RecordSet, test_shares: Array | None) -> list[F
         labels[shards[rows]] = test_shares[2, positions[rows]]
         shards = labels[shards]
     branch_counts = np.bincount(shards[list_distinct_rows(shards, branches.record_groups)])
-    branch_counts = branch_counts[branch_counts > 0]
-    is_suite = 2 * np.median(branch_counts) > len(branches.labels)
+    is_suite = 2 * np.median(branch_counts[branch_counts > 0]) > len(branches.labels)
+    # Omissions give workers of a suite a set each, beside its roster or its whole workers.
+    is_common = branch_counts > max(len(branches.labels) / 2, _MAX_SHARD_BRANCH_COUNT)
+    shards = np.where(is_common[shards], len(is_common) + branches.record_groups, shards)
+    branch_counts = branch_counts[(branch_counts > 0) & ~is_common]
     if len(branch_counts) < _MIN_SHARD_COUNT or branch_counts.max() < 2 or is_suite:
         return []
     return [records.build_factor("fork", shards + 1)]
