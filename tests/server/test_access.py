@@ -31,7 +31,8 @@ READ_RUN = {
     "get_run_versions",
     "issue_run_request_id",
 }
-LISTS = {"list_runs", "rank_runs", "find_regressions", "rank_named_runs", "find_named_regressions"}
+NAMED_ANALYSES = {"rank_named_runs", "find_named_regressions"}  # The body's runs are checked later.
+LISTS = {"list_runs", "rank_runs", "find_regressions", *NAMED_ANALYSES}
 READ = READ_RUN | {
     *LISTS,
     "get_cluster",
@@ -70,10 +71,10 @@ def format_authorization(token):
         ("submit", "r1", SUBMIT),
         ("submit", "r2", set()),
         ("read", None, READ),
-        ("read", "r1", READ_RUN),
+        ("read", "r1", READ_RUN | NAMED_ANALYSES),
         ("operate", None, READ | OPERATE_RUN),
-        ("operate", "r1", OPERATE_RUN),
-        ("operate", "r2", set()),
+        ("operate", "r1", OPERATE_RUN | NAMED_ANALYSES),
+        ("operate", "r2", NAMED_ANALYSES),
         ("admin", None, {route.name for route in ROUTES}),
     ],
 )

@@ -88,8 +88,11 @@ class ClusterImage:
                         copies.add(SingleCopy(run.run_id, record, holders[0], names))
         return copies
 
-    def find_groups_without_spare(self) -> set[str]:
-        """Describe the streams and home groups that have no quorum without some voting node."""
+    def find_groups_without_spare(self, has_two_members: bool = False) -> set[str]:
+        """Describe the streams and home groups that have no quorum without some voting node.
+
+        Two members have no spare, so it then describes the groups that lack one of them.
+        """
         removed_names = {node.name for node in self.list_nodes() if node.membership == "removed"}
         groups = [(s.stream_id, s.replicas, s.majority) for s in self._iterate_logged_streams()]
         for layout in self._decode_values(LAYOUT_KEY, Layout):
@@ -98,7 +101,7 @@ class ClusterImage:
             f"{subject} on {names} has only the voters {voters}"
             for subject, names, quorum_size in groups
             if len(voters := sorted(self._voting_names.intersection(names) - removed_names))
-            <= quorum_size
+            <= (1 if has_two_members else quorum_size)
             and not removed_names.issuperset(names)  # no wipe can harm it further
         }
 
@@ -141,12 +144,14 @@ async def are_members_ready(cluster: Cluster) -> bool:
     if before.listening_loops == after.listening_loops:
         cluster.event_counts["all_members_ready"] += 1
         replication_factor = min(machines[n].settings.replication_factor for n in member_names)
-        replication_factor = min(replication_factor, len(member_names))  # the cluster is growing
+        is_growing = len(member_names) == 2 < replication_factor
+        replication_factor = min(replication_factor, len(member_names))
         if replication_factor >= 2:
             for copy in _find_lasting_single_copies(before, after):
                 require(_is_only_staged(copy), f"all members are ready, and {_describe_copy(copy)}")
-        if replication_factor >= 3:
-            groups = after.find_groups_without_spare() & before.find_groups_without_spare()
+        if is_growing or replication_factor >= 3:
+            groups = after.find_groups_without_spare(is_growing)
+            groups &= before.find_groups_without_spare(is_growing)
             require(not groups, f"all members are ready, and {min(groups, default='')}")
     return True
 

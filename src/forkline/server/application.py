@@ -205,7 +205,7 @@ class Application:
         query: Any = parse_query(head.query, route.query_type) if route.permission else None
         if claims and is_list and route.body_type:  # The handler checks the runs of the body.
             assert route.permission
-            claims.check_permission(route.permission, claims.run_prefix)
+            claims.check_permission(route.permission, claims.run_id or claims.run_prefix)
         elif claims and is_list and getattr(query, "runs", None):
             assert route.permission
             self._access.authorize_request(head, route.permission, query.parse_run_ids())
