@@ -6,6 +6,7 @@ import pytest
 
 import forkline
 from forkline.importers.model.field_sketches import build_sketch, list_lost_tags
+from tests.importers.inspect_logs import make_sample
 from tests.known_issues.commands import PASSED, REFUSED, try_command, try_on_cluster
 
 __all__ = ["try_command", "try_on_cluster"]
@@ -82,9 +83,11 @@ def gate_submissions(try_on_cluster, run_id):
     return gate
 
 
-def test_one_submission_loses_no_tag(write_tables, gate_submissions):
-    tables = [[f"{size}-q{n},p{n},{n % 2}" for n in range(size)] for size in (25, 30)]
-    assert gate_submissions([write_tables("test_id,passage,score", tables)]) == PASSED
+def test_one_submission_loses_no_tag(write_log, gate_submissions):
+    for size in 25, 30:
+        samples = [make_sample([n % 2], f"{size} {n}", index=n) for n in range(size)]
+        write_log(samples, name=f"task-{size}")
+    assert gate_submissions([["logs/"]]) == PASSED
 
 
 @pytest.mark.parametrize(

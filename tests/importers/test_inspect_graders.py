@@ -115,3 +115,20 @@ def test_named_grader_has_no_settings_of_the_evaluation(
         for temperature in (0.1, 0.9)
     ]
     assert compare_logs(logs) == expected_code
+
+
+@scorer(metrics=[accuracy()])
+def match_or_ask():
+    async def score(state, target):
+        if state.sample_id % 5 == 3:
+            await get_model().generate("Is it equivalent?")
+        return Score(value=1)
+
+    return score
+
+
+@pytest.mark.parametrize("log_format", ["eval", "json"])
+def test_grader_of_some_samples_is_found(write_log, compare_logs, log_format):
+    samples = make_samples(*[[1]] * 40)
+    logs = [write_log(samples, log_format, build_model(x), scorer=match_or_ask()) for x in "ab"]
+    assert compare_logs(logs) == REFUSED

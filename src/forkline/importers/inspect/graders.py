@@ -5,19 +5,44 @@ log then show the grader. The events of a sample do, also after `inspect score -
 """
 
 import json
+import random
+from itertools import dropwhile
 
-from inspect_ai.event import EventTreeSpan, ModelEvent, event_sequence, event_tree
+import inspect_ai.scorer
+from inspect_ai.event import (
+    Event,
+    EventTreeSpan,
+    ModelEvent,
+    SpanBeginEvent,
+    event_sequence,
+    event_tree,
+)
 from inspect_ai.log import EvalLog, EvalSample
 
 from forkline.importers.inspect.log_settings import get_model_settings
 
 _BUILT_IN_GRADERS = "model_graded_qa", "model_graded_fact"
+# A grader that a scorer calls for a fifth of the samples is missed in one of 1,000 logs.
+_PROBED_SAMPLE_COUNT = 32
 
 
 def select_probed_samples(log: EvalLog) -> list[EvalSample]:
-    """Return the samples whose events are read. Those of all samples may not fit into memory."""
+    """Return the samples whose events are read. To read those of all would take too long.
+
+    A custom scorer may call a model only for some samples, such as those without an exact match.
+    """
     scored = [sample for sample in log.samples or () if sample.scores and not sample.error]
-    return scored[:1] + scored[1:][-1:]
+    names = {name.rpartition("/")[2] for sample in scored for name in sample.scores or ()}
+    count = 0 if names.issubset(inspect_ai.scorer.__all__) else _PROBED_SAMPLE_COUNT
+    others = scored[1:-1]
+    return scored[:1] + random.Random(0).sample(others, min(count, len(others))) + scored[1:][-1:]
+
+
+def select_scoring_events(events: list[Event]) -> list[Event]:
+    """Return the events from the start of the first scorer. Those of a solver can be large."""
+    return list(
+        dropwhile(lambda x: not (isinstance(x, SpanBeginEvent) and x.type == "scorer"), events)
+    )
 
 
 def _find_called_models(log: EvalLog, scorer: str) -> set[str]:

@@ -13,7 +13,11 @@ from inspect_ai.model import ChatMessage
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
 from forkline.importers.inspect.attempt_identities import build_attempt_identities
-from forkline.importers.inspect.graders import describe_implicit_grader, select_probed_samples
+from forkline.importers.inspect.graders import (
+    describe_implicit_grader,
+    select_probed_samples,
+    select_scoring_events,
+)
 from forkline.importers.inspect.log_scores import LogScores, get_tag_name, list_declared_metrics
 from forkline.importers.inspect.log_settings import get_scoring, get_seeds, get_settings
 from forkline.importers.inspect.manifests import build_manifest_keys
@@ -49,9 +53,10 @@ def _read_log(source: Path | IO[bytes], log_format: Literal["eval", "json"]) -> 
         )
         for sample in select_probed_samples(log) if path else ():
             assert path is not None
-            sample.events = read_eval_log_sample(
+            events = read_eval_log_sample(
                 path, sample.id, sample.epoch, format="eval", exclude_fields={"messages", "store"}
             ).events
+            sample.events = select_scoring_events(events)
         return log
     except Exception as error:  # The reader raises the errors of its ZIP, JSON and model libraries.
         raise InvalidRecordError(f"not a readable Inspect AI log: {error!s:.500}") from error
