@@ -9,7 +9,7 @@ from scipy import stats
 
 from calibration.one_sided import MAX_MISS_RATE
 from calibration.score_units import UnitDesign, draw_design, measure_case
-from forkline import pool
+from forkline import Record, pool
 from tests.pooling.means.builders import list_ids
 from tests.pooling.means.coverage import summarize_rows
 
@@ -102,12 +102,39 @@ def test_signed_scores_of_many_workers_are_not_taken_for_costs(mean):
     assert np.median(widths) < 1.15 * 2 * 1.96 / math.sqrt(600)
 
 
-@pytest.mark.parametrize(("variance", "has_allowance"), [(1, False), (0.16, False), (1.0173, True)])
-def test_one_mean_allows_for_a_tail_unless_its_variance_is_stated(variance, has_allowance):
-    record = {"worker_id": "w", "estimate": -50, "precision": 100 / variance, "sample_count": 100}
+@pytest.mark.parametrize(("sign", "offset"), [(1, 0), (-1, 0), (1, 10)])
+def test_jitter_between_workers_does_not_remove_the_allowance_for_a_tail(sign, offset):
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(250):
+        costs = rng.lognormal(0, 1.4, 60) + rng.normal(0, 0.1, (12, 60))
+        interval = pool(
+            Record.from_scores(row.tolist(), list_ids("all", 60), worker_id=f"w{index}")
+            for index, row in enumerate(sign * costs + offset)
+        ).interval
+        bound = sign * ((interval.upper if sign > 0 else interval.lower) - offset)
+        miss_count += bound < math.exp(1.4 * 1.4 / 2)
 
-    result = pool([record | {"evidence": list_ids("w", 100)}])
+    assert_rare_misses(miss_count, 250)
 
-    margin = stats.t.ppf(0.975, 99) * math.sqrt(variance / 100)
-    assert result.interval.upper + 50 == pytest.approx(margin * (1 + has_allowance), rel=1e-3)
+
+@pytest.mark.parametrize(
+    ("estimate", "variance", "has_allowance"),
+    [
+        (-50, 1, False),
+        (-50, 0.16, False),
+        (-50, 1.0173, True),
+        (-50.123456789, 2.5, False),
+        (-50.123456789, 0.15**2, False),
+        (-50.123, 0.15**2, True),  # The deviation may be rounded, as the estimate is.
+    ],
+)
+def test_one_mean_allows_for_a_tail_unless_its_variance_is_stated(
+    estimate, variance, has_allowance
+):
+    record = {"worker_id": "w", "precision": 100 / variance, "sample_count": 100}
+
+    result = pool([record | {"estimate": estimate, "evidence": list_ids("w", 100)}])
+
+    margin = stats.t.ppf(0.975, 99) * math.sqrt(variance / 100) * (1 + has_allowance)
+    assert result.interval.upper - estimate == pytest.approx(margin, rel=1e-3)
     assert ("score_range" in (result.width_advice or "")) == has_allowance

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "aa5c67c3e2bea8fe6d5289fd61b6becabf02e455c758e558f635aaf33992767f"
+    "forkline/6": "7b9675ec3ce9b5247439073d5d16694ed9979ca211ce342dfa3d40328f9c0278"
 }
 
 

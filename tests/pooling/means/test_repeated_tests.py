@@ -101,6 +101,42 @@ def test_pass_rates_with_the_precision_of_their_tests_keep_it() -> None:
     assert get_half_width(forkline.pool(records)) < 1.15 * Z_95 * means.std() * 6 / 40
 
 
+@pytest.mark.parametrize(("unit", "digit_count"), [(1, 3), (1, 4), (100, 1), (100, 9)])
+def test_rounded_pass_rates_and_percentages_keep_the_precision_of_their_tests(
+    unit: int, digit_count: int
+) -> None:
+    means = np.random.default_rng(1).beta(0.3, 0.3, (32, 39))
+    records = build_run(means, 20, is_pass_fail=True, has_test_precisions=True)
+    expected = get_half_width(forkline.pool(records))
+    for record in records:
+        record["estimate"] = round(unit * record["estimate"], digit_count)
+        record["precision"] /= unit * unit
+
+    assert get_half_width(forkline.pool(records)) == pytest.approx(unit * expected, rel=0.05)
+
+
+@pytest.mark.parametrize("digit_count", [2, 3])
+def test_rounded_costs_are_not_taken_for_pass_rates(digit_count: int) -> None:
+    costs = np.random.default_rng(1).gamma(0.3, 1.5, (32, 39))
+    records = build_run(costs, 20)
+    expected = get_half_width(forkline.pool(records))
+    for record in records:
+        record["estimate"] = round(record["estimate"], digit_count)
+
+    assert max(record["estimate"] for record in records) < 1
+    assert get_half_width(forkline.pool(records)) == pytest.approx(expected, rel=0.05)
+
+
+@pytest.mark.parametrize(("test_count", "sample_count"), [(30, 960), (15, 957), (30, 30_000)])
+def test_flat_list_of_a_small_suite_counts_its_tests(test_count: int, sample_count: int) -> None:
+    rate, ids = sample_count // 3 / sample_count, list_ids("t", test_count)
+    precision = sample_count / (rate * (1 - rate))
+    record = build_record("w", rate, precision, evidence=ids, sample_count=sample_count)
+
+    expected = forkline.pool([record | {"evidence": {"test_case": ids}}])
+    assert forkline.pool([record]).interval == expected.interval
+
+
 def test_workers_that_agree_show_that_their_precisions_hold() -> None:
     means = np.random.default_rng(1).normal(size=(128, 40))
     records = build_run(means, 36, has_test_precisions=True)

@@ -10,6 +10,7 @@ import numpy as np
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.score_ends import (
     InferredRange,
+    bound_tail_growth,
     compute_range_weight,
     compute_tail_growth,
     compute_tail_weight,
@@ -39,7 +40,7 @@ _SHIFT_FACTOR = 1.5
 _MAX_RELATIVE_ERROR = 1.01  # of a mean of non-negative scores, with an allowance for rounding
 _MIN_SKEWNESS_UNIT_COUNT = 30
 _MIN_COST_COUNT = 10  # fewer signed scores often have the moments of costs
-# The long-tail extension of costs is at most this multiple of what their measured skewness needs.
+# The long-tail extension of costs is at most this multiple of what their largest skewness needs.
 _MAX_COST_GROWTH_RATIO = 3.2
 # The limit on the long-tail extension, in margins, falls with this slope to its minimum as the
 # coefficient of variation nears this multiple of the fourth root of the sample count.
@@ -330,8 +331,10 @@ def _compute_unbounded_margins(
             extension = growth * compute_tail_weight(count)
             if sign == side and has_one_sign and not _has_both_signs(fit, mean, variance):
                 costs = _compute_tail_margin(fit, confidence, error_margin, abs(mean), count)
-                limit = _MAX_COST_GROWTH_RATIO * growth if shows_skewness(fit) else math.inf
-                extension = max(extension, min(costs, limit))
+                if shows_skewness(fit):
+                    limit = _MAX_COST_GROWTH_RATIO * bound_tail_growth(fit, sign, count)
+                    costs = min(costs, error_margin * limit)
+                extension = max(extension, costs)
             margins[sign] = max(margins[sign], margin + extension)
     if has_one_sign and (mean > 0 or fit.score_variances.is_unknown):
         reach = _compute_zero_margin(fit, confidence, abs(mean), variance, has_effects)

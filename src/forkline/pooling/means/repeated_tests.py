@@ -5,6 +5,7 @@ record seldom shows whether its precision allows for the repeats, but the spread
 the variance of the tests in which they differ.
 """
 
+import math
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -24,12 +25,15 @@ from forkline.pooling.numerics.arithmetic import (
 )
 from forkline.pooling.numerics.arrays import Array, Floats
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds, gather_rounds
-from forkline.records.record_layout import TEST_CASE_MASK
+from forkline.records.record_layout import TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
 _SPREAD_ERROR_RATE = 0.15  # of the upper bound on the expected spread
 _MIN_SPREAD_FRACTION = 1e-6  # A smaller fraction of the units' variance is rounding error.
 # A precision of samples may be smoothed with these passes and failures, and rounded by this factor.
 _MAX_PSEUDO_COUNT, _MAX_ROUNDING_RATIO = 2, 1.25
+_ROUNDING_STEPS, _MAX_CHANCE_MATCH_RATE = (1e-2, 1e-3, 1e-4, 1e-5, 1e-6), 0.1
+# A flat list with fewer IDs, or more samples for each, more often names shards or subjects.
+_MIN_SUITE_SIZE, _MAX_REPEAT_COUNT = 10, 128
 
 
 @dataclass(frozen=True)
@@ -57,6 +61,8 @@ class RepeatedMeans:
             has_cases = (np.bincount(owners, counts) > 0)[owners]
             sizes = np.minimum.reduce([build_view(columns, x, rows).sizes for x in sample_masks])
             are_tests |= ~has_cases & _may_be_tests(sizes, sample_counts)
+            is_flat = ~has_cases & (sizes == columns.view_sizes[UNSPECIFIED_KIND_MASK][rows])
+            are_tests |= is_flat & _may_be_repeated_often(sizes, sample_counts)
             counts = np.where(has_cases, counts, sizes)
         are_tests &= counts < sample_counts
         repeat_counts = np.ones(len(self.units.rows))
@@ -115,7 +121,7 @@ class RepeatedMeans:
 
     def _allows_for_repeats(self) -> bool:
         """Return whether the precisions are too low to be those of samples within the range."""
-        bounds = self.scale.bounds or ((0.0, 1.0) if _are_pass_counts(self.columns) else None)
+        bounds = self.scale.bounds or _find_pass_range(self.columns)
         if not bounds:
             return False
         counts, width = self.units.sample_counts, bounds[1] - bounds[0]
@@ -153,15 +159,40 @@ def _may_be_tests(id_counts: Floats, sample_counts: Array) -> Array:
     return id_counts >= np.maximum(MIN_SAMPLE_ID_COUNT, MIN_TEST_FRACTION * sample_counts)
 
 
-def _are_pass_counts(columns: RecordColumns) -> bool:
+def _may_be_repeated_often(id_counts: Floats, sample_counts: Array) -> Array:
+    """Return which flat lists may be small suites with more repeats than `_may_be_tests` allows."""
+    is_multiple_count = sample_counts % np.maximum(1, id_counts) == 0
+    is_suite: Array = (id_counts >= 2 * _MIN_SUITE_SIZE) & is_multiple_count
+    is_suite |= id_counts >= np.maximum(_MIN_SUITE_SIZE, sample_counts / _MAX_REPEAT_COUNT)
+    return is_suite
+
+
+def _find_pass_range(columns: RecordColumns) -> tuple[float, float] | None:
+    """Return the range of fractions or of percentages, if the estimates are such pass rates."""
+    return next(((0.0, x) for x in (1.0, 100.0) if _are_pass_counts(columns, x)), None)
+
+
+def _are_pass_counts(columns: RecordColumns, highest: float) -> bool:
     """Return whether the sums are those of passes, and the precisions not those of other integers.
 
     Integer scores, such as counts of errors, have an integer sum of squares.
     """
-    means = columns.estimates
-    totals = means * columns.sample_counts
-    return bool(
-        0 <= means.min() <= means.max() <= 1
-        and is_multiple(totals, 1.0).all()
-        and not is_multiple(totals * means + sum_squared_deviations(columns), 1.0).all()
-    )
+    rates, counts = columns.estimates / highest, columns.sample_counts
+    if not 0 <= rates.min() <= rates.max() <= 1:
+        return False
+    totals = np.rint(rates * counts)
+    if not (is_multiple(rates * counts, 1.0).all() or _are_rounded_rates(rates, counts)):
+        return False
+    squares = np.square(totals * highest) / counts + sum_squared_deviations(columns)
+    return not is_multiple(squares, 1.0).all()
+
+
+def _are_rounded_rates(rates: Floats, counts: Array) -> bool:
+    """Return whether `rates` are whole numbers over `counts` after rounding, and not by chance."""
+    step = next((x for x in _ROUNDING_STEPS if is_multiple(rates, x).all()), 0.0)
+    errors = np.abs(rates - np.rint(rates * counts) / counts)
+    if not step or (errors > 0.501 * step).any():
+        return False
+    # Any other rounded mean is such a rate with the probability of its count times the step.
+    distinct_counts = np.unique(np.c_[rates, counts], axis=0)[:, 1]
+    return math.prod(np.minimum(1.0, distinct_counts * step).tolist()) <= _MAX_CHANCE_MATCH_RATE

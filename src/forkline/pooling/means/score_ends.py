@@ -10,7 +10,12 @@ import numpy as np
 
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.weighting import standardize_values
-from forkline.pooling.numerics.arithmetic import compute_mean, round_levels, sum_ordered
+from forkline.pooling.numerics.arithmetic import (
+    compute_chi_squared_ratio,
+    compute_mean,
+    round_levels,
+    sum_ordered,
+)
 
 # Of the units' variances with those that a range implies.
 _MIN_RANGE_CORRELATION, _FULL_RANGE_CORRELATION = 0.75, 0.9
@@ -22,6 +27,10 @@ _UNKNOWN_TAIL_GROWTH, _MAX_TAIL_GROWTH = 10, 22
 _SKEWNESS_ERROR, _IGNORED_SKEWNESS, _SMALL_SAMPLE_FACTOR = 2, 0.3, 5
 _SAMPLE_DEFICIT_FACTOR, _AMPLE_SAMPLE_COUNT = 55, 200
 _MIN_TAIL_COUNT, _FULL_TAIL_COUNT = 5, 10
+# Tests explain the units' spread up to this quantile. The minimum share prevents a division by 0.
+_SPREAD_CONFIDENCE, _MIN_TEST_SHARE = 0.9, 1e-6
+_MAX_JITTER_SHARE = 0.25  # of a unit's variance
+_MAX_STATED_DIGIT_COUNT, _MAX_ROUNDED_DIGIT_COUNT, _DIGIT_TOLERANCE = 3, 6, 1e-9
 
 
 class InferredRange(NamedTuple):
@@ -71,22 +80,40 @@ def compute_tail_growth(fit: Fit, tail_sign: float, count: float) -> float:
     The tail is toward high scores if `tail_sign` is 1. The units' variances bound the skewness on
     that side. One or two units show none, so their scores may be costs with any sign and offset.
     """
-    unit_count, growth = _count_distinct_units(fit), float(_UNKNOWN_TAIL_GROWTH)
-    if unit_count >= _MIN_SKEWNESS_UNIT_COUNT:
-        skewness = tail_sign * fit.variance_slope * math.sqrt(fit.score_variance)
-        skewness += _SKEWNESS_ERROR / math.sqrt(unit_count - 2) - _IGNORED_SKEWNESS
-        skewness = max(0.0, skewness)
-        # A small sample that lacks its tail understates a large skewness most.
-        # The skewness is that of the samples in which the units differ.
-        own_share = 1 - fit.moments.variance / fit.agreement.mean_variance
-        sample_count = max(count, own_share * sum_ordered(fit.units.sample_counts))
-        factor = 1 + _SMALL_SAMPLE_FACTOR * skewness / math.sqrt(sample_count)
-        deficit = max(0.0, 1 / sample_count - 1 / _AMPLE_SAMPLE_COUNT)
-        factor += _SAMPLE_DEFICIT_FACTOR * skewness * skewness * deficit
-        growth = min(_MAX_TAIL_GROWTH, skewness * factor)
-    elif all(map(_is_stated_variance, np.unique(fit.score_variances.used).tolist())):
-        return 0.0
-    return growth / math.sqrt(count)
+    if not shows_skewness(fit):
+        return 0.0 if _has_stated_variances(fit) else _UNKNOWN_TAIL_GROWTH / math.sqrt(count)
+    # Units that differ by a slight jitter show no more of their shared tests than clones do.
+    similarity = 1 - fit.agreement.spread / fit.agreement.mean_variance / _MAX_JITTER_SHARE
+    hidden = min(_UNKNOWN_TAIL_GROWTH / math.sqrt(count), bound_tail_growth(fit, tail_sign, count))
+    return max(similarity * hidden, _estimate_tail_growth(fit, tail_sign, count, 1.0))
+
+
+def bound_tail_growth(fit: Fit, tail_sign: float, count: float) -> float:
+    """Return the growth for the largest skewness that three or more units may hide.
+
+    Noise and effects spread the estimates without changing the variances. So the slope of the
+    variances shows the skewness only times the share of the spread that is due to the tests.
+    """
+    agreement = fit.agreement
+    ratio = compute_chi_squared_ratio(_SPREAD_CONFIDENCE, agreement.degrees_of_freedom)
+    expected = ratio * (agreement.mean_variance - fit.moments.variance)
+    share = expected / agreement.spread if agreement.spread > max(0.0, expected) else 1.0
+    return _estimate_tail_growth(fit, tail_sign, count, max(_MIN_TEST_SHARE, share))
+
+
+def _estimate_tail_growth(fit: Fit, tail_sign: float, count: float, test_share: float) -> float:
+    """`test_share` of the units' spread is due to the tests in which they differ."""
+    skewness = tail_sign * fit.variance_slope * math.sqrt(fit.score_variance)
+    error = _SKEWNESS_ERROR / math.sqrt(test_share * (_count_distinct_units(fit) - 2))
+    skewness = max(0.0, max(skewness, skewness / test_share) + (error - _IGNORED_SKEWNESS))
+    # A small sample that lacks its tail understates a large skewness most.
+    # The skewness is that of the samples in which the units differ.
+    own_share = 1 - fit.moments.variance / fit.agreement.mean_variance
+    sample_count = max(count, own_share * sum_ordered(fit.units.sample_counts))
+    factor = 1 + _SMALL_SAMPLE_FACTOR * skewness / math.sqrt(sample_count)
+    deficit = max(0.0, 1 / sample_count - 1 / _AMPLE_SAMPLE_COUNT)
+    factor += _SAMPLE_DEFICIT_FACTOR * skewness * skewness * deficit
+    return min(_MAX_TAIL_GROWTH, skewness * factor) / math.sqrt(count)
 
 
 def may_have_tail(fit: Fit) -> bool:
@@ -105,9 +132,23 @@ def compute_tail_weight(count: float) -> float:
     return min(1.0, max(0.0, (count - _MIN_TAIL_COUNT) / (_FULL_TAIL_COUNT - _MIN_TAIL_COUNT)))
 
 
-def _is_stated_variance(variance: float) -> bool:
-    """Return whether `variance` or its root has one significant digit, which no estimate has."""
-    return any(abs(float(f"{x:.0e}") - x) <= 1e-9 * x for x in (variance, math.sqrt(variance)))
+def _has_stated_variances(fit: Fit) -> bool:
+    """Return whether each unit's variance or its root has too few digits for an estimate.
+
+    An estimated deviation may be rounded to two or three digits, but so is its mean then.
+    """
+    rows = np.unique(np.c_[fit.score_variances.used, fit.units.estimates], axis=0)
+    for variance, estimate in rows.tolist():
+        is_rounded = _has_digits(estimate, _MAX_ROUNDED_DIGIT_COUNT)
+        digit_count = 1 if is_rounded else _MAX_STATED_DIGIT_COUNT
+        if not any(_has_digits(x, digit_count) for x in (variance, math.sqrt(variance))):
+            return False
+    return True
+
+
+def _has_digits(value: float, digit_count: int) -> bool:
+    """Return whether `value` has at most `digit_count` significant decimal digits."""
+    return abs(float(f"{value:.{digit_count - 1}e}") - value) <= _DIGIT_TOLERANCE * abs(value)
 
 
 def _count_distinct_units(fit: Fit) -> float:
