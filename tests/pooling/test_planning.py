@@ -67,6 +67,22 @@ def test_plan_allows_for_weights(repeat_count):
     assert_planned_power(PlannedDesign((0.6, 0.7), repeat_count, options={"weight_by": "weight"}))
 
 
+def build_weighted_run(weights, passes):
+    tags = name_scores([{"weight": str(weight)} for weight in weights])
+    return [build_record(0, name_scores(passes), tags=tags)]
+
+
+def test_plan_allows_for_larger_weights_if_one_test_has_much_of_the_weight():
+    weights, passes = [20] + [1] * 99, [True, False] * 50
+
+    few, many = (
+        plan(explain(build_weighted_run(weights * n, passes * n), weight_by="weight"), 0.1)
+        for n in (1, 40)
+    )
+
+    assert 2 < few.sizes[0].test_count / many.sizes[0].test_count < 4.5
+
+
 @pytest.mark.parametrize("pass_rates", [(0.6, 0.75), (0.6, 0.65)])
 def test_plan_allows_for_few_clusters(pass_rates):
     assert_planned_power(PlannedDesign(pass_rates, 4, 40, {"cluster_by": "repo"}))

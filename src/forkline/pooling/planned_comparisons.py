@@ -23,6 +23,7 @@ _STABLE_VARIANCE_EXPONENT = 1.3
 # A fixed tag with fewer values, such as a difficulty, is taken to keep them in a larger run.
 _MIN_GROWING_VALUE_COUNT = 8
 _MIN_PLANNED_CLUSTER_COUNT = 2
+_MAX_WEIGHT_SHARE = 0.5  # The bound on the weights' effect is then four times the measured one.
 
 
 @dataclass(frozen=True)
@@ -140,7 +141,7 @@ def list_planned_comparisons(
             limit = max(0.0, (below + shift) * (above - shift))
             # A past run at an end of the range shows no variance, so the other has the largest.
             ratio, added = (limit / (below * above), 0.0) if below * above else (1.0, limit)
-        ratio, effect = max(1.0, ratio), spread.weight_effect
+        ratio = max(1.0, ratio)
         stables = stable, stable * min(ratio, _MAX_LENGTH) ** _STABLE_VARIANCE_EXPONENT
         noises = noise / repeat_count, (noise * ratio + added) / repeat_count
         paired = _subtract_variances(*stables, correlation) + noises[0] + noises[1]
@@ -168,9 +169,20 @@ def list_planned_comparisons(
         )
 
     confidence, max_weight_ratio = result.interval.confidence, result.design.max_weight_ratio
+    effect = _bound_weight_effect(spread.weight_effect, max_weight_ratio, test_count)
     shifts = [x for x in (1.0, -1.0) if not result.score_range or -below <= x <= above]
     counts = _REPEAT_COUNTS if result.repeated_pass_rates else (None,)
     return {count: [build_comparison(count or 1, x) for x in shifts or [1.0]] for count in counts}
+
+
+def _bound_weight_effect(effect: float, max_weight_ratio: float, test_count: int) -> float:
+    """Return the weights' `effect` in a new run, which a sample of a long tail understates.
+
+    The largest weight raised it by some factor. Two unseen weights may each do so again.
+    """
+    excess = max_weight_ratio - 1
+    other_share = 1 - min(_MAX_WEIGHT_SHARE, excess * excess / test_count / effect)
+    return effect / other_share / other_share
 
 
 def _subtract_variances(first: float, second: float, correlation: float) -> float:
