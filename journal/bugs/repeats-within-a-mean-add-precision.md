@@ -32,4 +32,6 @@ Counting all of a list's shared IDs as tests missed in 5.6% and 4.8% of 1,000 ru
 **What remains.** A flat list of 100 tests with two repeats each and 100 observations has one ID for each sample. So has a list of 200 tests, and the records of the two designs can be equal.
 The same holds for any multiple: a random design with 252 IDs and 500 samples, which were five repeats of 100 tests, missed in 13% and 11% of 400 runs.
 
+**Changed tests.** `build_rates` in `test_score_model.py` lists 50 IDs, because 10 IDs for 50 samples are repeats. A flat list in `test_setting_factors.py` has 0.277 for 0.196, which is the cost above.
+
 **Tests.** `tests/pooling/means/test_repeated_tests.py`, and `python -m calibration.shared_tests sample_precisions`.

@@ -7,7 +7,7 @@
 **Cause.** The allowances for skewed effects and for a long tail need an end of the scores, and both methods took 0 for it. A third cause was a
 precision such as n / max(variance, 10⁻⁶). It was recognized only for fractions, so the perfect workers of percentages gave the shared tests no variance.
 
-**Fix.** Each method has an interval that follows any change of sign, offset and unit. The old rules about 0 remain, and only widen it.
+**Fix.** Each method has an interval that follows any change of sign, offset and unit. The old rules about 0 remain, and only widen it. The one for costs is limited by their skewness, which [jitter hid](jitter-hides-the-tail-of-costs.md).
 
 - Per-test scores (`score_shape.py`): the far end comes from the variance and the near extreme, and a tail's origin from the extremes.
 - Means (`score_ends.py`): the ends come from the line through the units' mean squares, and the tail from a bound on their skewness.
@@ -68,7 +68,8 @@ workers are no longer taken for costs.
 
 **Open.** One mean of 100 costs with a shape of 2 and an offset misses in 8.1% of runs. Equal scores show no unit or offset.
 
-**Changed tests.** Four cases required Student's width of one signed mean. They now require it of ten means, and of one with a range. Two expected failures got a range as their
-control, and a limit of 3.4 for 2.9. Standardized scores around 0.5 have the moments of −0.5 and 1.5, so those tests use 0.51. The test of shifts uses scores far below 0.
+**Changed tests.** Four cases required Student's width of one signed mean. They now require it of ten means, and of one with a range, which is an expected failure for 30 scores. Two expected failures got a range as their
+control, and a limit of 3.4 for 2.9. Standardized scores around 0.5 have the moments of −0.5 and 1.5, so those tests use 0.51. The test of shifts compares bounds only for scores far below 0.
+Equal clusters get Student's interval to within 10⁻³ instead of 10⁻⁶, and must contain it.
 
 **Tests.** `tests/pooling/test_score_units.py`, and `tests/known_issues/test_mean_model_limits.py` for what is open.

@@ -1,16 +1,19 @@
 """Designs that violate the assumptions of the method for means."""
 
+import numpy as np
 from scipy import stats
 
 from calibration.scenarios import SCENARIOS
 from calibration.score_units import UnitDesign, measure_case
 from calibration.trials import measure_scenario
+from forkline import pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.means.coverage import (
     MIN_COVERAGE,
     TRIAL_COUNT,
     draw_broken_forks,
     measure_mean_coverage,
+    summarize_rows,
 )
 
 
@@ -39,3 +42,13 @@ def test_one_mean_of_very_skewed_costs_with_an_offset_is_covered(has_trigger):
     miss_count = max(measure_case(case, 600, seed=0)[:2])
 
     assert_correct(miss_count <= stats.binom.isf(0.001, 600, 0.035), miss_count)
+
+
+@xfail_with_trigger("additive worker effects hide the skewness of the shared tests")
+def test_costs_of_shared_tests_with_worker_effects_are_covered(has_trigger):
+    rng, miss_count = np.random.default_rng(0), 0
+    for _ in range(400):
+        costs = rng.lognormal(0, 1.5, 50) + rng.normal(10, 0.5 * has_trigger, (32, 1))
+        miss_count += pool(summarize_rows(costs, 50)).interval.upper < 10 + np.exp(1.5**2 / 2)
+
+    assert_correct(miss_count <= stats.binom.isf(0.001, 400, 0.035), miss_count)

@@ -7,7 +7,9 @@ from scipy import stats
 
 from calibration.shared_test_designs import SharedTests
 from calibration.shared_tests import MAX_MISS_RATE, measure_design
+from forkline import Record, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.pooling.means.builders import get_half_width, list_ids
 from tests.pooling.means.test_partial_suites import measure_omissions
 
 
@@ -38,3 +40,13 @@ def test_few_complete_workers_keep_the_width(has_trigger):
     ratio = measure_omissions(32, 0.01 if has_trigger else 0.002)
 
     assert_correct(ratio < 1.5, ratio)
+
+
+@xfail_with_trigger("Under ten IDs for many samples may name shards")
+def test_flat_list_of_few_tests_shows_many_repeats(has_trigger):
+    ids, scores = list_ids("t", 8), [True, False] * 128
+    evidence = ids if has_trigger else {"test_case": ids}
+
+    half_width = get_half_width(pool([Record.from_scores(scores, evidence, worker_id="w")]))
+
+    assert_correct(half_width > 0.3, half_width)

@@ -193,3 +193,14 @@ def test_equal_models_pass_a_margin_of_one_point(run_command, write_records, has
     arguments = ["compare", candidate, baseline, "--allow-incomplete", "--at-least=-0.02", "--json"]
     report = run_command(*arguments, *([] if has_trigger else ["--branch-depth=0"])).parse_json()
     assert_width(-report["gate_interval"]["lower"], 0.01, 0.0122)
+
+
+@xfail_with_trigger("a range allows for an unseen score at its end, which weighs much among 30")
+def test_one_mean_of_few_normal_scores_with_a_range_is_near_student_width(has_trigger):
+    count = 30 if has_trigger else 100
+    scores = 0.25 + stats.zscore(np.random.default_rng(0).normal(size=count))
+
+    interval = pool(summarize_rows(scores[None]), score_range=(-4, 4)).interval
+
+    student_width = 2 * stats.t.ppf(0.975, count - 1) * stats.sem(scores)
+    assert_width((interval.upper - interval.lower) / student_width, 1.25, 1.5)

@@ -102,15 +102,26 @@ def test_signed_scores_of_many_workers_are_not_taken_for_costs(mean):
     assert np.median(widths) < 1.15 * 2 * 1.96 / math.sqrt(600)
 
 
+def test_three_means_of_nearly_equal_sizes_show_their_skewness():
+    scores, widths = np.random.default_rng(0).normal(-50, 1, 300), []
+    for first_count in 100, 99:
+        records = [
+            Record.from_scores(row, list_ids(f"w{index}", len(row)), worker_id=f"w{index}")
+            for index, row in enumerate(np.split(scores, [first_count, 200]))
+        ]
+        result = pool(records, branch_depth=0)
+        widths.append(result.interval.upper - result.interval.lower)
+
+    assert result.width_advice is None
+    assert widths[1] == pytest.approx(widths[0], rel=0.1)
+
+
 @pytest.mark.parametrize(("sign", "offset"), [(1, 0), (-1, 0), (1, 10)])
 def test_jitter_between_workers_does_not_remove_the_allowance_for_a_tail(sign, offset):
     rng, miss_count = np.random.default_rng(0), 0
     for _ in range(250):
         costs = rng.lognormal(0, 1.4, 60) + rng.normal(0, 0.1, (12, 60))
-        interval = pool(
-            Record.from_scores(row.tolist(), list_ids("all", 60), worker_id=f"w{index}")
-            for index, row in enumerate(sign * costs + offset)
-        ).interval
+        interval = pool(summarize_rows(sign * costs + offset, 60)).interval
         bound = sign * ((interval.upper if sign > 0 else interval.lower) - offset)
         miss_count += bound < math.exp(1.4 * 1.4 / 2)
 

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "7b9675ec3ce9b5247439073d5d16694ed9979ca211ce342dfa3d40328f9c0278"
+    "forkline/6": "2972602efa17c13fd1daa303f03b6ea07ae59c6021903923af09cc672a30c3fc"
 }
 
 

@@ -75,6 +75,23 @@ def test_examples_do_not_hide_the_repeats_of_a_flat_list() -> None:
     assert get_half_width(forkline.pool(map(flatten_evidence, records))) > 0.85 * Z_95 / 40**0.5
 
 
+@pytest.mark.parametrize(("worker_count", "share"), [(16, 0.9), (8, 0.9), (3, 0.15)])
+def test_omitted_and_sampled_tests_of_a_flat_list_are_no_repeats(
+    worker_count: int, share: float
+) -> None:
+    rng = np.random.default_rng(1)
+    scores, records = rng.normal(size=round(90 / share)), []
+    for index in range(worker_count):
+        tests = rng.choice(len(scores), 90, replace=False)
+        evidence = {"test_case": [f"t{n}" for n in tests], "observation": list_ids(f"o{index}", 40)}
+        mean = scores[tests].mean() + rng.normal(0, 0.05)
+        records.append(build_record(f"w{index}", mean, 90, evidence=evidence, sample_count=90))
+
+    flat_width = get_half_width(forkline.pool(map(flatten_evidence, records)))
+
+    assert flat_width < 1.25 * get_half_width(forkline.pool(records))
+
+
 def test_base_model_does_not_hide_two_repeats() -> None:
     rng = np.random.default_rng(1)
     records = [

@@ -73,6 +73,8 @@ def test_equal_branches_and_clusters_get_the_t_interval_of_their_means():
 
     expected = compute_t_interval(SYMMETRIC)
     assert get_bounds(clustered.interval) == pytest.approx(expected, rel=1e-3)
+    assert clustered.interval.lower <= expected[0] + 1e-9
+    assert clustered.interval.upper >= expected[1] - 1e-9
     assert clustered.cluster_count == len(SYMMETRIC)
     assert get_bounds(pool(records).interval) == pytest.approx(expected, rel=0.01)
     assert pool(records).limiting_factor == "fork_effects"

@@ -31,6 +31,8 @@ _SPREAD_ERROR_RATE = 0.15  # of the upper bound on the expected spread
 _MIN_SPREAD_FRACTION = 1e-6  # A smaller fraction of the units' variance is rounding error.
 # A precision of samples may be smoothed with these passes and failures, and rounded by this factor.
 _MAX_PSEUDO_COUNT, _MAX_ROUNDING_RATIO = 2, 1.25
+_MIN_REPEAT_RATIO = 1.5  # of the samples to the tests
+_MIN_CORE_SHARE = 0.8  # All units hold this share of the frequent IDs, if those are common tests.
 _ROUNDING_STEPS, _MAX_CHANCE_MATCH_RATE = (1e-2, 1e-3, 1e-4, 1e-5, 1e-6), 0.1
 # A flat list with fewer IDs, or more samples for each, more often names shards or subjects.
 _MIN_SUITE_SIZE, _MAX_REPEAT_COUNT = 10, 128
@@ -93,12 +95,7 @@ class RepeatedMeans:
         low = yield from bound_flat_variance(columns, view, design.variances, weights)
         if not low or self._allows_for_repeats():
             return low
-        shared, common = yield from gather_rounds(
-            view.sum_holder_range(limit, len(view.rows)) for limit in (2, len(view.rows))
-        )
-        # Examples or inherited observations may be the IDs that only some units share.
-        has_common_tests = _may_be_tests(common.id_counts, sample_counts)
-        shared_counts = np.where(has_common_tests, common.id_counts, shared.id_counts)
+        shared_counts = yield from _count_shared_tests(view, sample_counts)
         has_tests = find_diluted_lists(columns, view.rows)
         has_tests &= _may_be_tests(shared_counts, sample_counts)
         # A few of those IDs, such as the model, may be settings.
@@ -107,7 +104,7 @@ class RepeatedMeans:
             np.ceil(sample_counts / np.maximum(1, shared_counts)),
         )
         repeat_counts = np.maximum(
-            1, repeat_counts * has_tests * (sample_counts >= 1.5 * shared_counts)
+            1, repeat_counts * has_tests * (sample_counts >= _MIN_REPEAT_RATIO * shared_counts)
         )
         test_counts = sample_counts / repeat_counts
         limits = np.maximum(design.variances, self.score_variances / test_counts)
@@ -153,6 +150,23 @@ class RepeatedMeans:
         )
         spread /= compute_chi_squared_ratio(_SPREAD_ERROR_RATE, degrees_of_freedom)
         return min(1.0, max(0.0, (spread - low) / (high - low)))
+
+
+def _count_shared_tests(view: View, sample_counts: Array) -> Rounds[Floats]:
+    """Return how many of each flat list's shared IDs may be all of its tests, or 0."""
+    row_count = len(view.rows)
+    limits = 2, min(3, row_count), max(2, 3 * row_count // 4), row_count
+    sums = yield from gather_rounds(view.sum_holder_range(limit, row_count) for limit in limits)
+    shared, triple, frequent, common = (each.id_counts for each in sums)
+    # Units that omit or sample tests also have a few in common, but more that most of them hold.
+    is_sampled = (common < _MIN_CORE_SHARE * frequent) & (
+        sample_counts < _MIN_REPEAT_RATIO * shared
+    )
+    is_sampled &= shared < sample_counts + MIN_SAMPLE_ID_COUNT
+    # If most shared IDs have two holders, many tests have one, and the units' spread shows repeats.
+    counts = shared * (2 * triple >= shared)
+    # Examples or inherited observations may be the IDs that only some units share.
+    return np.where(_may_be_tests(common, sample_counts) & ~is_sampled, common, counts)
 
 
 def _may_be_tests(id_counts: Floats, sample_counts: Array) -> Array:

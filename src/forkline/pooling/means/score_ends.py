@@ -20,7 +20,7 @@ from forkline.pooling.numerics.arithmetic import (
 # Of the units' variances with those that a range implies.
 _MIN_RANGE_CORRELATION, _FULL_RANGE_CORRELATION = 0.75, 0.9
 _TWO_VALUE_CORRELATION, _FAR_END_FACTOR = 0.9999, 1.6
-_MIN_SKEWNESS_UNIT_COUNT = 3
+_MIN_SKEWNESS_UNIT_COUNT = 2.5  # Three units of unequal sizes count as fewer than 3.
 # Student's margin for n log-normal scores with a shape of 1.5 must grow by the first number over
 # sqrt(n) of itself, and by the second with a shape of 2.
 _UNKNOWN_TAIL_GROWTH, _MAX_TAIL_GROWTH = 10, 22
