@@ -17,3 +17,6 @@ moved by that shift. In a comparison, the two sides' shifts are subtracted, so e
 at most about the standard error of the shared tests if shared and private tests are alike.
 
 **Tests.** `test_record_with_only_a_mean_reverses_no_decision`, `test_equal_shifts_to_the_estimates_by_test_cancel`.
+
+**Nulls and retries.** Another independent tester (a model) removed that bound with nulls on the private tests, and moved it with superseded retries. The shift now omits
+records of later retries, and is also computed with nulls at each end of the range, or at their declared score. A roster's unreported scores still have only their weight as attempts.

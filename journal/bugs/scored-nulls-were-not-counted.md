@@ -6,6 +6,6 @@
 
 **Cause.** Such nulls are scores to the method, so the result had no count.
 
-**Fix.** Results have `null_score_count`, from the records' summaries and without a query. It counts re-executions too, and a slice has none. The page and the command print it.
+**Fix.** Results have `null_score_count`, which the page and the command print. A first count from the records' summaries included other metrics' records and superseded retries, as a second tester found. It now takes one query if a run has such nulls.
 
 **Test.** `test_nulls_that_a_number_replaces_are_counted`.

@@ -24,3 +24,16 @@ side's if it exceeds three standard errors, or if counting it costs only width. 
 **Cost.** None measured; the gate reads the same summary.
 
 **Tests.** `tests/gates/test_worker_designs.py`, from `test_workers_of_the_baseline_show_omitted_failures` on.
+
+## Three regressions of that fix
+
+Another independent tester (a model) found them.
+
+| Design | Cause | Now |
+|---|---|---|
+| 13 of 64 sampled trials omit most of their scores, and a worse model passes | Every small worker was taken for a rerun | Only as many as the sides differ in workers, and none that adds to a trial |
+| 13 sampled trials are lost, or all are cut to 70%, and a worse model passes | The totals were never compared | They are, unless the run has as many and as large workers |
+| The same tests on 40 workers lack 160 attempts against 32 | Private tests were scaled with the workers | Further workers add only the common tests. Beside a baseline of half as many workers, 17% then count as missing where 25% are |
+
+The second row undoes the fix for 64 sampled trials against 128, which are inconclusive again: their counts are those of lost trials, and a wrong pass is worse.
+`--repeats planned` decides them. `tests/known_issues/test_false_refusals.py` shows it.

@@ -183,8 +183,9 @@ class DesignSummary(msgspec.Struct, frozen=True, kw_only=True):
     critical_value: float  # Student's t for `group_count`, or else for `test_count`
     attempts: AttemptCounts | None = None  # None only in the results of earlier methods
     cluster_margins: ClusterMargins | None = None  # of means, if some records have tagged scores
-    # Of means, if some records have scores: their mean over tests, less that over attempts.
-    per_test_shift: float | None = None
+    # Of means, if some records have scores: their mean over tests, less that over attempts. The
+    # second and third element are with unknown nulls at the lowest and the highest score.
+    per_test_shift: tuple[float, ...] | None = None
 
 
 class WorkerLayout(msgspec.Struct, frozen=True, kw_only=True):
@@ -240,7 +241,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     unscored_record_count: int = 0  # if positive, every record is pooled as a mean
     warnings: tuple[_AnyWarning, ...] = ()
     missing_scores: MissingScores | None = None
-    null_score_count: int = 0  # the records' nulls, if `missing_score` is a number; 0 with `where`
+    null_score_count: int = 0  # the attempts that have a number as their `missing_score`
     # With `missing_scores` of known share and a `score_range`: at its lowest and its highest value.
     filled_estimates: tuple[FilledEstimate, ...] = ()
     worker_layout: WorkerLayout | None = None  # only if workers are missing

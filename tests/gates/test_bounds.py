@@ -263,3 +263,26 @@ def test_equal_shifts_to_the_estimates_by_test_cancel():
     for records in sides:
         records[0] = convert_to_mean(records[0])
     assert forkline.evaluate_gate(*sides, at_least=-0.2, branch_depth=0).decision == "pass"
+
+
+@pytest.mark.parametrize("missing_score", [None, 0])
+def test_nulls_of_private_tests_do_not_narrow_the_gate_of_a_mixed_run(missing_score):
+    records = draw_shared_and_private_tests(0, 0.8, 0.4)
+    records[0] = convert_to_mean(records[0])
+    for record in records[1:]:
+        record["scores"] |= {
+            x: None for x, y in record["scores"].items() if not (y or "shared" in x)
+        }
+    options = {"at_least": 0.6, "score_range": (0, 1), "missing_score": missing_score}
+    assert forkline.evaluate_gate(records, **options).decision == "inconclusive"
+
+
+def test_superseded_retries_do_not_move_the_estimate_by_test():
+    records = [x | {"trial": x["worker_id"]} for x in draw_shared_and_private_tests(0, 0.8, 0.4)]
+    retries = [
+        item | {"retry": 1, "scores": {test: 0 for test, x in item["scores"].items() if not x}}
+        for item in records[1:]
+    ]
+    records[0] = convert_to_mean(records[0])
+    shifts = [forkline.pool(x).design.per_test_shift for x in (records, records + retries)]
+    assert shifts[0] == shifts[1]

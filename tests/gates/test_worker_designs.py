@@ -161,12 +161,14 @@ def test_workers_of_the_baseline_show_omitted_failures(
     options = {"at_least": 0, "allow_different_tests": True, "score_range": (0, 1)}
     report = forkline.evaluate_gate(*runs, **options)
     assert report.decision == "inconclusive"
-    assert sum(part.share for part in report.missing.parts) > 0.2
+    assert (
+        sum(part.share for part in report.missing.parts) > 0.15
+    )  # Of 0.25; further workers add only shared tests.
 
 
 @pytest.mark.parametrize(
     ("worker_counts", "seed_counts"),
-    [((64, 128), (64, 128)), ((16, 16), (16, 16)), ((64, 64), (4, 4))],
+    [((16, 16), (16, 16)), ((64, 64), (4, 4))],
 )
 def test_whole_workers_that_draw_their_tests_lack_none(worker_counts, seed_counts):
     runs = map(draw_sampled_run, (0, 1), (0.6, 0.5), worker_counts, seed_counts)
@@ -208,3 +210,32 @@ def test_very_uneven_workers_of_the_baseline_show_omitted_failures():
     candidate, baseline = draw_run(0, 0.5), draw_run(1, 0.52)
     assert not list_missing_parts(candidate, baseline)
     assert forkline.evaluate_gate(omit_failures(candidate), baseline, at_least=0).decision != "pass"
+
+
+@pytest.mark.parametrize("has_trials", [False, True])
+@pytest.mark.parametrize("loss", ["short workers", "lost workers", "equal truncation"])
+def test_sampled_workers_lack_what_those_of_the_baseline_have(loss, has_trials):
+    def draw_run():
+        rng = random.Random(0)
+        return [
+            {"worker_id": f"w{x}", "scores": {f"t{n}": n % 2 for n in rng.sample(range(200), 50)}}
+            | ({"trial": f"seed-{x}"} if has_trials else {})
+            for x in range(64)
+        ]
+
+    candidate = draw_run()[13 if loss == "lost workers" else 0 :]
+    count, size = {"short workers": (13, 15), "equal truncation": (64, 35)}.get(loss, (0, 0))
+    for record in candidate[:count]:
+        record["scores"] = dict([*record["scores"].items()][:size])
+    # Without trials, equal workers show a design of their own.
+    assert bool(list_missing_parts(candidate, draw_run())) == (has_trials or count == 13)
+
+
+def test_more_workers_for_the_same_tests_lack_nothing():
+    def draw_run(worker_count):
+        rng, records = random.Random(0), draw_tiered_run(0.6, worker_count, 80, 0)
+        for index in range(640):
+            rng.choice(records)["scores"][f"private-{index}"] = index % 2
+        return records
+
+    assert not list_missing_parts(draw_run(40), draw_run(32))

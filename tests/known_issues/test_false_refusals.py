@@ -4,6 +4,7 @@ import numpy as np
 
 import forkline
 from tests.cli.gate_inputs import BETTER, build_records, create_run
+from tests.gates.worker_designs import draw_sampled_run
 from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
 from tests.pooling.scores.score_builders import build_record, name_scores
 
@@ -63,3 +64,21 @@ def test_run_with_two_overlapping_exports_is_whole(client, run_id, has_trigger):
     assert client.seal(run_id).record_count == len(records)
     with expect_no_error(forkline.RunIncompleteError):
         assert client.evaluate_gate(run_id, at_least=0.5).decision == "pass"
+
+
+@xfail_with_trigger("half as many sampled trials look like the survivors of lost ones")
+def test_sampled_trials_lack_none_against_a_larger_baseline(has_trigger):
+    count = 128 if has_trigger else 64
+    runs = draw_sampled_run(0, 0.6, 64, 64), draw_sampled_run(1, 0.5, count, count)
+    report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True)
+    assert_correct(not report.missing.parts, report.missing.parts)
+
+
+@xfail_with_trigger("whole workers that draw their tests look like shards with lost workers")
+def test_whole_sampled_workers_lack_nothing_of_a_known_suite(has_trigger):
+    records = draw_sampled_run(0, 0.6)
+    for record in records:
+        record["scores"] = {x: y for x, y in record["scores"].items() if "shared" not in x}
+    options = {"expected_tests": 100} if has_trigger else {}
+    report = forkline.evaluate_gate(records, at_least=0.5, expected_worker_tests=20, **options)
+    assert_correct(not report.missing.parts, report.missing.parts)

@@ -57,7 +57,8 @@ def compute_gate_interval(
         InvalidRequestError: The document has no distribution-free interval, which `options` choose.
     """
     name = name or ("distribution_free_interval" if options.distribution_free else "interval")
-    gated = _cover_per_test_estimates(_cover_clusters(evidence, options, name), evidence)
+    gated = _cover_clusters(evidence, options, name)
+    gated = _cover_per_test_estimates(gated, evidence, options.allow_incomplete)
     if (amended := evidence.amended) is None or options.allow_incomplete:
         return gated
     sides = zip(evidence.inputs, evidence.results, amended.results, strict=True)
@@ -149,21 +150,29 @@ def _count_missing_tests(
     return ratio * max(get_design(result).test_count for result in evidence.results)
 
 
-def _cover_per_test_estimates(gated: GateInterval, evidence: GateEvidence) -> GateInterval:
+def _cover_per_test_estimates(
+    gated: GateInterval, evidence: GateEvidence, allow_incomplete: bool
+) -> GateInterval:
     """Scores beside or against means are pooled as means, which weighs shared tests the most."""
     lowest, highest = evidence.value_range or (-math.inf, math.inf)
     document = evidence.document
     estimates = document.per_test_estimates if isinstance(document, Comparison) else []
-    shifts = [get_design(result).per_test_shift or 0.0 for result in evidence.results]
+    sides = [get_design(result).per_test_shift or (0.0,) * 3 for result in evidence.results]
     for side, (result, estimate) in enumerate(zip(evidence.results, estimates, strict=False)):
-        if estimate is not None and result.estimate is not None:  # It also resolves retries.
-            shifts[side] = estimate - result.estimate
-    interval, shift = gated.interval, shifts[0] - math.fsum(shifts[1:])
-    if abs(shift) <= 1e-6 * (interval.upper - interval.lower):
+        if estimate is not None and result.estimate is not None:  # It resolves retries by slot.
+            sides[side] = tuple(
+                x - sides[side][0] + estimate - result.estimate for x in sides[side]
+            )
+    a, b = (*sides, (0.0,) * 3)[:2]
+    interval, shift = gated.interval, a[0] - b[0]
+    low, high = (shift, shift) if allow_incomplete else (a[1] - b[2], a[2] - b[1])
+    if (distance := max(-low, high, abs(shift))) <= 1e-6 * (interval.upper - interval.lower):
         return gated
-    name = evidence.inputs[shifts.index(max(shifts, key=abs))].name
-    note = f"{name} is pooled as means, and by test the estimate differs by {abs(shift):.2g}"
-    lower, upper = max(lowest, interval.lower + shift), min(highest, interval.upper + shift)
+    name = evidence.inputs[max(map(abs, b)) > max(map(abs, a))].name
+    note = f"{name} is pooled as means, and by test the estimate differs by up to {distance:.2g}"
+    present = gated.present_interval
+    lower = max(lowest, min(interval.lower + low, present.lower + shift))
+    upper = min(highest, max(interval.upper + high, present.upper + shift))
     return _include_bounds(gated, lower, upper, [note])
 
 

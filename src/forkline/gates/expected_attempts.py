@@ -219,11 +219,8 @@ class _RunAttempts:
             # The first records of a run may have one passed trial of each test, and not the same.
             max_count = counts.declared_trial_count
         # Whole workers omit nothing, so only their draws explain the difference from `other`.
-        has_own_draws = (
-            self._is_paired
-            and not self.is_open
-            and all(run._shares_trials and run._sizes.are_whole for run in (self, other))
-            and self._result.worker_count >= other._result.worker_count
+        has_own_draws = self._has_workers_of(other) and all(
+            run._shares_trials and run._sizes.are_whole for run in (self, other)
         )
         if has_own_draws and not other._is_balanced:
             return AbsentAttempts()
@@ -239,14 +236,25 @@ class _RunAttempts:
             ):
                 lack = other._survey.largest_sample_total - self._survey.largest_sample_total
                 count = min(count, lack)
-            # The totals differ by chance, and `count_short_workers` compares the sizes instead.
-            has_sizes = self._has_counted_sizes and other._has_counted_sizes and not self.is_open
-            absent = self._spread_trials((count - self._count_missing_trials()) * (not has_sizes))
+            # Such totals differ by chance, and `count_short_workers` compares the sizes instead.
+            count = 0 if self._has_workers_of(other) else count
+            absent = self._spread_trials(count - self._count_missing_trials())
             if other._samples_tests or not other._is_declared:
                 return AbsentAttempts(absent.count, absent.share, is_uniform=False)
         elif not (self._has_suite or self._may_have_partial_workers):
             return AbsentAttempts()
         return self._count_lacking_trials(max_count)
+
+    def _has_workers_of(self, other: "_RunAttempts") -> bool:
+        """Return whether the run has as many workers as `other`, and about as large ones."""
+        return (
+            self._is_paired
+            and not self.is_open
+            and self._has_counted_sizes
+            and other._has_counted_sizes
+            and self._result.worker_count >= other._result.worker_count
+            and not self._sizes.are_smaller_than(other._sizes)
+        )
 
     def _count_lacking_trials(
         self, full_count: int, has_private_tier: bool = False
@@ -305,16 +313,22 @@ class _RunAttempts:
         is_cheap = other_sizes.are_nearly_even and self._result.score_range
         if not (is_cheap or sizes.are_smaller_than(other_sizes)):
             return AbsentAttempts()
-        ratio = sizes.worker_count / other_sizes.worker_count
+        ratio = min(1.0, sizes.worker_count / other_sizes.worker_count)
+        further_count = max(0, sizes.worker_count - other_sizes.worker_count)
+        # Further workers may divide all tests among themselves, except those that every worker has.
         is_sharded = 2 * self._max_count * self._holder_ratio <= sizes.worker_count
-        if is_sharded or not other._has_common_tests:  # More workers may have smaller shards.
-            ratio = min(1.0, ratio)
+        common_count = sum(x.test_count for x in other._tests if x.trial_count == other._max_count)
+        further_pairs = further_count * common_count * (other._has_common_tests and not is_sharded)
+        # With as many workers as the other side, none is a rerun. Nor is one that adds to a trial.
+        max_rerun_count = abs(sizes.worker_count - other_sizes.worker_count) * (
+            not self._is_declared
+        )
         present_count = self._pair_count * self._holder_ratio
         count = round(
             min(
-                ratio * other._pair_count * other._holder_ratio - present_count,
-                ratio * other_sizes.total - sizes.total,
-                sizes.count_shortfall(other_sizes.largest),
+                ratio * other._pair_count * other._holder_ratio + further_pairs - present_count,
+                ratio * other_sizes.total + further_pairs - sizes.total,
+                sizes.count_shortfall(other_sizes.largest, max_rerun_count),
             )
         )
         if count <= 0:

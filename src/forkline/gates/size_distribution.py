@@ -34,13 +34,19 @@ class WorkerSizes:
     def are_mostly_largest(self) -> bool:
         return 2 * self._counts.get(self.largest, 0) > self.worker_count
 
-    def count_shortfall(self, full_size: int) -> int:
+    def count_shortfall(self, full_size: int, max_rerun_count: int) -> int:
         """Return the tests that workers lack of `full_size`.
 
-        Those with at most half of it, and far less than the median, are shards or reruns.
+        Up to `max_rerun_count` of the smallest are shards or reruns, if they have at most half of
+        it, and far less than the median.
         """
         min_size = min(full_size / 2, find_median(self._counts.items()) * 2 / 3)
-        return sum((full_size - x) * n for x, n in self._counts.items() if min_size < x < full_size)
+        shortfall = 0
+        for size, count in sorted(self._counts.items()):
+            rerun_count = min(count, max_rerun_count) if size <= min_size else 0
+            max_rerun_count -= rerun_count
+            shortfall += max(0, full_size - size) * (count - rerun_count)
+        return shortfall
 
     def are_smaller_than(self, other: "WorkerSizes") -> bool:
         """Return whether they are smaller than a sample of sizes like those of `other` would be."""

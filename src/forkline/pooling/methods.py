@@ -311,22 +311,10 @@ def _report_invalid_weights(
 
 def _pool_by_test(run: ScoredRun, columns: RecordColumns) -> Rounds[PooledRun]:
     pooled = yield from pool_scores(run, columns.cache)
-    result = _add_null_count(pooled.result, columns, run.options, run.metric)
-    if _is_ambiguous(columns, run.options, run.metric):
-        result = msgspec.structs.replace(result, warnings=(*result.warnings, "ambiguous_metric"))
-    return pooled if result is pooled.result else replace(pooled, result=result)
-
-
-def _add_null_count(
-    result: Result, columns: RecordColumns, options: PoolingOptions, metric: str
-) -> Result:
-    """A number as `missing_score` leaves no `missing_scores`, which would hide a failed harness."""
-    if options.where or isinstance(options.get_missing_score(metric), str):
-        return result
-    count = int(columns.metrics.test_counts.sum())
-    if column := columns.metrics.by_name.get(metric):
-        count += int((column.count_missing_repeats(True) - column.attempted_test_counts).sum())
-    return msgspec.structs.replace(result, null_score_count=count) if count else result
+    if not _is_ambiguous(columns, run.options, run.metric):
+        return pooled
+    warnings = *pooled.result.warnings, "ambiguous_metric"
+    return replace(pooled, result=msgspec.structs.replace(pooled.result, warnings=warnings))
 
 
 def _pool_as_means(columns: RecordColumns, options: PoolingOptions, metric: str) -> Rounds[MeanRun]:
@@ -353,8 +341,10 @@ def _pool_as_means(columns: RecordColumns, options: PoolingOptions, metric: str)
     design = msgspec.structs.replace(result.design, attempts=attempts)
     result = msgspec.structs.replace(result, design=design)
     result = yield from add_cluster_margins(result, columns, options, metric)
-    result = yield from add_per_test_shift(result, columns, metric)
-    result = _add_null_count(result, columns, options, metric)
+    result = yield from add_per_test_shift(result, columns, options, metric)
+    if not isinstance(options.get_missing_score(metric), str):
+        null_count = int(reported.missing_score_counts.sum())
+        result = msgspec.structs.replace(result, null_score_count=null_count)
     if not (run.has_known_weights or isinstance(score := options.get_missing_score(metric), str)):
         error = (
             f"missing_score needs the weight of each missing score, got {score:g} for means that "

@@ -207,8 +207,15 @@ def test_repeat_that_another_execution_has_is_not_also_omitted(last_score, expec
 
 @pytest.mark.parametrize("extra_records", [[], [MEAN_ONLY]])
 def test_nulls_that_a_number_replaces_are_counted(extra_records):
-    records = build_records({"a": [1, None], "b": [None, None], "c": [0, 1]}, {"d": None})
+    records = build_records({"a": [1, None], "b": [None, None], "c": [0, None]}, {"d": [1, 0]})
     assert pool([*records, *extra_records]).null_score_count == 0
     if extra_records:  # Means need the weight of each null.
         records = build_records({"a": 1, "b": None, "c": None, "d": None}, {"e": None})
     assert pool([*records, *extra_records], missing_score=0).null_score_count == 4
+
+
+def test_null_count_omits_other_metrics_and_superseded_retries():
+    first = {"worker_id": "w", "trial": "0", "scores": {"a": {"score": 1}, "b": {"score": None}}}
+    costs = first | {"scores": {"a": {"cost": 2}}}
+    retry = first | {"retry": 1, "scores": {"a": None}}
+    assert pool([first, costs, retry], missing_score=0).null_score_count == 1

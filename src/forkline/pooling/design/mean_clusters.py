@@ -14,10 +14,11 @@ from msgspec.structs import replace
 from forkline.pooling.design.tag_clusters import TaggedTests, find_cluster_tags
 from forkline.pooling.index.score_index import MEAN_SUM
 from forkline.pooling.numerics.arithmetic import compute_critical_value
-from forkline.pooling.numerics.arrays import hash_array
+from forkline.pooling.numerics.arrays import Array, hash_array
 from forkline.pooling.queries.evidence_queries import RecordColumns, Rounds
 from forkline.pooling.queries.moment_queries import TotalsQuery
 from forkline.pooling.queries.score_queries import Executions, Grouping, Sample, ScoreSelection
+from forkline.pooling.structure.declared_trials import number_trials
 from forkline.results import ClusterMargins, Result
 from forkline.schema import PoolingOptions
 
@@ -62,25 +63,61 @@ def add_cluster_margins(
     return replace(result, design=design, fixed_tag_sizes=sizes)
 
 
-def add_per_test_shift(result: Result, columns: RecordColumns, metric: str) -> Rounds[Result]:
-    """Return the `result` of `columns` with `design.per_test_shift`."""
+def add_per_test_shift(
+    result: Result, columns: RecordColumns, options: PoolingOptions, metric: str
+) -> Rounds[Result]:
+    """Return the `result` of `columns` with `design.per_test_shift`. It omits later retries."""
     column = columns.metrics.by_name.get(metric)
-    if not (column and result.design):
+    if not (
+        column
+        and result.design
+        and (is_first := _find_first_records(columns))[column.positions].any()
+    ):
         return result
-    [totals] = yield [TotalsQuery(_select_scored_records(columns, metric, None))]
-    attempt_mean = math.fsum(column.get_field(MEAN_SUM).tolist()) / int(column.test_counts.sum())
-    design = replace(result.design, per_test_shift=totals.compute_mean() - attempt_mean)
+    is_counted = is_first[column.positions]
+    total = math.fsum(column.get_field(MEAN_SUM)[is_counted].tolist())
+    count = int(column.test_counts[is_counted].sum())
+    null_count = int(columns.metrics.test_counts[is_first].sum()) - count
+    scores: list[float | None] = [None] * 3
+    if null_count and not isinstance(score := options.get_missing_score(metric), str):
+        scores = [score] * 3
+    elif null_count and score == "unknown" and result.score_range:
+        scores = [None, *result.score_range]
+    sample, shifts = _select_scored_records(columns, metric, None, omits_retries=True), {}
+    for value in dict.fromkeys(scores):
+        [totals] = yield [TotalsQuery(sample.reselect(imputed_score=value))]
+        mean = (
+            total / count if value is None else (total + value * null_count) / (count + null_count)
+        )
+        shifts[value] = totals.compute_mean() - mean
+    design = replace(result.design, per_test_shift=tuple(map(shifts.__getitem__, scores)))
     return replace(result, design=design)
 
 
-def _select_scored_records(columns: RecordColumns, metric: str, cluster_by: str | None) -> Sample:
+def _find_first_records(columns: RecordColumns) -> Array:
+    """Return whether each record has the lowest `retry` of its trial."""
+    trials = number_trials(columns)
+    lowest_retries = np.full(trials.max() + 1, columns.retries.max())
+    np.minimum.at(
+        lowest_retries, trials, np.where(columns.is_placeholder, lowest_retries[0], columns.retries)
+    )
+    is_first: Array = columns.retries == lowest_retries[trials]
+    return is_first
+
+
+def _select_scored_records(
+    columns: RecordColumns, metric: str, cluster_by: str | None, omits_retries: bool = False
+) -> Sample:
     """Each record is its own trial, because a record with only a mean has no slots to share."""
     columns = columns.with_placeholders or columns
     trials = np.arange(len(columns.estimates), dtype=np.int32)
     zeros, flags = np.zeros_like(trials), np.zeros(len(trials), np.bool_)
     digest = b"means" + hash_array(columns.record_ids)
     executions = Executions(trials, zeros, zeros - 1, flags, flags, flags, digest)
-    positions = np.flatnonzero((columns.metrics.test_counts > 0) & ~columns.is_placeholder)
+    is_selected = (columns.metrics.test_counts > 0) & ~columns.is_placeholder
+    positions = np.flatnonzero(
+        is_selected & (_find_first_records(columns) if omits_retries else True)
+    )
     grouping = Grouping.from_groups(positions, zeros[positions], ScoreSelection(executions))
     return Sample(metric, grouping, {}, cluster_by)
 

@@ -262,6 +262,20 @@ def _measure_missing_scores(pooled: PooledMetric) -> Rounds[MissingScores | None
     )
 
 
+def _count_scored_nulls(design: MetricDesign) -> Rounds[int]:
+    """A number as `missing_score` leaves no `missing_scores`, which would hide a failed harness."""
+    scores = design.scores
+    if scores.selection.null_score is None:
+        return 0
+    if not scores.columns.metrics.count_missing_scores(scores.metric):
+        return 0
+    sample = design.planned_sample.reselect(
+        null_score=None, imputed_score=0.0, max_attempt_count=0, omits_reruns=False
+    )
+    [counts] = yield [MissingCountsQuery(sample)]
+    return math.ceil(int(counts[0]) / MISSING_COUNT_SCALE)
+
+
 def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
     options, design, detail = run.options, run.designs[run.metric], Detail.BRANCH_EFFECTS
     metrics = yield from pool_metrics(run, [*run.designs][:-1], cache)
@@ -295,6 +309,7 @@ def _pool_run(run: ScoredRun, cache: RoundsCache) -> Rounds[PooledRun]:
     result = msgspec.structs.replace(
         counts,
         method=SCORE_METHOD_VERSION,
+        null_score_count=(yield from _count_scored_nulls(design)),
         estimate=fit.estimate,
         estimate_range=covered.estimate_range,
         interval=fit.interval,

@@ -300,7 +300,7 @@ export function createComparisonView(parameters, restartPolling) {
     const versions = await Promise.all(runs.map((run) => fetchVerdictVersion(run, signal)));
     const reply = await fetchComparison(path, JSON.stringify(versions), signal);
     const comparison = isGated ? reply.comparison : reply;
-    const freeInterval = parameters.get("distribution_free") === "true" && reply.gate_interval;
+    const freeInterval = /^(true|1)$/i.test(parameters.get("distribution_free")) && reply.gate_interval;
     region.update(runs, { ...comparison, interval: freeInterval || comparison.interval }, page);
     shownPage = page;
   }

@@ -21,7 +21,8 @@ export function formatSignificant(value, digitCount = 3) {
   const isOrdinary = value === 0 || (Math.abs(value) >= 1e-5 && Math.abs(value) < 1e9);
   if (!isOrdinary) return value.toExponential(digitCount - 1);
   const maximumSignificantDigits = Math.max(digitCount, Math.abs(value).toFixed(0).length);
-  return value.toLocaleString("en-US", { maximumSignificantDigits });
+  const options = { maximumSignificantDigits, roundingMode: "halfEven" };
+  return new Intl.NumberFormat("en-US", options).format(value.toFixed(100));
 }
 
 /** Rounds the exact `value`, and a tie to the even digit, as the command line does. */

@@ -76,7 +76,7 @@ function renderHeading(run, selection) {
     [renderProgress(run), " workers"],
     `Created ${formatTime(run.created_at)}`,
     run.sealed_at !== null && `Sealed ${formatTime(run.sealed_at)}`,
-    ...listDeclarations(run),
+    ...listDeclarations(run, selection.entries),
     run.planned_cell_count > 0 && `Roster of ${formatCount(run.planned_cell_count)} scores`,
     Object.keys(run.labels).length > 0 && renderLabels(run.labels),
   ];
