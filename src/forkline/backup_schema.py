@@ -19,7 +19,9 @@ class RestoredRunRequest(RunRequest, frozen=True, kw_only=True):
     planned_cell_count: Annotated[int, Meta(ge=0, le=10**9)] = 0
 
 
-EditCount = Annotated[int, Meta(ge=0, lt=2**62)]
+EditCount = Annotated[int, Meta(ge=0)]
+# A forced recovery puts the Unix time in the high half of a version. `Meta` takes only 63 bits.
+MAX_EDIT_COUNT = 2**64 - 2**32
 
 
 class EditVersions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -30,6 +32,12 @@ class EditVersions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     # The log of the clients' label edits. Unlike `label_version`, it tells two histories apart.
     label_edit_count: EditCount = 0
     label_edit_keys: Annotated[tuple[bytes, ...], Meta(max_length=64)] = ()  # the newest last
+
+    def __post_init__(self) -> None:
+        if (
+            count := max(self.pin_version, self.label_version, self.label_edit_count)
+        ) > MAX_EDIT_COUNT:
+            raise ValueError(f"a version must be at most {MAX_EDIT_COUNT}, got {count}")
 
 
 class RestoreOwner(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

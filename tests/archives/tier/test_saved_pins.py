@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager
 import pytest
 
 from forkline.archives.tier.backup_segments import decode_segment
+from forkline.errors import ObjectStoreError
 from tests.simulator.disk_steps import copy_volume
 from tests.simulator.object_store import LAYOUT, OPERATIONS
 from tests.simulator.steps import (
@@ -112,5 +113,27 @@ def test_deletion_of_a_run_with_a_reused_id_leaves_the_lost_run(record_number):
         assert bucket.list_archive_keys() == lost_keys
         keys = await bucket.list_keys(LAYOUT.segment_directory)
         assert any(lost_run in decode_segment(bucket.objects[key]) for key in keys)
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+def test_deletion_removes_an_object_that_the_bucket_cannot_read(monkeypatch):
+    async def steps(cluster):
+        [machine], bucket = cluster.machines, cluster.bucket
+        await create_sealed_run(machine)
+        await asyncio.sleep(3)
+        [damaged_key], read_object = bucket.list_archive_keys(), bucket.read_object
+
+        async def read_intact_object(key):
+            if key == damaged_key:
+                raise ObjectStoreError("SlowDownRead")
+            async for chunk in read_object(key):
+                yield chunk
+
+        monkeypatch.setattr(bucket, "read_object", read_intact_object)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await delete_run(machine)
+        await asyncio.sleep(5)
+        assert not bucket.list_archive_keys()
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)

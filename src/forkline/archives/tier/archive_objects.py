@@ -3,7 +3,7 @@
 import functools
 import logging
 from collections.abc import AsyncIterator
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 
 from xxhash import xxh3_64
 
@@ -130,10 +130,13 @@ class ArchiveObjects:
                 await self._store.delete_object(key)
 
     async def _is_archive_of(self, run: Run, key: str) -> bool:
-        with suppress(MissingObjectError):
+        try:
             description = await read_description(self._store.read_object(key))
-            return description is not None and description.created_at == run.created_at
-        return True  # another replica has deleted it
+        except MissingObjectError:
+            return True  # another replica has deleted it
+        except ObjectStoreError:
+            return False  # A bucket may refuse a damaged object for good, so the segments decide.
+        return description is not None and description.created_at == run.created_at
 
     async def _find_keys_of_lost_runs(self, run: Run) -> set[str]:
         """Return the objects of the other sealed runs with the ID of `run` in any segment."""
