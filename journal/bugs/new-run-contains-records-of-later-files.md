@@ -18,6 +18,9 @@ Archives of streams that its metadata does not show as final are marked as damag
 
 A segment's number alone is no evidence, because the numbers of freed segments are used again. Nor is the disk's own checkpoint: the machine's memory also makes it final after a crash, with later segments that hold acknowledged records.
 
+The first fix took only the store's checkpoint as proof of a clean stop, so it missed a copy for which etcd had stopped before the nodes. Another tester found that.
+The disk's checkpoint now records whether its process closed the log, and that counts beside a stored checkpoint of the same epoch and process. Earlier releases did not record it.
+
 **Cost.** Two more reads of the store at some starts. Such a start reads every run of the node, and restarts once.
 
 **Limit.** The evidence lasts for one start, so it does not help if an earlier release starts first, as in a downgrade, or if the copy is not of a clean stop (`tests/known_issues/test_overwritten_directories.py`).

@@ -1,4 +1,4 @@
-"""Old files are copied over newer ones, and an earlier release starts on them first."""
+"""Old files are copied over newer ones, and the next start cannot tell which are later."""
 
 from unittest.mock import AsyncMock
 
@@ -23,6 +23,29 @@ def test_new_run_has_no_records_from_before_a_downgrade(has_trigger, monkeypatch
             await copy_over_newer_files(cluster, fill_run)
         await stop_cleanly(cluster.machines)
         await start_machines(cluster.machines)
+        await create_run(machine)
+        await submit_records(machine, [5])
+        record_count = (await seal_run(machine)).record_count
+        assert_correct(record_count == 1, record_count)
+
+    simulate(steps)
+
+
+@xfail_with_trigger("only the checkpoint of a clean stop lists every segment that is needed")
+def test_new_run_has_no_records_from_after_a_copy_of_a_crashed_cluster(has_trigger):
+    async def cut_power(cluster):
+        for machine in cluster.machines:
+            machine.lose_power()
+
+    async def steps(cluster):
+        async def fill_run():
+            await create_run(machine)
+            await submit_records(machine, range(5))
+
+        machine = cluster.machines[0]
+        await copy_over_newer_files(
+            cluster, fill_run, stop_cluster=cut_power if has_trigger else None
+        )
         await create_run(machine)
         await submit_records(machine, [5])
         record_count = (await seal_run(machine)).record_count

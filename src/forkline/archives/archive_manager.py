@@ -111,6 +111,8 @@ class ArchiveManager:
             self.mover.forget_stream(stream.stream_id)
             await self._archives.remove(stream.stream_id)
         elif stream.is_final:
+            if stream.state == "closed" or stream.stream_id in self._replica.store.streams:
+                await self.verifier.verify_inherited_archive(stream)
             await self.verifier.reverify_archive(stream)
             is_waiting = self.schedule.is_waiting_for_builder(stream)
             if not self._archives.has_intact_archive(stream.stream_id):

@@ -51,6 +51,7 @@ class ArchiveUploads:
         path, stream = _get_path(request.upload_id), request.stream
         is_written = self._written_at.pop(path, None) is not None
         try:
+            await self._verifier.verify_inherited_archive(stream)
             if is_written and not self._archives.has_intact_archive(stream.stream_id):
                 await self._verifier.verify_file(stream, path)
                 await self._archives.install(stream.stream_id, path)

@@ -53,8 +53,14 @@ class ArchiveVerifier:
                     self.corruption_count += 1
                     await self._archives.mark_damaged(stream_id)
             else:
+                self._archives.mark_verified(stream_id)
                 if not was_intact:
                     await self._archives.mark_intact(stream_id)
+
+    async def verify_inherited_archive(self, stream: Stream) -> None:
+        """Call it before an installed archive takes the place of another copy of `stream`."""
+        if self._archives.is_inherited(stream.stream_id):
+            await self.verify_archive(stream)
 
     async def verify_for_peer(self, stream: Stream) -> None:
         """Like `verify_archive`, but a peer's retry after a timeout gets the first outcome."""

@@ -109,13 +109,16 @@ class RunReconciler:
     async def obtain_archive(self, request: ObtainArchive) -> QuorumReply:
         replica, stream = self._replica, request.stream
         run_id = get_run_id(stream.stream_id)
-        if not replica.archives.has_intact_archive(stream.stream_id):
+        is_inherited = replica.archives.is_inherited(stream.stream_id)
+        if is_inherited or not replica.archives.has_intact_archive(stream.stream_id):
             if run_id not in self.pending_versions:
                 await self.apply_run(ApplyRun(run_id))
             self._archiver.transfer.note_holder(stream, request.holder)
             self._start_reconciling(run_id)
             await self._reconcile_events[run_id].wait()
         replica.archives.require_archive(stream.stream_id)
+        if replica.archives.is_inherited(stream.stream_id):
+            raise UnavailableError(f"the archive of {stream.stream_id!r} is not yet verified")
         return QuorumReply(replica.get_epochs(stream.replicas))
 
     async def scrub_archive(self, request: ScrubArchive) -> QuorumReply:

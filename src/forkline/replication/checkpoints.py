@@ -110,6 +110,7 @@ class Checkpointer:
     async def write_checkpoint(self, *, is_final: bool) -> None:
         released_segments = self._log.released_segments.copy()
         checkpoint, history = self._prepare_checkpoint(is_final=is_final)
+        self._local_checkpoint.has_closed_log = is_final
         await self._local_checkpoint.write(checkpoint)
         await self._commit_writes(encode_writes(self._context.settings.name, checkpoint, history))
         if history is not None:

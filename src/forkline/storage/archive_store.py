@@ -32,6 +32,7 @@ class ArchiveStore:
         self.sizes: dict[str, int] = {}  # of the installed archives, by path
         self.total_bytes = 0  # the sum of `sizes`
         self._damaged_paths: set[str] = set()
+        self._inherited_paths: set[str] = set()  # see `is_inherited`
         self._marked_paths: set[str] = set()  # the archives whose markers are on the disk
         self._marker_syncs = Coalescer(self._store_markers)
         self._renames = CallBatcher(self._rename_durably)
@@ -54,6 +55,7 @@ class ArchiveStore:
         }
         self._damaged_paths = self._marked_paths & self.sizes.keys()
         self._unmeasured_paths = list(self.sizes)
+        self._inherited_paths = set(self.sizes)
 
     async def _measure_files(self) -> None:
         while paths := self._unmeasured_paths[-FILES_PER_MEASUREMENT:]:
@@ -73,6 +75,14 @@ class ArchiveStore:
     def has_intact_archive(self, stream_id: str) -> bool:
         return self.has_file(stream_id) and self.get_path(stream_id) not in self._damaged_paths
 
+    def is_inherited(self, stream_id: str) -> bool:
+        """Whether an earlier process installed the archive, and this one has not verified it.
+
+        It can be of another stream with the same ID, which a restored metadata store has forgotten.
+        """
+        path = self.get_path(stream_id)
+        return path in self._inherited_paths and self.has_intact_archive(stream_id)
+
     def require_archive(self, stream_id: str) -> str:
         """Return the archive's path, or raise `UnavailableError`."""
         if not self.has_intact_archive(stream_id):
@@ -87,6 +97,9 @@ class ArchiveStore:
         if paths := {path for path in paths if path in self.sizes}:
             self._damaged_paths |= paths
             await self._sync_markers()
+
+    def mark_verified(self, stream_id: str) -> None:
+        self._inherited_paths.discard(self.get_path(stream_id))
 
     async def mark_intact(self, stream_id: str) -> None:
         """Serve a marked archive again, after it has passed a verification."""
@@ -138,6 +151,7 @@ class ArchiveStore:
         path = self.get_path(stream_id)
 
         self._set_size(path, await self._renames.call((temporary_path, path)))
+        self._inherited_paths.discard(path)
         self._damaged_paths.discard(path)
         await self._sync_markers()
 

@@ -48,6 +48,8 @@ class CheckpointSlot(msgspec.Struct, frozen=True):
     witness_write_count: int | None = None
     # The latest ctime that the checkpoint's process saw while it ran, which is thus no restore.
     observed_ctime_ns: int = 0
+    # The process closed its log, and made the checkpoint final itself. False before 0.6.0.
+    has_closed_log: bool = False
 
 
 class LocalCheckpoint:
@@ -70,6 +72,7 @@ class LocalCheckpoint:
         # An operator has declared what the machine's memory would prove. See `declare_current`.
         self.is_declared_current = False
         self.has_later_marker = False  # the directory has had a slot that it now lacks
+        self.has_closed_log = False  # as in `CheckpointSlot`
         self.witness_write_count: int | None = None  # as in `CheckpointSlot`
         self._memory: CommitMemory | None = None  # from the beginning of the epoch
         self._observed_ctime_ns = 0  # as in `CheckpointSlot`
@@ -115,7 +118,7 @@ class LocalCheckpoint:
     ) -> None:
         self.lost_batches, self.witness_write_count = slot.lost_batches, slot.witness_write_count
         self._verified_processes = slot.verified_processes
-        self._observed_ctime_ns = slot.observed_ctime_ns
+        self._observed_ctime_ns, self.has_closed_log = slot.observed_ctime_ns, slot.has_closed_log
         memory = find_final_memory(host, process)
         names = {process.memory_name, host.identify_process().memory_name}
         last_epoch = max(m.get_epoch() for m in (memory, *map(host.read_memory, names)) if m)
@@ -312,6 +315,7 @@ class LocalCheckpoint:
             self.has_unmarked_restore = True
 
     async def _write_slot(self, checkpoint: Checkpoint, claimed_epoch: int) -> None:
+        self.has_closed_log &= checkpoint.is_final
         self._slot = CheckpointSlot(
             self._slot.sequence if self._slot else -1,
             checkpoint,
@@ -320,6 +324,7 @@ class LocalCheckpoint:
             self.lost_batches,
             self.witness_write_count,
             self._observed_ctime_ns,
+            self.has_closed_log,
         )
         async with self._write_lock:  # concurrent writes could tear both files
             self._slot = slot = replace(self._slot, sequence=self._slot.sequence + 1)

@@ -38,13 +38,13 @@ async def set_aside_later_files(
     if not (local.has_later_marker or max(log.segments, default=0) > own.last_segment_number):
         return
     registry, name = context.registry, context.settings.name
-    # Only this one is known to be of a clean stop: `own` is also final after a crash.
     stored, _ = await read_checkpoint(registry, name)
     node, _ = await registry.read_node(name)
     if not (
         stored
         and node
-        and stored.is_final
+        # `own` is also final after a crash, and `stored` is not if the store stopped first.
+        and (stored.is_final or local.has_closed_log)
         and local.has_stopped_cleanly(stored)
         and stored.generation_id == registry.generation.generation_id
         and stored.epoch == node.epoch == witness.get_stored_epoch()
@@ -52,7 +52,8 @@ async def set_aside_later_files(
     ):
         return
     await _distrust_unlisted_archives(archives, witness)
-    if moved_count := await log.disk.run(lambda: _move_unlisted_segments(log.disk, stored)):
+    final = stored if stored.is_final else own
+    if moved_count := await log.disk.run(lambda: _move_unlisted_segments(log.disk, final)):
         logger.warning(
             "older files were copied over this data directory; %d later log files are now in %s",
             moved_count,
