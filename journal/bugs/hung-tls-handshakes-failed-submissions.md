@@ -13,6 +13,9 @@ A node skips the handshake of a closed connection, so a burst still holds at mos
 
 A timeout for every handshake would fail on a link or a queue that is slower than it. A faster refill of the budget would leave all connections open, and with them their cost to the node.
 
+A second tester found that 11 of 30 clients then failed if the oldest handshake hung and the other nodes needed 5 s. The timeout now doubles whenever each of several URLs has stalled.
+None failed then, and the slowest took 19.8 s. Longer queues can still outlast the deadline in that case, and with one URL so can any that exceeds the timeout.
+
 **Measured,** in single trials on a shared machine with a load average near 50. Behind the balancer, 0 of 150 failed, and the slowest took 15.3 s. With three hung nodes, 0 of 90 failed, and the slowest took 8.9 s.
 
 A burst of 4,000 new Python clients was acknowledged in full in every trial:

@@ -13,6 +13,9 @@ so glibc's answer after 5 s always came too late and was discarded.
 A plain cache would hide a replaced host for its lifetime, so every connection still starts or joins a lookup, and uses the last answer only if that is slow or no name server replies.
 An answer older than 30 s waits for 1 s, because its address may belong to another host, which would get the request and its token.
 
+A second tester found two regressions. A new client took the last answer, and stored records in the cluster that the name had left. And another host's certificate at a former address failed a call at once.
+Now only a client that knows its cluster's ID uses the last answer, and it retries a failure that rules out the URL if the lookup in flight changes the addresses. A new client therefore waits for a slow lookup, as in 0.5.0.
+
 **Cost.** A peer that dials a silent address notices a changed name at its next connection, after up to 3 s; it took 0.2 s. If a lookup takes over 50 ms, one attempt can go to an address that was valid up to 30 s earlier.
 A process that starts while no name server replies still cannot connect by name.
 

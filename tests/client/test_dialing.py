@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from forkline import AsyncClient
-from forkline.client import connection_pool, delivery, dialing
+from forkline import AsyncClient, UnreachableError
+from forkline.client import connection_pool, delivery, dialing, host_resolver
 from forkline.client.dialing import dial_host
 from forkline.metadata.member_connections import MemberConnections
 from forkline.rpc import peers as peers_module
@@ -131,11 +132,50 @@ def test_lookups_of_dead_hosts_block_no_other_peer(name_server):
     run_scenario(scenario())
 
 
-@pytest.mark.parametrize("caller", CALLERS)
+@pytest.mark.parametrize("caller", ["peer", "etcd"])
 def test_last_answer_is_used_while_a_lookup_is_slow(name_server, call_host, caller):
     run_scenario(call_host(caller))
     name_server.is_answering.clear()
     run_scenario(call_host(caller))
+
+
+@pytest.mark.parametrize("has_host_moved", [False, True])
+def test_client_that_knows_its_cluster_uses_the_last_answer(
+    name_server, start_node, monkeypatch, has_host_moved
+):
+    """If the host has moved, its former address has another host's certificate."""
+
+    async def reject_former_address(connection, address):
+        if address[0] == "127.0.0.2":
+            name_server.is_answering.set()
+            raise ssl.SSLCertVerificationError("hostname mismatch")
+        await connect(connection, address)
+
+    async def scenario():
+        nonlocal connect
+        connect = (loop := asyncio.get_running_loop()).sock_connect
+        monkeypatch.setattr(loop, "sock_connect", reject_former_address)
+        name_server.addresses = ["127.0.0.2" if has_host_moved else "127.0.0.1"]
+        await host_resolver.RESOLVER.resolve_host(HOST)
+        name_server.addresses = ["127.0.0.1"]
+        name_server.is_answering.clear()
+        async with AsyncClient(url, cluster_id="0" * 32, timeout_seconds=10) as client:
+            assert await client.submit("r1", RECORD) == RECORD.record_id
+
+    connect, url = None, start_node(acknowledge).url.replace("127.0.0.1", HOST)
+    run_scenario(scenario())
+
+
+@pytest.mark.parametrize("is_name_server_slow", [True, False])
+def test_new_client_does_not_use_the_last_answer(name_server, call_host, is_name_server_slow):
+    """The former address can lead to another cluster."""
+    run_scenario(call_host("client"))
+    if is_name_server_slow:
+        name_server.is_answering.clear()
+    else:
+        name_server.error_number = socket.EAI_AGAIN
+    with pytest.raises(UnreachableError):
+        run_scenario(call_host("client", timeout_seconds=2))
 
 
 @pytest.mark.parametrize("caller", ["client", "peer"])

@@ -4,11 +4,14 @@ import asyncio
 import contextlib
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import AsyncMock
 
 import pytest
 
 import forkline
 from forkline.client import connection_pool, handshake_budget
+from forkline.client.connection_pool import ConnectionPool
+from forkline.client.exchange import classify_reply
 from forkline.client.handshake_budget import HandshakeBudget, PendingConnection
 from forkline.client.http_connection import NodeConnection
 from forkline.client.node_selector import NodeSelector
@@ -166,6 +169,47 @@ def test_oldest_handshake_outlasts_its_replacements(monkeypatch):
         forkline.Client(f"https://localhost:{server.port}", ca_file=ca_file) as client,
     ):
         assert client.submit("r1", make_record(0)) == compute_record_id(make_record(0))
+
+
+def test_busy_nodes_get_longer_if_the_oldest_handshake_hangs(listeners, submit_past, monkeypatch):
+    start_tls = NodeConnection.start_tls
+
+    async def delay_handshake(connection, *arguments):
+        await asyncio.sleep(1.5)  # more than the first timeout
+        await start_tls(connection, *arguments)
+
+    monkeypatch.setattr(NodeConnection, "start_tls", delay_handshake)
+    monkeypatch.setattr(handshake_budget, "REFILL_SECONDS", (3600, 3600))
+    monkeypatch.setattr(connection_pool, "READ_TIMEOUT_SECONDS", 4)
+    submit_past(listeners[:1])
+
+
+def test_refused_tunnel_does_not_answer_an_attempt_that_has_sent(monkeypatch):
+    """The first handshake ends after it was replaced, and its request gets no reply."""
+    open_connection, tasks, is_replaced = ConnectionPool._open_connection, [], asyncio.Event()
+
+    async def refuse_later_tunnels(pool, url, route):
+        tasks.append(asyncio.current_task())
+        if len(tasks) == 1:
+            return await open_connection(pool, url, route)
+        is_replaced.set()
+        return classify_reply(url, 429, {}, b"")
+
+    async def wait_for_replacement(*_):
+        await is_replaced.wait()
+
+    monkeypatch.setattr(ConnectionPool, "_open_connection", refuse_later_tunnels)
+    monkeypatch.setattr(ConnectionPool, "probe", AsyncMock(return_value=None))
+    monkeypatch.setattr(NodeConnection, "start_tls", wait_for_replacement)
+    monkeypatch.setattr(connection_pool, "HANDSHAKE_TIMEOUT_FRACTIONS", (0.01, 0.01))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        with (
+            forkline.Client(url, timeout_seconds=4) as client,
+            pytest.raises(forkline.UnavailableError, match="outcome is unknown"),
+        ):
+            client.submit("r1", make_record(0))
+    assert is_replaced.is_set()
 
 
 @pytest.mark.parametrize("has_connected", [False, True])

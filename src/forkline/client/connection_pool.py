@@ -8,12 +8,13 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, TypeVar
 from urllib.parse import SplitResult, quote, urlsplit
 
 import msgspec
 
+from forkline.client import host_resolver
 from forkline.client.client_options import ClientOptions, normalize_url, select_proxy
 from forkline.client.dialing import dial_host
 from forkline.client.exchange import (
@@ -166,6 +167,7 @@ class ConnectionPool:
         fraction = random.SystemRandom().uniform(*HANDSHAKE_TIMEOUT_FRACTIONS)
         self.handshake_timeout_seconds = fraction * READ_TIMEOUT_SECONDS
         self.cluster_id = ""
+        self._is_only_probing = not urls
         self._unchecked_urls = urls if len(urls) > 1 else ()
         self._identity_probes: dict[str, asyncio.Task[ApiReply | None]] = {}  # by URL
         self._options = options
@@ -228,7 +230,13 @@ class ConnectionPool:
         It waits for the reply until it is cancelled. `on_silence` receives the number of
         consecutive periods of `READ_TIMEOUT_SECONDS` without progress.
         """
+        started_at = time.monotonic()
         outcome = await self._send_once(url, request, on_send, on_silence)
+        if isinstance(outcome, AttemptFailure) and outcome.retry is RetryScope.OTHER_NODE:
+            host = str(urlsplit(url).hostname)
+            if await host_resolver.RESOLVER.has_answer_changed(host, started_at):
+                self.close_idle_connections(idle_before=math.inf)  # one is to the former address
+                return replace(outcome, retry=RetryScope.ANY_NODE)
         details = outcome.error.details if isinstance(outcome, AttemptFailure) else {}
         if details.get("unknown_url_digests"):
             if refusal := await self._find_other_cluster(url, details):
@@ -435,6 +443,8 @@ class ConnectionPool:
             str(url.hostname),
             _get_port(url),
             CONNECT_TIMEOUT_SECONDS,
+            # A name's former address can lead to another cluster, whose reply would set the ID.
+            may_use_last_answer=bool(self.cluster_id or route.proxy or self._is_only_probing),
             get_penalty=lambda address: route.count_silent_connections(address, seconds),
             progress=pending,
         )

@@ -236,6 +236,7 @@ class _Delivery:
         self._attempts: dict[asyncio.Task[ApiReply | AttemptFailure], _Attempt] = {}
         self._failures: dict[str, AttemptFailure] = {}  # the latest of each node
         self._unanswered_urls: list[str] = []  # one for each attempt that got past connecting
+        self._sent_attempts: set[object] = set()  # the tasks of those attempts
         self._has_ambiguous_failure = False
         self._repeat_seconds = self._scale_delay(REPEAT_DELAY_SECONDS)
         self._max_silent_periods = 1
@@ -363,9 +364,11 @@ class _Delivery:
                 self._has_ambiguous_failure = True
                 self._nodes.suspect(url)
 
-        send = self._session.pool.send(
-            url, self._request, self._unanswered_urls.append, handle_silence
-        )
+        def record_send(url: str) -> None:
+            self._unanswered_urls.append(url)
+            self._sent_attempts.add(attempt)
+
+        send = self._session.pool.send(url, self._request, record_send, handle_silence)
         attempt, sent_at = asyncio.create_task(send), time.monotonic()
         self._attempts[attempt] = _Attempt(url, sent_at)
         self._nodes.track_attempt(url, attempt)
@@ -453,6 +456,8 @@ class _Delivery:
             if isinstance(outcome, ApiReply):
                 self._report_answer(attempt)
                 return outcome
+            if task in self._sent_attempts and not isinstance(outcome.error, UnreachableError):
+                self._unanswered_urls.remove(attempt.url)
             self._handle_failure(attempt, outcome)
         return None
 
@@ -475,7 +480,13 @@ class _Delivery:
             self._session.pool.handshake_timeout_seconds,
             HANDSHAKE_FAILOVER_MULTIPLE * self._options.failover_seconds,
         )
-        if min(self._waited_seconds.values(), default=0) < timeout_seconds:
+        waited_seconds = min(self._waited_seconds.values(), default=0)
+        if waited_seconds < timeout_seconds:
+            return False
+        urls = self._nodes.order_urls(self._request.run_id)
+        # If each of several URLs has stalled, the timeout is probably too short for their queues.
+        cycle_count = min(self._stall_counts[url] for url in urls) if len(urls) > 1 else 0
+        if waited_seconds < timeout_seconds * 2**cycle_count:
             return False
         for task in tasks:
             if not (attempt := self._attempts[task]).is_lost:
@@ -486,7 +497,8 @@ class _Delivery:
             del self._attempts[task]
             _abandon_attempt(task)
         urls = self._nodes.order_urls(self._request.run_id)
-        self._retry_url = min(urls, key=self._stall_counts.__getitem__)
+        kept_url = self._attempts[tasks[0]].url
+        self._retry_url = min(urls, key=lambda url: (self._stall_counts[url], url == kept_url))
         return True
 
     def _mark_lost_attempts(self) -> bool:
@@ -532,8 +544,6 @@ class _Delivery:
             self._hedges.record_reply(latency_seconds, has_overtaken=bool(overtaken))
 
     def _handle_failure(self, attempt: _Attempt, failure: AttemptFailure) -> None:
-        if not isinstance(failure.error, UnreachableError) and attempt.url in self._unanswered_urls:
-            self._unanswered_urls.remove(attempt.url)
         if failure.retry is RetryScope.NOWHERE:
             self._report_answer(attempt)
             may_have_effect = self._is_outcome_unknown and self._request.method != "GET"

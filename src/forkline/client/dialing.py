@@ -45,6 +45,7 @@ async def dial_host(
     timeout_seconds: float,
     *,
     should_redial: bool = False,
+    may_use_last_answer: bool = True,
     get_penalty: Callable[[str], int] = lambda address: 0,
     progress: DialProgress | None = None,
 ) -> socket.socket:
@@ -57,14 +58,16 @@ async def dial_host(
         timeout_seconds: Counts from the end of the lookup.
         should_redial: Try a silent address again, without the kernel's backoff of 1 s and 3 s. A
             healed link or a lost SYN then costs one interval.
+        may_use_last_answer: False: wait for a slow lookup, and fail if no name server replies.
         get_penalty: An address with a higher value is tried later.
 
     Raises:
         OSError: `ConnectionRefusedError` if any address has refused.
     """
     progress = progress or DialProgress()
+    lookup = host_resolver.RESOLVER.resolve_host(host, may_use_last_answer=may_use_last_answer)
     try:
-        addresses = _interleave_families(await host_resolver.RESOLVER.resolve_host(host))
+        addresses = _interleave_families(await lookup)
     except OSError:
         progress.on_resolved()
         raise

@@ -30,6 +30,7 @@ class _Host:
     started_at: float = -math.inf
     addresses: list[str] = field(default_factory=list)  # of the latest answer
     answered_at: float = -math.inf
+    changed_at: float = -math.inf  # when an answer last differed from the previous one
 
 
 class HostResolver:
@@ -42,7 +43,7 @@ class HostResolver:
     def __init__(self) -> None:
         self._hosts: dict[str, _Host] = {}
 
-    async def resolve_host(self, host: str) -> list[str]:
+    async def resolve_host(self, host: str, *, may_use_last_answer: bool = True) -> list[str]:
         """Return the IP addresses of `host`, the preferred first. Raises `OSError`."""
         with contextlib.suppress(ValueError):
             return [str(ipaddress.ip_address(host))]
@@ -50,7 +51,7 @@ class HostResolver:
         if (lookup := state.lookup) is None or lookup.done():
             state.started_at = now
             lookup = state.lookup = start_in_thread(lambda: _look_up_host(host, state))
-        if state.addresses:
+        if state.addresses and may_use_last_answer:
             is_recent = now - state.answered_at < RECENT_ANSWER_SECONDS
             delay_seconds = RECENT_ANSWER_DELAY_SECONDS if is_recent else OLD_ANSWER_DELAY_SECONDS
             seconds = state.started_at + delay_seconds - now
@@ -61,10 +62,21 @@ class HostResolver:
         try:
             async with asyncio.timeout(seconds):
                 return await asyncio.wrap_future(lookup)
-        except TimeoutError:
-            if addresses := state.addresses:
+        except OSError as error:
+            if may_use_last_answer and (addresses := state.addresses):
                 return addresses
-            raise TimeoutError(f"the lookup of {host!r} timed out") from None
+            if isinstance(error, TimeoutError):
+                raise TimeoutError(f"the lookup of {host!r} timed out") from None
+            raise
+
+    async def has_answer_changed(self, host: str, since: float) -> bool:
+        """Wait for any lookup in flight, and return whether the addresses differ from `since`."""
+        if (state := self._hosts.get(host)) is None:
+            return False
+        if (lookup := state.lookup) and not lookup.done():
+            with contextlib.suppress(OSError):
+                await self.resolve_host(host, may_use_last_answer=False)
+        return state.changed_at >= since
 
     def forget_lookups(self) -> None:
         """Call this in a forked process, which lacks the threads of the lookups in flight."""
@@ -78,11 +90,11 @@ def _look_up_host(host: str, state: _Host) -> list[str]:
         entries = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
         addresses = [socket.getnameinfo(entry[4], flags)[0] for entry in entries]
     except (OSError, UnicodeError) as error:
-        is_unknown_name = isinstance(error, socket.gaierror) and error.errno != socket.EAI_AGAIN
-        if state.addresses and not is_unknown_name:
-            return state.addresses
-        state.addresses = []
+        if isinstance(error, socket.gaierror) and error.errno != socket.EAI_AGAIN:
+            state.addresses = []  # the name is unknown
         raise OSError(str(error)) from None
+    if state.addresses and set(addresses) != set(state.addresses):
+        state.changed_at = time.monotonic()
     state.addresses, state.answered_at = addresses, time.monotonic()
     return addresses
 
