@@ -9,7 +9,13 @@ import pytest
 import forkline
 from forkline.analysis.block_differences import combine_differences, list_block_pairs
 from forkline.results import Interval, ScoreDifference
-from tests.analysis.score_series import build_record, build_runs, draw_scores
+from tests.analysis.score_series import (
+    build_record,
+    build_runs,
+    build_worker_runs,
+    draw_scores,
+    remove_low_scores,
+)
 from tests.pooling.means.builders import build_record as build_mean
 
 
@@ -161,3 +167,38 @@ def test_confidence_whose_quantile_rounds_to_0_has_a_report(confidence):
     trend = forkline.find_regressions(runs, confidence=confidence)
     assert list_events(trend.regressions) == [("1", None)]
     assert forkline.rank_runs(runs, confidence=confidence).tied_for_best == ["0"]
+
+
+@pytest.mark.parametrize("is_bounded", [True, False])
+@pytest.mark.parametrize(
+    ("design", "options"),
+    [
+        ("private", {}),
+        ("private", {"expected_tests": 160}),
+        ("private", {"expected_tests": 160, "allow_different_tests": True}),
+        ("sampled", {}),
+    ],
+)
+def test_complete_runs_of_workers_with_different_tests_lack_nothing(design, options, is_bounded):
+    runs = build_worker_runs([0.2, 0.5, 0.8], design, is_bounded)
+    trend = forkline.find_regressions(runs, **options)
+    assert (trend.is_conclusive, trend.regressions) == (True, [])
+    assert [item.missing for item in trend.checkpoints] == [[], [], []]
+    assert forkline.rank_runs(runs, **options).tied_for_best == ["2"]
+
+
+@pytest.mark.parametrize("is_bounded", [True, False])
+def test_replicates_that_omit_failures_are_named_beside_a_balanced_run(is_bounded):
+    runs = build_worker_runs([0.7, 0.7, 0.6], "replicated", is_bounded)
+    runs["2"] = remove_low_scores(runs["2"])
+    assert len({name for record in runs["2"] for name in record["scores"]}) == 160
+    trend = forkline.find_regressions(runs)
+    last = trend.checkpoints[2]
+    assert not trend.is_conclusive
+    assert "attempts" in (last.missing[0].description if is_bounded else last.problem)
+
+
+def test_fall_is_not_hidden_if_all_runs_omit_failures():
+    runs = build_worker_runs([0.8, 0.8, 0.6], "replicated")
+    runs = {name: remove_low_scores(records) for name, records in runs.items()}
+    assert not forkline.find_regressions(runs).is_conclusive

@@ -1,6 +1,7 @@
 """`rank` takes too small a suite, or a run that an amendment replaces."""
 
 import forkline
+from tests.analysis.score_series import build_worker_runs
 from tests.cli.gate_inputs import create_run
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
@@ -18,6 +19,15 @@ def test_suite_has_the_tests_of_more_than_two_runs(has_trigger):
     runs |= {name: build_run(5, name, 100) for name in "cdef"}
     ranking = forkline.rank_runs(runs, **({} if has_trigger else {"expected_tests": 1400}))
     assert_correct("b" in ranking.tied_for_best, ranking.tied_for_best)
+
+
+@xfail_with_trigger("a gate that has expected_tests expects every worker on every private test")
+def test_run_that_lacks_one_private_test_at_random_lacks_no_attempts(has_trigger):
+    runs = build_worker_runs([0.5, 0.7], "private")
+    if has_trigger:
+        del runs["1"][0]["scores"]["t80"]
+    trend = forkline.find_regressions(runs, missing_score="random")
+    assert_correct(trend.is_conclusive, trend.checkpoints[1].missing)
 
 
 @xfail_with_trigger("release 0.5.0 wrote no label amended_original, and a tombstone has no labels")

@@ -241,6 +241,13 @@ def _count_tests(result: Result | None) -> int:
     return result.design.test_count if result and result.design and result.metrics else 0
 
 
+def _is_balanced(result: Result | None, suite_size: int) -> bool:
+    """Return whether a run has `suite_size` tests, and the same number of trials of each."""
+    attempts = result.design.attempts if result and result.design else None
+    rows = attempts.trial_counts if attempts else []
+    return len(rows) == 1 and rows[0][1] >= suite_size
+
+
 def _count_named_tests(comparison: Comparison) -> int:
     """Return the number of tests that either run names."""
     assert comparison.test_counts
@@ -272,9 +279,15 @@ def _summarize_runs(
     results = {name: x.result for name, x in answers.items() if isinstance(x, GateReport)}
     suite_size = max(min_suite_size, _find_suite_size(list(results.values()), options))
     gates = {name: options.build_gate(x.estimate or 0.0) for name, x in results.items() if x}
-    for name in () if options.allow_different_tests else gates:
-        if _count_tests(results[name]):
-            gates[name] = msgspec.structs.replace(gates[name], expected_tests=suite_size)
+    expected_count = (options.expected_tests or 0) if options.allow_different_tests else suite_size
+    # With `expected_tests`, a gate on one run also expects equally many trials of every test, which
+    # private or sampled tests do not have. As in a comparison, only a balanced run shows that plan.
+    has_balanced_run = any(_is_balanced(x, expected_count) for x in results.values())
+    for name in gates:
+        if test_count := _count_tests(results[name]):
+            needs_size = expected_count and (test_count < expected_count or has_balanced_run)
+            size = expected_count if needs_size else None
+            gates[name] = msgspec.structs.replace(gates[name], expected_tests=size)
     queries = [GateQuery((name,), gate, overrides) for name, gate in gates.items()]
     answers.update(zip(gates, (yield queries), strict=True))
     pooled = {}
