@@ -25,6 +25,9 @@ MAX_OPTION_BYTES = 400 * 1024  # With the largest labels and result, a run must 
 GAP_LABEL = "incomplete_import"  # marks a run that holds a partial log; its value says why
 AMENDED_LABEL = "amended_from"  # the ID of the run that an amendment copies
 ORIGINAL_LABEL = "amended_original"  # if that run is an amendment too: the ID of the first original
+# For each of those two labels: the label with the late records that its run had when it was copied.
+LATE_COUNT_LABELS = {name: f"{name}_late_records" for name in (AMENDED_LABEL, ORIGINAL_LABEL)}
+CHANGES_LABEL = "amendment"  # a summary and a digest of what an amendment adds and excludes
 ARCHIVE_TYPE = "application/octet-stream"
 NDJSON_TYPE = "application/x-ndjson"
 RECORD_COUNT_HEADER = "Forkline-Record-Count"  # a whole export has at least this many lines

@@ -1,5 +1,7 @@
 """`rank` takes too small a suite, or a run that an amendment replaces."""
 
+import pytest
+
 import forkline
 from tests.analysis.score_series import build_worker_runs
 from tests.cli.gate_inputs import create_run
@@ -39,3 +41,16 @@ def test_amendment_of_an_earlier_release_replaces_its_first_original(client, run
         client.delete_run(f"{run_id}-1")
     names = [entry.name for entry in client.rank_runs(prefix=run_id).entries]
     assert_correct(names == [f"{run_id}-2"], names)
+
+
+@xfail_with_trigger("release 0.5.0 stored no count of late records, and exclusions hide it")
+def test_earlier_amendment_with_exclusions_hides_no_late_record(client, run_id, has_trigger):
+    create_run(client, f"{run_id}-other", build_run(50))
+    create_run(client, run_id, build_run(70))
+    changes = "1 worker excluded" if has_trigger else "0 workers excluded"
+    labels = {"amended_from": run_id, "amendment": changes}
+    create_run(client, f"{run_id}-copy", build_run(70), labels=labels)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit_many(run_id, build_run(0))
+    best = client.rank_runs(prefix=run_id).tied_for_best
+    assert_correct(best != [f"{run_id}-copy"], best)

@@ -14,6 +14,7 @@ from forkline.analysis.analysis_schema import MAX_RUN_COUNT, AnalysisOptions, Ru
 from forkline.analysis.gate_queries import Analysis, AnalyzedRun, GateQuery, add_context
 from forkline.errors import ForklineError, InvalidRequestError, RunIncompleteError
 from forkline.gates.bounds import measure_null_share
+from forkline.gates.completeness import check_complete
 from forkline.gates.gate_schema import GateReport, MissingShare
 from forkline.results import Comparison, Interval, Result
 from forkline.schema import DEFAULT_CONFIDENCE, DESIGN_OPTION_NAMES, SIDE_OPTION_NAMES
@@ -141,6 +142,7 @@ def prepare_runs(
         if len(errors) == len(runs) or (errors and not allows_refusals):
             raise errors[0]
 
+    runs = [_refuse_outdated_amendment(run, options) for run in runs]
     pooled = yield from _summarize_runs(runs, options, {})
     accepted = [run for run in runs if pooled[run.name].report]
     metric = _find_metric(accepted, pooled)
@@ -150,6 +152,7 @@ def prepare_runs(
         for run in runs
         for name in run.replaced_names
     ]
+    notes += [x.describe_omission(run.name) for run in accepted for x in run.omitted_late_records]
     shared_options, declaring_names = _resolve_options(accepted)
     if shared_options:
         notes.append(
@@ -170,6 +173,16 @@ def prepare_runs(
         pooled = yield from _summarize_runs(runs, options, shared_options, suite_size)
         check_refusals(pooled)
     return replace(compared, pooled=pooled, suite_size=suite_size)
+
+
+def _refuse_outdated_amendment(run: AnalyzedRun, options: AnalysisOptions) -> AnalyzedRun:
+    """Return `run`, with an error if it hides late records of a run that it replaces."""
+    descriptions = [x.describe_omission(run.name) for x in run.omitted_late_records if x.is_certain]
+    try:
+        check_complete(descriptions, options.allow_incomplete)
+    except RunIncompleteError as error:
+        return replace(run, error=run.error or error)
+    return run
 
 
 def _find_metric(runs: Sequence[AnalyzedRun], pooled: Mapping[str, PooledSummary]) -> str | None:

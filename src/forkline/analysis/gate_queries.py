@@ -29,6 +29,22 @@ GateAnswer: TypeAlias = GateReport | ForklineError
 Analysis: TypeAlias = Generator[list[GateQuery], list[GateAnswer], T]
 
 
+class OmittedLateRecords(NamedTuple):
+    """Late records of a replaced run that its amendment does not account for."""
+
+    run_id: str
+    record_count: int
+    is_certain: bool  # False if `record_count` is only an upper bound
+
+    def describe_omission(self, amendment_id: str) -> str:
+        """Return a sentence that names both runs and the remedy."""
+        return (
+            f"run {amendment_id!r} {'omits' if self.is_certain else 'may omit up to'} "
+            f"{self.record_count:,} of the late records of run {self.run_id!r}, which `forkline "
+            f"runs amend {self.run_id} NEW_RUN --add-late` adds"
+        )
+
+
 @dataclass(frozen=True, eq=False)
 class AnalyzedRun:
     """A run before it is pooled."""
@@ -39,6 +55,7 @@ class AnalyzedRun:
     # Its options of the method, without those that the caller overrides.
     declared_options: Mapping[str, Any] = field(default_factory=dict)
     replaced_names: tuple[str, ...] = ()  # the selected runs that this amendment replaces
+    omitted_late_records: tuple[OmittedLateRecords, ...] = ()  # of those runs
 
 
 def advance_analysis(

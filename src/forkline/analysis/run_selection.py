@@ -5,11 +5,18 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
-from forkline.analysis.gate_queries import AnalyzedRun
+from forkline.analysis.gate_queries import AnalyzedRun, OmittedLateRecords
 from forkline.errors import ConflictError, InvalidRequestError, NotFoundError
 from forkline.gates.exports import get_run_arguments
 from forkline.request_validation import apply_overrides
-from forkline.schema import AMENDED_LABEL, ORIGINAL_LABEL, RUN_ID_PATTERN, RunInfo
+from forkline.schema import (
+    AMENDED_LABEL,
+    CHANGES_LABEL,
+    LATE_COUNT_LABELS,
+    ORIGINAL_LABEL,
+    RUN_ID_PATTERN,
+    RunInfo,
+)
 
 KnownRuns: TypeAlias = Mapping[str, RunInfo | None]  # by ID; None if the run has never existed
 
@@ -20,6 +27,7 @@ class MatchedRun(NamedTuple):
     info: RunInfo
     replaced_ids: tuple[str, ...] = ()  # the matching runs that this amendment replaces
     unknown_original_id: str | None = None  # set if the creation time of its original is unknown
+    omitted_late_records: tuple[OmittedLateRecords, ...] = ()  # see `add_omitted_late_records`
 
     def build_analyzed_run(
         self, given: Mapping[str, Any], order_by: str | None = None, is_ordered: bool = False
@@ -38,7 +46,9 @@ class MatchedRun(NamedTuple):
             )
         step = run.labels.get(order_by) if order_by else None
         declared = omit_given_options(get_run_arguments(run), given)
-        return AnalyzedRun(run.run_id, step, error, declared, self.replaced_ids)
+        return AnalyzedRun(
+            run.run_id, step, error, declared, self.replaced_ids, self.omitted_late_records
+        )
 
 
 def omit_given_options(declared: Mapping[str, Any], given: Mapping[str, Any]) -> dict[str, Any]:
@@ -109,3 +119,45 @@ def remove_amended_runs(runs: Sequence[RunInfo], known_runs: KnownRuns) -> list[
             latest, tuple(run.run_id for run in replaced), None if original else original_id
         )
     return [selected[key] for key in sorted(selected)]
+
+
+def list_replaced_late_runs(matches: Sequence[MatchedRun], known_runs: KnownRuns) -> list[str]:
+    """Return the IDs of the runs that `matches` replace, and that have late records."""
+    replaced = (known_runs[run_id] for match in matches for run_id in match.replaced_ids)
+    return [run.run_id for run in replaced if run and run.has_late_records]
+
+
+def add_omitted_late_records(
+    match: MatchedRun, known_runs: KnownRuns, late_counts: Mapping[str, int]
+) -> MatchedRun:
+    """Return `match` with the late records that reached the runs it replaces after their copy.
+
+    `late_counts` has the current number of late records of each of `list_replaced_late_runs`.
+    """
+    chain = list(
+        filter(None, map(known_runs.get, _trace_amendments(match.info.run_id, known_runs)))
+    )
+    omitted = []
+    for run in filter(None, map(known_runs.get, match.replaced_ids)):
+        copied_count, is_exact = _count_copied_late_records(run, chain)
+        if (count := late_counts.get(run.run_id, 0) - copied_count) > 0:
+            omitted.append(OmittedLateRecords(run.run_id, count, is_exact))
+    return match._replace(omitted_late_records=tuple(omitted))
+
+
+def _count_copied_late_records(run: RunInfo, chain: Sequence[RunInfo]) -> tuple[int, bool]:
+    """Return how many late records of `run` the amendments of `chain` have added or excluded.
+
+    The second value is False if that is only a lower bound.
+    """
+    for amendment in chain:
+        for id_label, count_label in LATE_COUNT_LABELS.items():
+            text = amendment.labels.get(count_label, "")
+            if amendment.labels.get(id_label) == run.run_id and text.isdecimal():
+                return int(text), True
+    # Releases before 0.6.0 stored no count. Without exclusions, it is the growth of the copy.
+    copy = next((x for x in chain if x.labels.get(AMENDED_LABEL) == run.run_id), None)
+    if not (copy and copy.received_count and run.received_count):
+        return 0, run not in chain  # No record of another branch of amendments was copied.
+    has_no_exclusion = re.search(r"\b0 workers excluded", copy.labels.get(CHANGES_LABEL, ""))
+    return max(0, copy.received_count - run.received_count), bool(has_no_exclusion)

@@ -16,8 +16,10 @@ from forkline.analysis.gate_queries import (
 )
 from forkline.analysis.run_selection import (
     MatchedRun,
+    add_omitted_late_records,
     check_matches,
     check_selection,
+    list_replaced_late_runs,
     list_unread_ancestors,
     remove_amended_runs,
 )
@@ -54,7 +56,10 @@ async def find_analysis_runs(
     known_runs: dict[str, RunInfo | None] = {run.run_id: run for run in page.runs}
     while ancestor_ids := list_unread_ancestors(known_runs):
         known_runs |= {run_id: await _find_ancestor(runs, run_id) for run_id in ancestor_ids}
-    return remove_amended_runs(page.runs, known_runs)
+    matches = remove_amended_runs(page.runs, known_runs)
+    late_ids = list_replaced_late_runs(matches, known_runs)
+    late_counts = {run_id: await runs.count_late_records(run_id) for run_id in late_ids}
+    return [add_omitted_late_records(match, known_runs, late_counts) for match in matches]
 
 
 async def _find_ancestor(runs: RunService, run_id: str) -> RunInfo | None:

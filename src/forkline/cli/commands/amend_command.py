@@ -22,7 +22,14 @@ from forkline.cli.options import (
 from forkline.cli.views.output import print_result
 from forkline.cli.views.text import format_count, print_diagnostic
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
-from forkline.schema import MAX_LABEL_LENGTH
+from forkline.schema import (
+    AMENDED_LABEL,
+    CHANGES_LABEL,
+    GAP_LABEL,
+    LATE_COUNT_LABELS,
+    MAX_LABEL_LENGTH,
+    ORIGINAL_LABEL,
+)
 
 if TYPE_CHECKING:
     from forkline.client import Client
@@ -51,6 +58,8 @@ class Amendment:
         self._client, self._add_late = client, add_late
         self._source = get_sealed_run(client, run_id)
         self._excluded_workers = excluded_workers
+        # Counted before they are read, so that the count has no record that the copy has not seen.
+        self._late_count = client.count_late_records(run_id) if self._source.has_late_records else 0
         # Read once, because more may arrive while the sealed records are copied.
         self._late_lines = list(self._download_lines(late=True)) if add_late else []
         if add_late and not self._late_lines:
@@ -70,18 +79,21 @@ class Amendment:
         expected_count = source.expected_workers
         expected_workers = expected_count and max(1, expected_count - self._count_excluded_jobs())
         roster = self._build_roster() if source.roster_digest else None
+        inherited = {k: v for k, v in source.labels.items() if k not in LATE_COUNT_LABELS.values()}
         client.create_run(
             new_run_id,
             **get_run_arguments(source),
             require_scores=source.require_scores,
             expected_workers=None if roster else expected_workers,
             roster=roster,
-            labels=source.labels | labels | self._build_provenance(),
+            labels=inherited | labels | self._build_provenance(),
         )
         kept_lines = (line for line in self._iterate_lines() if not self._is_excluded(line))
         digest = compute_record_set_digest(
             client.submit_batches(new_run_id, join_lines(kept_lines))
         )
+        # Not a label of the creation, because a resumed amendment may find more late records.
+        client.edit_labels(new_run_id, self._build_late_count_labels())
         try:
             result = client.seal(new_run_id, allow_incomplete=allow_incomplete)
         except RunIncompleteError as error:
@@ -144,8 +156,6 @@ class Amendment:
 
     def _build_provenance(self) -> dict[str, str]:
         """Return labels that make `create_run` refuse a run from any different amendment."""
-        from forkline.schema import AMENDED_LABEL, GAP_LABEL, ORIGINAL_LABEL
-
         changes = msgspec.json.encode([bool(self._late_lines), sorted(self._excluded_workers)])
         summary = ["late records added"] if self._late_lines else []
         summary.append(f"{format_count(len(self._excluded_workers), 'worker')} excluded")
@@ -161,8 +171,16 @@ class Amendment:
         labels = gap | ({ORIGINAL_LABEL: original_id} if original_id else {})
         return labels | {
             AMENDED_LABEL: source.run_id,
-            "amendment": f"{', '.join(summary)} ({hashlib.sha256(changes).hexdigest()[:12]})",
+            CHANGES_LABEL: f"{', '.join(summary)} ({hashlib.sha256(changes).hexdigest()[:12]})",
         }
+
+    def _build_late_count_labels(self) -> dict[str, str]:
+        """Return the counts by which an analysis detects late records that arrive afterwards."""
+        labels, source_labels = {}, self._source.labels
+        name = ORIGINAL_LABEL if source_labels.get(ORIGINAL_LABEL) else AMENDED_LABEL
+        if original_count := source_labels.get(LATE_COUNT_LABELS[name]):
+            labels[LATE_COUNT_LABELS[ORIGINAL_LABEL]] = original_count
+        return labels | {LATE_COUNT_LABELS[AMENDED_LABEL]: str(self._late_count)}
 
     def _list_marked_gaps(self) -> list[str]:
         """Return the gaps of partial logs that arrived after the seal, and so labeled no run."""

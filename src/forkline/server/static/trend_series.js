@@ -7,7 +7,14 @@ const BENCHMARK_LABEL = /bench|suite|task|data_?set/i; // another revision has o
 // The last word of a label that says where, when or from which revision a run was made.
 const PROVENANCE_LABEL =
   /(^|[^a-z])(runner|host|hostname|node|machine|region|zone|user|author|trigger|commit|sha|build|date|weekday)(.?(id|hash))?$/i;
-const AMENDMENT_LABELS = ["amended_from", "amended_original", "amendment", "incomplete_import"];
+const AMENDMENT_LABELS = [
+  "amended_from",
+  "amended_from_late_records",
+  "amended_original",
+  "amended_original_late_records",
+  "amendment",
+  "incomplete_import",
+];
 
 export const getMetric = (run) => run.result_metric ?? UNNAMED_METRIC;
 
