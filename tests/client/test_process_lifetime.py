@@ -12,10 +12,10 @@ from pathlib import Path
 import pytest
 
 from forkline import AsyncClient, Client, ForklineError, UnavailableError
-from forkline.client import delivery, record_spool
+from forkline.client import delivery, flow_control, record_spool
 from forkline.client.exchange import ApiRequest
 from tests.client.client_calls import METHOD_NAMES, build_calls, call_method
-from tests.client.scripted_node import encode_reply
+from tests.client.scripted_node import encode_reply, reply_with_problem
 from tests.client.test_client_install import run_restricted
 from tests.client.test_deadlines import DESCRIBE_RUN, PRELUDE
 
@@ -168,6 +168,33 @@ def test_large_commit_outlasts_its_deadline_only_while_its_node_answers(
     node.handle = handle_request
     with contextlib.nullcontext() if keeps_answering else pytest.raises(UnavailableError):
         asyncio.run(send_large_commit(node.url, 3))
+
+
+@pytest.mark.parametrize(("status", "code"), [(503, "unavailable"), (429, "overloaded")])
+def test_large_commit_is_retried_past_its_deadline_while_its_node_refuses(
+    start_node, monkeypatch, status, code
+):
+    def handle_request(request):
+        if request.method != "POST":
+            return b""  # Probes fail, so only the refusals can extend the deadline.
+        commit_times.append(request.received_at)
+        if request.received_at < commit_times[0] + 2 * timeout_seconds:
+            return reply_with_problem(status, code)(request)
+        return encode_reply(204, b"", "Forkline-Cluster-Id: 0123\r\n")
+
+    # The congestion window pauses for longer than the backoff, so each retry waits for a slot.
+    monkeypatch.setattr(delivery, "draw_backoff_seconds", lambda *_: 0.0)
+    monkeypatch.setattr(flow_control, "draw_backoff_seconds", lambda *_: 0.5)
+    node, commit_times, timeout_seconds = start_node(), [], 2
+    node.handle = handle_request
+    asyncio.run(send_large_commit(node.url, timeout_seconds))
+
+
+def test_refusals_extend_a_large_commit_only_up_to_its_limit(start_node, monkeypatch):
+    monkeypatch.setattr(delivery, "PROCESSING_DEADLINE_MULTIPLE", 0.01)
+    node = start_node(reply_with_problem(503, "unavailable"))
+    with pytest.raises(UnavailableError):
+        asyncio.run(send_large_commit(node.url, 1))
 
 
 def test_failure_of_a_temporary_file_is_a_forkline_error(start_node, tmp_path, monkeypatch):

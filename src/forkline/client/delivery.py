@@ -246,6 +246,7 @@ class _Delivery:
         self._has_logged_refusal = False
         self._timeout = asyncio.timeout(None)
         self._extension_seconds = PROCESSING_DEADLINE_MULTIPLE * request.processing_seconds  # left
+        self._added_seconds = 0.0  # the part of the extension that the deadline already includes
         self._retry_url: str | None = None  # of an attempt just lost; the next round starts there
         self._round_count = 0
         self._round_failure: AttemptFailure | None = None  # the latest; a reply takes precedence
@@ -282,28 +283,39 @@ class _Delivery:
 
     def _extend_deadline(self) -> None:
         """Give a request that takes long to process more time, while a node that has it answers."""
-        deadline = self._timeout.when()
-        if self._extension_seconds <= 0 or deadline is None or self._timeout.expired():
+        if self._extension_seconds <= 0:
             return
         for url, sent_at, _ in self._attempts.values():
             replied_at = max(
                 self._nodes.get_reply_time(url), self._session.outages.get_reply_time(url)
             )
             if replied_at > sent_at and url in self._unanswered_urls:
-                remaining_seconds = deadline - asyncio.get_running_loop().time()
-                seconds = replied_at + PROCESSING_SILENCE_SECONDS - time.monotonic()
-                seconds = max(0, min(seconds - remaining_seconds, self._extension_seconds))
-                self._extension_seconds -= seconds
-                self._timeout.reschedule(deadline := deadline + seconds)
+                self._extend_deadline_after(replied_at)
+
+    def _extend_deadline_after(self, silent_since: float) -> None:
+        """Move the deadline to `PROCESSING_SILENCE_SECONDS` later, within `_extension_seconds`."""
+        deadline = self._timeout.when()
+        if self._extension_seconds <= 0 or deadline is None or self._timeout.expired():
+            return
+        remaining_seconds = deadline - asyncio.get_running_loop().time()
+        seconds = silent_since + PROCESSING_SILENCE_SECONDS - time.monotonic()
+        seconds = max(0, min(seconds - remaining_seconds, self._extension_seconds))
+        self._extension_seconds -= seconds
+        self._added_seconds += seconds
+        self._timeout.reschedule(deadline + seconds)
 
     async def _run_admitted(self, timeout_seconds: float) -> ApiReply | None:
         """Hold a slot of both windows for as long as any attempt is in flight."""
         reply_seconds = max(self._hedges.unusual_seconds, MIN_REMAINING_SECONDS)
         started_at = self._started_at
         latest_start = started_at + timeout_seconds - min(reply_seconds, timeout_seconds / 4)
-        await self._run_window.acquire(latest_start, lambda: self._started_at - started_at)
+
+        def get_extension_seconds() -> float:
+            return self._started_at - started_at + self._added_seconds
+
+        await self._run_window.acquire(latest_start, get_extension_seconds)
         try:
-            await self._cluster_window.acquire(latest_start, lambda: self._started_at - started_at)
+            await self._cluster_window.acquire(latest_start, get_extension_seconds)
             try:
                 reply = await self._run_round()
                 while reply is None and self._attempts:
@@ -554,6 +566,8 @@ class _Delivery:
                 ) from failure.error
             raise failure.error
         self._failures[attempt.url] = failure
+        if failure.is_reply and failure.retry is RetryScope.ANY_NODE:  # a 429, or a node's 503
+            self._extend_deadline_after(time.monotonic() + failure.retry_after_seconds)
         self._has_ambiguous_failure |= failure.is_outcome_unknown
         if not self._is_refused and (failure.is_reply or self._round_failure is None):
             self._round_failure = failure
