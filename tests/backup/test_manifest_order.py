@@ -443,3 +443,22 @@ def test_backup_succeeds_if_the_bucket_repeats_its_manifests_upload(open_client,
         create_run(client, "a")
         monkeypatch.setattr(obstore, "put", put_twice)
         assert write_backup(client, server.url).run_counts == {"sealed": 1}
+
+
+@pytest.mark.parametrize("record_count", [5, 30, 33])
+def test_counts_of_records_are_compared_if_the_earlier_archive_is_absent(
+    open_client, tmp_path, record_count
+):
+    source, target = open_client(), open_client()
+    create_run(source, "a", RECORDS[:5], is_sealed=False)
+    restore_backup(target, write_backup(source, tmp_path).manifest_path)
+    source.submit_many("a", RECORDS)
+    [name] = read_manifest(write_backup(source, tmp_path).manifest_path).entries["a"].archive_names
+    (tmp_path / name).unlink()
+    target.promote_cluster()
+    target.submit_many("a", [*RECORDS, *LATE_RECORDS][:record_count])
+    failures = write_backup(target, tmp_path, is_full=True).failures
+    if record_count < len(RECORDS):
+        assert "lacks at least 25 records" in failures["a"]
+    else:
+        assert not failures

@@ -213,6 +213,8 @@ def _iterate_losses(
             subject = describe_missing_content(store, entry, earlier, skipped_names)
             if subject or not skipped_names:
                 break
+    else:
+        subject = _describe_missing_count(store, entry, earlier)
     if subject and (entry.versions or subject != "the roster"):
         has_result = earlier.result in (None, entry.result)
         yield _Loss(subject, has_result and has_accepted_loss)
@@ -227,6 +229,16 @@ def _iterate_losses(
             for later, base in _iterate_version_pairs(versions, earlier, is_same_cluster)
         )
         yield _Loss("labels", is_edited or has_accepted_loss)
+
+
+def _describe_missing_count(store: BackupStore, entry: RunEntry, earlier: RunEntry) -> str | None:
+    """The archive of an open run has at least the `received_count` of its entry."""
+    if earlier.state == "open" and earlier.run.received_count:
+        with contextlib.suppress(CorruptDataError):
+            saved_ids = read_saved_ids(store, entry.run.run_id, entry.records_digest)
+            if (lost_count := earlier.run.received_count - len(saved_ids)) > 0:
+                return f"at least {lost_count} records"
+    return None
 
 
 def _has_later_label_edit(later: EditVersions, base: EditVersions) -> bool:
