@@ -2,6 +2,7 @@
 
 import asyncio
 
+from tests.archives.tier.test_saved_pins import lose_history, promote_cluster, unpin_run
 from tests.known_issues.expected_failures import (
     assert_correct,
     xfail_with_trigger,
@@ -18,6 +19,8 @@ from tests.simulator.unchecked_steps import (
     get_cluster_status,
     get_outcome,
     get_stored_run,
+    pin_run,
+    restart_with_settings,
     simulate,
 )
 
@@ -81,5 +84,25 @@ def test_status_fails_on_a_copy_of_the_prefix_that_lacks_an_archive(has_trigger)
             await call_ingress(machine, lambda ingress: ingress.cluster.start_scrub())
         await asyncio.sleep(10)
         assert_correct((await get_cluster_status(machine)).problems, "the status passes")
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+@xfail_with_trigger("an unpin's version is below that of a pin which the lost history has repeated")
+def test_unpin_before_the_promotion_lets_the_run_expire(has_trigger):
+    async def steps(cluster):
+        [machine] = cluster.machines
+        await create_sealed_run(machine)
+        await pin_run(machine)
+        async with lose_history(cluster):
+            await unpin_run(machine)
+            await pin_run(machine)
+        if not has_trigger:
+            await promote_cluster(machine)
+        await unpin_run(machine)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await restart_with_settings([machine], retention_seconds=1)
+        await asyncio.sleep(3)
+        assert_correct(not get_stored_run(cluster).is_pinned, "the run is pinned again")
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)

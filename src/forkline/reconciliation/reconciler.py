@@ -296,7 +296,7 @@ class Reconciler:
             is_scrubbing=bool(self._sweeper.requested_sweeps)
             or self.poller.needs_store_sweep
             or replica.store.has_damaged_segments()
-            or bool(self._tier and self._tier.scrubber.is_scrubbing),
+            or bool(self._tier and self._tier.is_scrubbing),
             object_store=self._get_object_store_status(),
             has_metadata_copy=self._has_metadata_copy(),
             metadata_error=str(refusal) if refusal else self._witness.other_claim,

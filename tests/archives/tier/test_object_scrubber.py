@@ -6,9 +6,11 @@ import pytest
 
 from forkline.archives.tier import object_scrubber
 from forkline.archives.tier.object_scrubber import ObjectScrubber
+from forkline.errors import ObjectStoreError
 from forkline.reconciliation.sweeper import Sweeper
+from tests.simulator.object_store import LAYOUT, OPERATIONS
 from tests.simulator.rolling_replacement import wipe_disk
-from tests.simulator.steps import call_ingress, start_machines
+from tests.simulator.steps import RUN_ID, call_ingress, start_machines
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     get_stored_run,
@@ -108,3 +110,47 @@ def test_restarts_during_a_scrub_repeat_only_the_unfinished_page(monkeypatch):
 
     monkeypatch.setattr(object_scrubber, "PAGE_SIZE", 1)
     simulate(steps, archive_cache_bytes=0)
+
+
+def test_restart_repeats_the_reads_that_the_bucket_has_failed():
+    async def steps(cluster):
+        async def fail_on_archives(key):
+            if key.endswith(".archive"):
+                raise ObjectStoreError("503")
+            async for chunk in read_object(key):
+                yield chunk
+
+        [machine], read_object = cluster.machines, cluster.bucket.read_object
+        await create_sealed_run(machine)
+        remove_object(cluster)
+        cluster.bucket.read_object = fail_on_archives
+        await start_scrub(machine)
+        await asyncio.sleep(3)
+        machine.kill_node()
+        cluster.bucket.read_object = read_object
+        await start_machines([machine])
+        await asyncio.sleep(3)
+        assert get_stored_run(cluster).streams[0].stored_object is None
+        assert not machine.get_status().is_scrubbing
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+def test_restart_keeps_the_request_for_a_pass_of_the_metadata():
+    async def steps(cluster):
+        [machine], bucket = cluster.machines, cluster.bucket
+        await create_sealed_run(machine)
+        await asyncio.sleep(3)
+        old_keys = await bucket.list_keys(LAYOUT.segment_directory)
+        bucket.refused_operations = set(OPERATIONS)
+        await start_scrub(machine)
+        await asyncio.sleep(3)
+        machine.kill_node()
+        bucket.refused_operations = set()
+        await start_machines([machine])
+        await asyncio.sleep(10)
+        assert set(old_keys).isdisjoint(await bucket.list_keys(LAYOUT.segment_directory))
+        assert RUN_ID in bucket.read_backup()
+        assert not machine.get_status().is_scrubbing
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)

@@ -17,6 +17,7 @@ from tests.simulator.steps import (
     start_machines,
     submit_records,
 )
+from tests.simulator.store_steps import edit_labels
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
@@ -135,5 +136,52 @@ def test_deletion_removes_an_object_that_the_bucket_cannot_read(monkeypatch):
         await delete_run(machine)
         await asyncio.sleep(5)
         assert not bucket.list_archive_keys()
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+def test_status_names_an_unreadable_segment_that_stops_retention(monkeypatch):
+    async def steps(cluster):
+        [machine], bucket = cluster.machines, cluster.bucket
+        await create_sealed_run(machine)
+        await asyncio.sleep(3)
+        damaged_key, *_ = await bucket.list_keys(LAYOUT.segment_directory)
+        read_object = bucket.read_object
+
+        async def read_intact_object(key):
+            if key == damaged_key:
+                raise ObjectStoreError("SlowDownRead")
+            async for chunk in read_object(key):
+                yield chunk
+
+        monkeypatch.setattr(bucket, "read_object", read_intact_object)
+        await restart_with_settings([machine], retention_seconds=1)
+        await asyncio.sleep(3)
+        assert not get_stored_run(cluster).is_deleted
+        error = machine.get_status().object_store.error
+        assert all(text in error for text in ("retention", damaged_key, "delete that object"))
+        await pin_run(machine)  # retention then has no reason to read the segments
+        monkeypatch.setattr(bucket, "read_object", read_object)
+        await asyncio.sleep(10)
+        assert machine.get_status().object_store.error is None
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+def test_unpin_after_the_promotion_outranks_a_repeated_pin_of_the_lost_history():
+    async def steps(cluster):
+        [machine] = cluster.machines
+        await create_sealed_run(machine)
+        await pin_run(machine)
+        async with lose_history(cluster):
+            await unpin_run(machine)
+            await pin_run(machine)
+            await edit_labels(machine)  # the pruner keeps the segment for this label
+        await promote_cluster(machine)
+        await unpin_run(machine)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await restart_with_settings([machine], retention_seconds=1)
+        await asyncio.sleep(3)
+        assert get_stored_run(cluster).has_expired
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)

@@ -73,7 +73,7 @@ class ArchiveTier:
         self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
         self.pins = SavedPins(runs, store, layout.segment_directory, monitor)
         self._backup = metadata_backup.MetadataBackup(
-            replica.context, runs, store, layout, monitor, self.pins
+            replica.context, witness, runs, store, layout, monitor, self.pins
         )
         self._copier = ForeignObjectCopier(
             replica, witness, monitor, self._reconciler, holds, objects
@@ -106,6 +106,9 @@ class ArchiveTier:
             group.create_task(
                 repeat_forever(self._backup.copy_metadata, metadata_backup.INTERVAL_SECONDS)
             )
+            group.create_task(
+                repeat_forever(self.pins.repeat_failed_read, metadata_backup.INTERVAL_SECONDS)
+            )
             group.create_task(self._fetcher.queue.run_worker(self._fetcher.process_run))
             for _ in range(WORKER_COUNT):
                 group.create_task(self._reconciler.queue.run_worker(self._reconciler.process_run))
@@ -116,8 +119,12 @@ class ArchiveTier:
         self._copier.track_run(run)
         self._fetcher.track_run(run)
 
+    @property
+    def is_scrubbing(self) -> bool:
+        return self.scrubber.is_scrubbing or self._backup.is_pass_due
+
     async def request_scrub(self) -> None:
-        self._backup.request_pass()
+        await self._backup.request_pass()
         await self.scrubber.begin_scrub(ScrubObjects())
 
     def may_have_object(self, stream_id: str) -> bool:
@@ -135,7 +142,8 @@ class ArchiveTier:
             or self.monitor.write_refusal
             or next(iter(queue.errors.values()), None)
             or self._backup.error
-            or self._copier.error,
+            or self._copier.error
+            or self.pins.error,
             backup_lag_seconds=self._backup.get_lag_seconds(),
             has_foreign_objects=self._copier.has_foreign_objects,
             pending_run_count=len(queue),

@@ -83,6 +83,11 @@ async def read_saved_runs(store: ObjectStore, key: str) -> list[Run] | None:
             return []
     except MissingObjectError:
         return None
+    except ObjectStoreError as error:
+        raise ObjectStoreError(
+            f"{error}; if only the segment {key!r} stays unreadable, run `forkline cluster scrub`, "
+            "and then delete that object"
+        ) from None
 
 
 async def index_segments(

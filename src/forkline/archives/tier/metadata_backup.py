@@ -25,11 +25,12 @@ from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.archives.tier.saved_pins import SavedPins
 from forkline.archives.tier.segment_pruner import SegmentPruner
-from forkline.errors import CorruptDataError, ObjectStoreError, UnavailableError
+from forkline.errors import CorruptDataError, ObjectStoreError, StorageFullError, UnavailableError
 from forkline.metadata.change_log import ChangeCursor, ChangedRuns, read_changes
 from forkline.metadata.model import Run, decode_value, encode_value
 from forkline.metadata.registry import get_revision
 from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.node_context import NodeContext
 from forkline.rpc.transport import call_replicas
 
@@ -69,6 +70,7 @@ class MetadataBackup:
     def __init__(
         self,
         context: NodeContext,
+        witness: Witness,
         runs: ConfirmedRuns,
         store: ObjectStore,
         layout: ObjectLayout,
@@ -78,6 +80,7 @@ class MetadataBackup:
         self.error: str | None = None  # how the object store has failed the last step
         self._context = context
         self._registry = context.registry
+        self._witness = witness
         self._runs = runs
         self._store = store
         self._directory = layout.segment_directory
@@ -91,7 +94,7 @@ class MetadataBackup:
         self._idle_at = self._loop.time()  # when no work was due, or another node did it
         self._covered_at: float | None = None  # the bucket has every change from before this time
         self._awaited: tuple[float, ChangeCursor] | None = None  # a later time, and its cursor
-        self._is_pass_requested = False
+        self._is_pass_requested = witness.copies.header.is_metadata_pass_requested
         self._is_position_verified = False  # against the bucket, since another process changed it
         self._verified_at = -math.inf
         self._unscrubbed_names: set[str] = set()  # of the nodes that must still begin a scrub
@@ -103,8 +106,20 @@ class MetadataBackup:
     def get_lag_seconds(self) -> float | None:
         return None if self._covered_at is None else self._loop.time() - self._covered_at
 
-    def request_pass(self) -> None:
-        self._is_pass_requested = self._get_rank() == 0
+    @property
+    def is_pass_due(self) -> bool:
+        """False during a pass, which cannot end while a run's value stays unconfirmed."""
+        is_idle = self._position.last_run_id is None
+        return self._is_pass_requested and is_idle and self._get_rank() == 0
+
+    async def request_pass(self) -> None:
+        await self._store_pass_request(self._get_rank() == 0)
+
+    async def _store_pass_request(self, is_requested: bool) -> None:
+        if is_requested or self._is_pass_requested:
+            self._is_pass_requested = is_requested
+            with suppress(StorageFullError):
+                await self._witness.update_header(is_metadata_pass_requested=is_requested)
 
     async def copy_metadata(self) -> None:
         """Write the changes, and continue a pass."""
@@ -279,7 +294,7 @@ class MetadataBackup:
         number = max(number, FIRST_PASS_NUMBER)
         position = replace(position, pass_number=number, last_run_id="", newest_name=newest)
         await self._commit_position(replace(position, is_complete=is_complete))
-        self._is_pass_requested = False
+        await self._store_pass_request(False)
 
     async def _continue_pass(
         self, pages: AsyncIterator[list[Run]] | None, after: str

@@ -63,6 +63,9 @@ class ObjectScrubber:
         self._placement = header.object_scrub_placement
         self._awaits_peers = header.awaits_object_scrubs
         self._finished_names: set[str] = set()  # of the peers, under `_placement`
+        # By run ID, the cursor before the page of a failed read. The reconciler repeats that read,
+        # but its queue is only in memory, so the stored cursor stays there until it has done so.
+        self._retry_cursors: dict[str, str] = {}
 
     @property
     def is_scrubbing(self) -> bool:
@@ -81,6 +84,8 @@ class ObjectScrubber:
 
     async def scrub_objects(self) -> None:
         """Begin or resume a pass if one is due, or else ask the peers for theirs."""
+        if any(run_id not in self._reconciler.queue for run_id in self._retry_cursors):
+            await self._store_state()
         while self.is_scrubbing:
             if not self._witness.has_metadata_copy:  # its list of runs would be incomplete
                 return
@@ -127,10 +132,16 @@ class ObjectScrubber:
         return True
 
     async def _store_state(self) -> None:
+        self._retry_cursors = {
+            run_id: cursor
+            for run_id, cursor in self._retry_cursors.items()
+            if run_id in self._reconciler.queue
+        }
+        cursors = [*self._retry_cursors.values(), *([] if self._cursor is None else [self._cursor])]
         with suppress(StorageFullError):
             await self._witness.update_header(
                 is_object_scrub_requested=self._is_requested,
-                object_scrub_cursor=self._cursor,
+                object_scrub_cursor=min(cursors, default=None),
                 object_scrub_placement=self._placement,
                 awaits_object_scrubs=self._awaits_peers,
             )
@@ -147,3 +158,4 @@ class ObjectScrubber:
                         await self._objects.verify_object(stream.stored_object)
                 except ForklineError:
                     self._reconciler.report_failure(run.run_id, stream.stored_object)
+                    self._retry_cursors[run.run_id] = self._cursor or ""

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from forkline.archives.tier.backup_segments import index_segments
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
+from forkline.errors import ObjectStoreError
 from forkline.metadata.model import Run
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.utils.concurrency import Coalescer
@@ -26,6 +27,7 @@ class SavedPins:
     def __init__(
         self, runs: ConfirmedRuns, store: ObjectStore, directory: str, monitor: ObjectStoreMonitor
     ) -> None:
+        self.error: str | None = None  # how the object store has failed the last read
         self._runs = runs
         self._store = store
         self._directory = directory
@@ -44,19 +46,32 @@ class SavedPins:
         version = max((item.get(identity, 0) for item in self._versions.values()), default=0)
 
         def apply_version(current: Run) -> Run:
-            is_lost = not current.is_pinned and version > current.pin_version
-            return replace(current, pin_version=version) if is_lost else current
+            # A pinned run takes a later pin's version too, so that its next unpin outranks that.
+            saved = replace(current, pin_version=version)
+            is_lost = version > current.pin_version and saved.is_pinned >= current.is_pinned
+            return saved if is_lost else current
 
         if apply_version(run) is run:
             return run
-        if (run := await self._runs.modify_run(run.run_id, apply_version)).is_pinned:
+        was_pinned, run = run.is_pinned, await self._runs.modify_run(run.run_id, apply_version)
+        if run.is_pinned and not was_pinned:
             logger.warning("run %s had lost its pin, which the object store has", run.run_id)
         return run
+
+    async def repeat_failed_read(self) -> None:
+        """Keep `error` current, because `restore_pin` may never be called again."""
+        if self.error:
+            await self._reads.get(None)
 
     async def _read_new_segments(self, _: None) -> None:
         self._monitor.require_no_error()
         await self._monitor.require_marker()
-        await index_segments(self._store, self._directory, self._versions, _list_pin_versions)
+        try:
+            await index_segments(self._store, self._directory, self._versions, _list_pin_versions)
+        except ObjectStoreError as error:
+            self.error = f"retention waits for the pins in the object store: {error}"
+            raise
+        self.error = None
 
 
 def _list_pin_versions(runs: list[Run]) -> _PinVersions:

@@ -63,7 +63,8 @@ class SegmentPruner:
             raise UnavailableError("the last pass may lack runs that a restore has added")
         by_id = {run.run_id: run for run in current_runs}
         for saved in saved_runs:
-            if (current := by_id.get(saved.run_id)) and _lacks_pin(current, saved):
+            current = by_id.get(saved.run_id)
+            if current and saved.is_pinned and saved.pin_version > current.pin_version:
                 by_id[saved.run_id] = await self._pins.restore_pin(current)
         kept_runs = [run for run in saved_runs if not is_replaced(run, by_id.get(run.run_id))]
         if kept_runs and len(kept_runs) == len(saved_runs):

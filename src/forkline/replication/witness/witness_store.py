@@ -130,6 +130,7 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     awaits_object_scrubs: bool = False  # a member may not have ended a pass with that placement
     is_object_scrub_requested: bool = False  # since the last pass began
     is_scrub_requested: bool = False  # until the `Sweeper` has read the disk
+    is_metadata_pass_requested: bool = False  # until `MetadataBackup` has committed the pass
     lacks_time_index: bool = False  # see `Witness.complete_time_index`
 
     @property
