@@ -368,3 +368,28 @@ def test_only_a_lasting_read_error_is_damage(tmp_path, code, unreadable_names, i
     assert (tmp_path / "table-journal").exists() == (unreadable_names != ["table-journal"])
     with closing(SqliteTable(tmp_path / "table")) as table:
         assert table.scan("", "z", 1) == {"run": b"sealed result"}
+
+
+@pytest.mark.parametrize("new_value", [b"x" * 100, b"x" * 9000], ids=["in place", "new pages"])
+def test_unreadable_journal_of_an_interrupted_transaction_is_kept(tmp_path, new_value):
+    (tmp_path / "identity.json").write_text("{}")
+    path, journal_path = tmp_path / "table", tmp_path / "table-journal"
+    entries = {f"run{index:03}": bytes(100) for index in range(200)}
+    with closing(SqliteTable(path)) as table:
+        table.write(entries)
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("PRAGMA cache_size = 1")  # so that pages are written before the commit
+        connection.execute("UPDATE entries SET value = ? WHERE key < 'run150'", (new_value,))
+        crash_contents = {item: item.read_bytes() for item in (path, journal_path)}
+    for item, content in crash_contents.items():
+        item.write_bytes(content)
+    error = sqlite3.OperationalError("disk I/O error")
+    error.sqlite_errorcode = sqlite3.SQLITE_IOERR_READ
+    with closing(SqliteTable(path)) as table:
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            fail_queries(monkeypatch, sqlite3.SQLITE_IOERR_READ, ["table-journal"])
+            monkeypatch.setattr(SqliteTable, "_open_database", mock.Mock(side_effect=error))
+            with pytest.raises(OSError, match="table-journal"):
+                table.scan("", "z", 1)
+        assert (tmp_path / "table.unreadable").exists()
+        assert table.scan("", "z", 999) == entries

@@ -8,7 +8,7 @@ import sqlite3
 import threading
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -217,8 +217,7 @@ class SqliteTable:
         if os.pread(self._descriptor, 4, _USER_VERSION_OFFSET) != expected:
             raise CorruptDataError(f"{self._path}: another program has overwritten the file")
         for key, value, checksum in rows:
-            is_well_formed = isinstance(key, str) and isinstance(value, bytes)
-            if not is_well_formed or checksum != _compute_checksum(key, value):
+            if not _is_row_valid(key, value, checksum):
                 raise CorruptDataError(f"{self._path}: the entry {key!r} fails its checksum")
 
     def _verify_structure(self, connection: sqlite3.Connection) -> None:
@@ -344,7 +343,7 @@ class SqliteTable:
                 if primary_code in (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CORRUPT):
                     self.close()
                     is_read_error = code in READ_ERROR_CODES or not is_io_error
-                    inspect_database(self._path, is_read_error=is_read_error)
+                    inspect_database(self._path, self._is_consistent, is_read_error=is_read_error)
                     is_io_error = is_io_error or is_corruption_transient(self._path)
                 if is_io_error:
                     raise OSError(errno.EIO, str(error), str(self._path)) from error
@@ -352,8 +351,22 @@ class SqliteTable:
             except OSError as error:
                 if error.errno in READ_ERRNOS:
                     self.close()
-                    inspect_database(self._path, is_read_error=True)
+                    inspect_database(self._path, self._is_consistent, is_read_error=True)
                 raise
+
+    def _is_consistent(self) -> bool:
+        """Return whether the file, without its journal, has all or none of each transaction."""
+        uri = f"{self._path.absolute().as_uri()}?immutable=1"  # SQLite then ignores the journal
+        with suppress(*SQLITE_ERRORS), closing(sqlite3.connect(uri, uri=True)) as connection:
+            if connection.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+                return False
+            [(digest,)] = connection.execute("PRAGMA user_version").fetchall()
+            for row in connection.execute("SELECT key, value, checksum FROM entries"):
+                if not _is_row_valid(*row):
+                    return False
+                digest ^= _compute_digest([row])
+            return not digest
+        return not self._path.stat().st_size
 
     def _open_database(self) -> sqlite3.Connection:
         self._path.touch(mode=0o600)
@@ -401,6 +414,14 @@ def rename_damaged_database(database_path: Path) -> None:
 
 def _compute_checksum(key: str, value: bytes) -> bytes:
     return xxhash.xxh3_64_digest(key.encode() + value)
+
+
+def _is_row_valid(key: object, value: object, checksum: object) -> bool:
+    return (
+        isinstance(key, str)
+        and isinstance(value, bytes)
+        and checksum == _compute_checksum(key, value)
+    )
 
 
 def _compute_digest(rows: Iterable[_Row]) -> int:

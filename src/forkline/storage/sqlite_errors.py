@@ -7,10 +7,10 @@ reading. Close the connection first: closing any descriptor of the file releases
 import errno
 import logging
 import sqlite3
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
-from forkline.errors import CorruptDataError
 from forkline.storage.disk import LocalDisk
 from forkline.storage.read_errors import find_unreadable_page, has_read_error
 
@@ -23,23 +23,26 @@ READ_ERROR_MARKER_SUFFIX = ".unreadable"  # after the name of the database; an e
 logger = logging.getLogger(__name__)
 
 
-def inspect_database(path: Path, *, is_read_error: bool) -> None:
-    """After an error of SQLite, set an unreadable journal aside, and check the database's pages.
+def inspect_database(path: Path, is_consistent: Callable[[], bool], *, is_read_error: bool) -> None:
+    """After an error of SQLite, check the pages of the journal and of the database.
 
-    A failed write can leave pages that are unreadable only until the journal is rolled back, so
-    they are checked only if `is_read_error`.
+    An unreadable journal is set aside only if `is_consistent`, which must ignore the journal.
+    Otherwise it has to undo an interrupted transaction, and may become readable again. A failed
+    write can leave pages of the database that are unreadable only until that rollback, so they are
+    checked only if `is_read_error`.
 
     Raises:
-        CorruptDataError: the database needs its unreadable journal.
-        OSError: the whole device is failing, or the database has an unreadable page. A marker then
-            tells the next start, which decides whether to give the file up.
+        OSError: the whole device is failing, or the database or a journal that it needs has an
+            unreadable page. A marker then tells the next start, which decides whether to give the
+            files up.
     """
     disk, journal_name = LocalDisk(str(path.parent)), f"{path.name}-journal"
-    if find_unreadable_page(disk, journal_name) is not None:
+    if (offset := find_unreadable_page(disk, journal_name)) is not None:
+        if not is_consistent():
+            disk.write(path.name + READ_ERROR_MARKER_SUFFIX, 0, [])
+            raise OSError(errno.EIO, f"cannot read the page at offset {offset}", f"{path}-journal")
         logger.error("setting aside the unreadable journal of %s", path)
         disk.rename(journal_name, f"{path.name}.unreadable-journal")
-        if not is_corruption_transient(path):
-            raise CorruptDataError(f"{path} fails its integrity check without its journal")
     if is_read_error and (offset := find_unreadable_page(disk, path.name)) is not None:
         disk.write(path.name + READ_ERROR_MARKER_SUFFIX, 0, [])
         raise OSError(errno.EIO, f"cannot read the page at offset {offset}", str(path))

@@ -5,6 +5,8 @@ import math
 
 import pytest
 
+from forkline.replication.recovery.unreadable_files import MARKER_PATH, list_unreadable_files
+from forkline.storage.disk import LocalDisk
 from forkline.storage.segment import PAGE_SIZE
 from tests.simulator.damage import list_log_entries
 from tests.simulator.faults import list_process_names
@@ -13,6 +15,7 @@ from tests.simulator.steps import (
     RUN_ID,
     call_ingress,
     create_run,
+    delete_files,
     get_problems,
     list_paths,
     seal_run,
@@ -27,6 +30,7 @@ from tests.simulator.unchecked_steps import (
     set_draining,
     simulate,
 )
+from tests.storage.test_sorted_table import fail_queries
 
 
 def add_bad_sector(machine, suffix, offset=0):
@@ -209,3 +213,34 @@ def test_drain_copies_an_archive_from_a_peer_without_a_bad_sector():
         assert names[0] not in (await get_run(machine)).nodes
 
     simulate(steps, 4)
+
+
+def test_unreadable_identity_file_is_kept_while_a_replaced_peer_recovers():
+    async def steps(cluster):
+        await create_open_run(cluster)
+        first, second, third = cluster.machines
+        blockages = [block_all_messages(cluster, kind) for kind in ("FetchBatches", "Append")]
+        first.kill_node()
+        delete_files(first, "")
+        first.start()
+        await asyncio.sleep(10)
+        add_bad_sector(second, "identity.json")
+        await restart_machines([second])
+        assert not list_paths(second, "identity.json.damaged")
+        second.file_system.repair_pages()
+        for blockage in blockages:
+            cluster.network.unblock(blockage)
+        await restart_machines([first])
+        document = await seal_run(third)
+        assert (len(document.records), document.lost_disks) == (5, [])
+
+    simulate(steps)
+
+
+@pytest.mark.parametrize("unreadable_names", [[], ["witness.sqlite3-journal"]])
+def test_start_reads_the_journal_of_a_marked_metadata_copy(tmp_path, monkeypatch, unreadable_names):
+    for name in "identity.json", "witness.sqlite3", "witness.sqlite3-journal", MARKER_PATH:
+        (tmp_path / name).write_text("{}")
+    fail_queries(monkeypatch, 0, unreadable_names)
+    assert list_unreadable_files(LocalDisk(str(tmp_path))) == unreadable_names
+    assert (tmp_path / MARKER_PATH).exists() == bool(unreadable_names)

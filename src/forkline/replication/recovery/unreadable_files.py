@@ -21,6 +21,7 @@ from forkline.storage.sorted_table import rename_damaged_database
 from forkline.storage.sqlite_errors import READ_ERROR_MARKER_SUFFIX
 
 STATUS_TIMEOUT_SECONDS = 2.0
+WITNESS_PATHS = (WITNESS_FILE_NAME, f"{WITNESS_FILE_NAME}-journal")
 MARKER_PATH = WITNESS_FILE_NAME + READ_ERROR_MARKER_SUFFIX
 
 logger = logging.getLogger(__name__)
@@ -28,9 +29,9 @@ logger = logging.getLogger(__name__)
 
 def list_unreadable_files(disk: Disk) -> list[str]:
     """Check the identity file, and the metadata if an earlier process has marked it. It blocks."""
-    paths = [IDENTITY_PATH, *[WITNESS_FILE_NAME] * disk.count_links(MARKER_PATH)]
+    paths = [IDENTITY_PATH, *WITNESS_PATHS * disk.count_links(MARKER_PATH)]
     paths = [path for path in paths if find_unreadable_page(disk, path) is not None]
-    if WITNESS_FILE_NAME not in paths and disk.count_links(MARKER_PATH):
+    if set(paths).isdisjoint(WITNESS_PATHS) and disk.count_links(MARKER_PATH):
         disk.remove(MARKER_PATH)
     return paths
 
@@ -56,7 +57,11 @@ async def _have_peers_quorums(context: NodeContext) -> bool:
     replies = await call_replicas(
         context.transport, requests, ReplicaStatus, STATUS_TIMEOUT_SECONDS
     )
-    intact_names = {peer for peer, status in replies.items() if status.has_metadata_copy}
+    intact_names = {
+        peer
+        for peer, status in replies.items()
+        if status.has_metadata_copy and status.is_caught_up and not status.recovering_run_count
+    }
     return bool(layout.version) and all(
         len(intact_names.intersection(group.names)) >= group.quorum_size for group in groups
     )
@@ -65,7 +70,7 @@ async def _have_peers_quorums(context: NodeContext) -> bool:
 def _rename_files(disk: Disk, paths: list[str]) -> None:
     if IDENTITY_PATH in paths:
         disk.rename(IDENTITY_PATH, f"{IDENTITY_PATH}.damaged")
-    if WITNESS_FILE_NAME in paths:
+    if not set(paths).isdisjoint(WITNESS_PATHS):
         rename_damaged_database(Path(disk.get_absolute_path(WITNESS_FILE_NAME)))
         disk.remove(MARKER_PATH)
     disk.sync(".")
