@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from unittest import mock
 
 import msgspec
 import pytest
@@ -16,6 +17,7 @@ from forkline.rpc.node_context import _join_cluster
 from forkline.rpc.transport import REPLICA_ROLE
 from forkline.settings import NodeSettings
 from forkline.storage.identity import IDENTITY_PATH, Identity
+from tests.storage.test_sorted_table import fail_queries
 
 CLUSTER_ID = b"\x01" * 16
 LAST_FORMAT_VERSION_OF_0_5_0 = 4
@@ -100,3 +102,14 @@ def test_only_node_of_a_cluster_upgrades_it_from_an_empty_directory(run_steps, t
         assert await registry.commit({}, {"key": b""})
 
     run_steps(steps)
+
+
+def test_unreadable_identity_file_founds_no_cluster(tmp_path, monkeypatch):
+    fail_queries(monkeypatch, 0, [IDENTITY_PATH])
+    (tmp_path / "checkpoint.0").write_text("readable")
+    registry = mock.Mock(load_generation=mock.AsyncMock(return_value=None))
+    (tmp_path / IDENTITY_PATH).write_bytes(msgspec.json.encode(Identity(6, CLUSTER_ID.hex(), "a")))
+    settings = NodeSettings(name="a", data_directory=str(tmp_path), metadata_urls=())
+    with pytest.raises(UnavailableError, match="empty"):
+        asyncio.run(_join_cluster(settings, REPLICA_ROLE, registry, b"new"))
+    assert registry.load_generation.call_args.args == (None,)

@@ -29,7 +29,13 @@ from forkline.rpc.shared_listener import SharedListener
 from forkline.rpc.transport import REPLICA_ROLE, Endpoint, Handlers, Transport
 from forkline.settings import NodeSettings
 from forkline.storage.disk import LocalDisk
-from forkline.storage.identity import READABLE_VERSIONS, read_cluster_id, read_identity
+from forkline.storage.identity import (
+    IDENTITY_PATH,
+    READABLE_VERSIONS,
+    read_cluster_id,
+    read_identity,
+)
+from forkline.storage.read_errors import find_unreadable_page
 from forkline.utils.concurrency import retry_until_available
 from forkline.utils.restart_memory import RestartMemory
 from forkline.utils.tls import create_client_context, create_server_context
@@ -141,8 +147,12 @@ async def _join_cluster(
     settings: NodeSettings, role: str, registry: Registry, new_cluster_id: bytes
 ) -> bytes:
     """Return the cluster's ID. Only the replica goes on with a store that is not in order."""
-    own_id = read_cluster_id(LocalDisk(settings.data_directory))
-    may_found_cluster = own_id is None and role == REPLICA_ROLE and not settings.recover_metadata
+    disk = LocalDisk(settings.data_directory)
+    # An unreadable identity file may name a cluster. It is checked first, since its error can end.
+    is_readable = find_unreadable_page(disk, IDENTITY_PATH) is None
+    own_id = read_cluster_id(disk)
+    is_new = is_readable and own_id is None
+    may_found_cluster = is_new and role == REPLICA_ROLE and not settings.recover_metadata
     try:
         stored_id = await registry.load_generation(
             new_cluster_id if may_found_cluster else None, awaits_init=not settings.auto_init
