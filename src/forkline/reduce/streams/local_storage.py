@@ -3,6 +3,8 @@
 import asyncio
 import math
 import os
+import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -42,9 +44,13 @@ MAX_LOCATED_BATCHES = 2048
 # A replica that needs longer is far behind, and another node will answer sooner.
 REPLICA_TIMEOUT_SECONDS = 3
 MAX_DIGEST_READ_SECONDS = 1.0  # for a few pages
+MAX_EXTENT_READ_SECONDS = 5.0  # for about `READ_BYTES`, also on a busy disk
 DIGEST_THREAD_COUNT = 4
 READ_BYTES = 2**19
 READ_RECORD_COUNT = 2048  # dictionary-coded batches expand
+
+# By thread ID, the `time.monotonic` at which each of this process's reads of extents began.
+_extent_read_start_times: dict[int, float] = {}
 
 
 @dataclass(frozen=True)
@@ -86,6 +92,8 @@ class StreamFiles:
     def read_extents(self, extents: list[tuple[int, ...]]) -> memoryview:
         descriptors: dict[int, int] = {}
         with ExitStack() as stack:
+            _extent_read_start_times[threading.get_ident()] = time.monotonic()
+            stack.callback(_extent_read_start_times.pop, threading.get_ident())
             for segment in {extent[0] for extent in extents}:
                 descriptors[segment] = os.open(self.segment_paths[segment], os.O_RDONLY)
                 stack.callback(os.close, descriptors[segment])
@@ -142,8 +150,11 @@ class LocalStorage:
 
         A reducer cannot read new batches while its replica is paused or waits for a slow disk, so
         it counts as silent then, and its standby keeps the runs. So it does while its own read of
-        an archive's digest, which precedes every use of the archive, is overdue.
+        the log, or of an archive's digest, which precedes every use of the archive, is overdue.
         """
+        oldest_start_time = min(_extent_read_start_times.copy().values(), default=math.inf)
+        if time.monotonic() > oldest_start_time + MAX_EXTENT_READ_SECONDS:
+            raise UnavailableError(f"a read of the log takes over {MAX_EXTENT_READ_SECONDS} s")
         min_time = asyncio.get_running_loop().time() - MAX_DIGEST_READ_SECONDS
         if any(started_at < min_time for started_at in self._digest_reads.values()):
             raise UnavailableError(f"a read of an archive takes over {MAX_DIGEST_READ_SECONDS} s")
