@@ -84,6 +84,17 @@ def test_start_by_mistake_leaves_the_earlier_cluster_running(run_steps, tmp_path
     run_steps(steps)
 
 
+def test_removed_node_leaves_the_earlier_cluster_running(run_steps, tmp_path):
+    async def steps(earlier):
+        removed = Node(name="a", url="", protocol_version=5, membership="removed")
+        assert await earlier.commit_node(removed, 0, {}, {})
+        with pytest.raises(UnavailableError, match="'b' last ran an earlier release"):
+            await join_cluster(earlier.store, tmp_path, Identity(5, CLUSTER_ID.hex(), "a"))
+        assert await earlier.commit({}, {"key": b""})
+
+    run_steps(steps)
+
+
 def test_only_the_replica_goes_on_before_the_upgrade(run_steps, tmp_path):
     async def steps(earlier):
         identity = Identity(5, CLUSTER_ID.hex(), "a")

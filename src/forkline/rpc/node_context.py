@@ -172,12 +172,14 @@ async def _join_cluster(
 async def _upgrade_own_store(settings: NodeSettings, registry: Registry) -> None:
     """Upgrade the store, unless the replica is about to refuse its data directory."""
     identity = read_identity(LocalDisk(settings.data_directory))
-    if identity is None:
-        if problem := await describe_earlier_peer(registry, settings.name, WIRE_VERSION):
-            _warn_once("the start is waiting: %s", problem)
-            raise UnavailableError(problem)
-    elif identity.node != settings.name or identity.format_version not in READABLE_VERSIONS:
+    name = settings.name
+    if identity and (identity.node != name or identity.format_version not in READABLE_VERSIONS):
         return
+    node, _ = await registry.read_node(name)
+    is_joining = identity is None or (node is not None and node.membership == "removed")
+    if is_joining and (problem := await describe_earlier_peer(registry, name, WIRE_VERSION)):
+        _warn_once("the start is waiting: %s", problem)
+        raise UnavailableError(problem)
     await upgrade_store(registry)
 
 
