@@ -14,7 +14,9 @@ A node skips the handshake of a closed connection, so a burst still holds at mos
 A timeout for every handshake would fail on a link or a queue that is slower than it. A faster refill of the budget would leave all connections open, and with them their cost to the node.
 
 A second tester found that 11 of 30 clients then failed if the oldest handshake hung and the other nodes needed 5 s. The timeout now doubles whenever each of several URLs has stalled.
-None failed then, and the slowest took 19.8 s. Longer queues can still outlast the deadline in that case, and with one URL so can any that exceeds the timeout.
+None failed then, and the slowest took 19.8 s. A queue of over 8 s still outlasted every replacement, so once every URL has stalled, the two oldest handshakes stay open (`test_handshake_in_a_long_queue_stays_open_beside_a_hung_one`).
+With a delay of 10 s for each connection, 0 of 30 clients failed instead of 16, and the slowest took 29.1 s (0.5.0: none, 21.7 s). With 15 s, 21 failed instead of 29 (0.5.0: 8). These are single trials.
+A sandbox then holds three positions, from about 8 s on with three URLs; the bursts below were measured before that. With one URL, a queue that exceeds the timeout still fails a call whose first handshake hangs.
 
 **Measured,** in single trials on a shared machine with a load average near 50. Behind the balancer, 0 of 150 failed, and the slowest took 15.3 s. With three hung nodes, 0 of 90 failed, and the slowest took 8.9 s.
 

@@ -15,8 +15,11 @@ from forkline.client.exchange import classify_reply
 from forkline.client.handshake_budget import HandshakeBudget, PendingConnection
 from forkline.client.http_connection import NodeConnection
 from forkline.client.node_selector import NodeSelector
+from tests.server.conftest import _load_kernels
 from tests.server.harness import compute_record_id, make_record, run_server
 from tests.server.http.test_tls import AUTHORITY, SERVER_CONTEXT
+
+__all__ = ["_load_kernels"]
 
 
 @pytest.fixture
@@ -181,6 +184,24 @@ def test_busy_nodes_get_longer_if_the_oldest_handshake_hangs(listeners, submit_p
     monkeypatch.setattr(NodeConnection, "start_tls", delay_handshake)
     monkeypatch.setattr(handshake_budget, "REFILL_SECONDS", (3600, 3600))
     monkeypatch.setattr(connection_pool, "READ_TIMEOUT_SECONDS", 4)
+    submit_past(listeners[:1])
+
+
+def test_handshake_in_a_long_queue_stays_open_beside_a_hung_one(
+    listeners, submit_past, monkeypatch
+):
+    start_tls, connections, is_replaced = NodeConnection.start_tls, [], asyncio.Event()
+
+    async def complete_only_second_handshake(connection, *arguments):
+        connections.append(connection)
+        if len(connections) == 4:
+            is_replaced.set()
+        await (is_replaced if connection in connections[1:2] else asyncio.Event()).wait()
+        await start_tls(connection, *arguments)
+
+    monkeypatch.setattr(NodeConnection, "start_tls", complete_only_second_handshake)
+    monkeypatch.setattr(handshake_budget, "REFILL_SECONDS", (3600, 3600))
+    monkeypatch.setattr(connection_pool, "READ_TIMEOUT_SECONDS", 0.5)
     submit_past(listeners[:1])
 
 

@@ -505,7 +505,9 @@ class _Delivery:
                 self._attempts[task] = attempt._replace(is_lost=True)
                 self._stall_counts[attempt.url] += 1
                 self._nodes.suspect(attempt.url)
-        for task in tasks[1:]:
+        # Once every URL has stalled, the oldest may be hung and the others in long queues.
+        has_every_url_stalled = len(urls) > 1 and all(self._stall_counts[url] for url in urls)
+        for task in tasks[MAX_LOST_ATTEMPTS if has_every_url_stalled else 1 :]:
             del self._attempts[task]
             _abandon_attempt(task)
         urls = self._nodes.order_urls(self._request.run_id)
