@@ -117,3 +117,13 @@ virtual machine. The trials alternated, and are in their order. Each had five de
 | f42d18be | 2.25, 2.44, 2.30 | 2.4, 3.9, 3.1 | 13, 86, 42 | 69, 108, 83 | 893, 964, 940 |
 
 The slowest decision was slower in all three trials, by 0.2 s at the median, and more reads were refused. The cause was not profiled.
+
+A later series of the same command, after the fixes to units, repeats, linked executions, disks and dialing:
+
+| Commit | Slowest decision, s | Seal p50, s | Read p99, s | Reads refused | Acknowledgement p99, ms | CPU time a record, µs | Peak of a node, GiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 9973fe29 (0.5.0) | 2.61, 1.70, 1.50 | 1.03, 0.58, 0.58 | 3.4, 1.7, 1.5 | 38, 13, 1 | 132, 68, 62 | 968, 887, 876 | 5.3, 5.5, 5.8 |
+| fbfc915e | 2.59, 3.45, 2.59 | 1.51, 1.83, 1.36 | 4.3, 6.7, 5.0 | 58, 119, 54 | 73, 142, 84 | 935, 1,017, 948 | 6.9, 7.0, 6.9 |
+
+The seal takes over twice as long at the median, and the reducers 6% to 13% more CPU time. The gate after the seal is about as fast. That points to the method for scores, which now
+measures workers' weights and links their executions, but it was not profiled. The fixes after fbfc915e were not timed.
