@@ -13,6 +13,7 @@ from tests.gates.worker_designs import (
     draw_tiered_run,
     omit_failures,
 )
+from tests.known_issues.expected_failures import IncorrectBehaviorError, assert_correct
 
 
 def list_missing_parts(*runs, **options):
@@ -150,7 +151,21 @@ def convert_to_flat_mean(record):
 
 @pytest.mark.parametrize(
     ("seed_count", "baseline_worker_count", "convert_record"),
-    [(4, 64, dict), (64, 64, dict), (0, 32, dict), (0, 64, convert_to_flat_mean)],
+    [
+        (4, 64, dict),
+        (64, 64, dict),
+        pytest.param(
+            0,
+            32,
+            dict,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=IncorrectBehaviorError,
+                reason="the sampled tests of further workers offset omitted failures",
+            ),
+        ),
+        (0, 64, convert_to_flat_mean),
+    ],
 )
 def test_workers_of_the_baseline_show_omitted_failures(
     seed_count, baseline_worker_count, convert_record
@@ -161,9 +176,8 @@ def test_workers_of_the_baseline_show_omitted_failures(
     options = {"at_least": 0, "allow_different_tests": True, "score_range": (0, 1)}
     report = forkline.evaluate_gate(*runs, **options)
     assert report.decision == "inconclusive"
-    assert (
-        sum(part.share for part in report.missing.parts) > 0.15
-    )  # Of 0.25; further workers add only shared tests.
+    share = sum(part.share for part in report.missing.parts)
+    assert_correct(share > 0.2, share)
 
 
 @pytest.mark.parametrize(

@@ -82,3 +82,10 @@ def test_whole_sampled_workers_lack_nothing_of_a_known_suite(has_trigger):
     options = {"expected_tests": 100} if has_trigger else {}
     report = forkline.evaluate_gate(records, at_least=0.5, expected_worker_tests=20, **options)
     assert_correct(not report.missing.parts, report.missing.parts)
+
+
+@xfail_with_trigger("with unequal numbers of workers, each test's chance difference is a lack")
+def test_sampled_workers_that_share_seeds_decide_with_one_further_worker(has_trigger):
+    runs = draw_sampled_run(1, 0.6, 32 + has_trigger, 4), draw_sampled_run(2, 0.5, 32, 4)
+    report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True)
+    assert_correct(report.decision == "pass", report.missing.parts)

@@ -5,6 +5,7 @@ import pytest
 import forkline
 from tests.analysis.score_series import build_worker_runs
 from tests.cli.gate_inputs import create_run
+from tests.gates.worker_designs import draw_sampled_run
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
 
@@ -54,3 +55,24 @@ def test_earlier_amendment_with_exclusions_hides_no_late_record(client, run_id, 
         client.submit_many(run_id, build_run(0))
     best = client.rank_runs(prefix=run_id).tied_for_best
     assert_correct(best != [f"{run_id}-copy"], best)
+
+
+@xfail_with_trigger("a gate that has expected_tests expects equal trials of every sampled test")
+def test_trend_of_sampled_runs_decides_with_one_undrawn_test(has_trigger):
+    runs = {f"step-{step}": draw_sampled_run(step, 0.5 + step / 10) for step in range(3)}
+    for record in runs["step-1"] if has_trigger else ():
+        scores = record["scores"]
+        if "t0-0" in scores:
+            other_test = next(f"t{n}-0" for n in range(100) if f"t{n}-0" not in scores)
+            scores[other_test] = scores.pop("t0-0")
+    trend = forkline.find_regressions(runs)
+    assert_correct(trend.is_conclusive, trend.checkpoints[1].missing)
+
+
+@xfail_with_trigger("the labels of an amendment are counted only after the records are copied")
+def test_amendment_of_a_run_with_many_labels_is_sealed(client, run_id, try_on_cluster, has_trigger):
+    labels = {f"k{index}": "v" for index in range(61 + has_trigger)}
+    records = [record | {"worker_id": name} for record in build_run(70) for name in "ab"]
+    create_run(client, run_id, records, labels=labels)
+    result = try_on_cluster("runs", "amend", run_id, f"{run_id}-copy", "--exclude-worker", "a")
+    assert_correct(result.exit_code == 0, result)

@@ -1,5 +1,7 @@
 """Gates pass where what is missing, or a false declaration, leaves no trace in the records."""
 
+import random
+
 import pytest
 
 import forkline
@@ -86,4 +88,19 @@ def test_slice_of_shared_seeds_shows_omitted_failures(has_trigger):
         record["tags"] = {test: {"suite": "s"} for test in record["scores"]}
     where = {"suite": "s"} if has_trigger else None
     report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True, where=where)
+    assert_correct(report.decision != "pass", report.gate_interval)
+
+
+@xfail_with_trigger("the sampled tests of further workers offset omitted failures")
+def test_further_sampled_workers_hide_no_omitted_failures(has_trigger):
+    def draw_run(seed, pass_rate, worker_count):
+        rng, records = random.Random(seed), []
+        for worker in range(worker_count):
+            tests = [*range(20), *rng.sample(range(20, 320), 80)]
+            scores = {f"t{test}": int(rng.random() < pass_rate) for test in tests}
+            records.append({"worker_id": f"w{worker}", "scores": scores})
+        return records
+
+    runs = omit_failures(draw_run(0, 0.45, 48 if has_trigger else 32)), draw_run(1, 0.5, 32)
+    report = forkline.evaluate_gate(*runs, at_least=0, score_range=(0, 1))
     assert_correct(report.decision != "pass", report.gate_interval)
