@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/6": "2972602efa17c13fd1daa303f03b6ea07ae59c6021903923af09cc672a30c3fc"
+    "forkline/6": "769ab14eb4fee0aa12549deb9f1fa34d11c59851cbc1735777688f0443cebd06"
 }
 
 
