@@ -31,7 +31,7 @@ CHANGES_LABEL = "amendment"  # a summary and a digest of what an amendment adds 
 ARCHIVE_TYPE = "application/octet-stream"
 NDJSON_TYPE = "application/x-ndjson"
 RECORD_COUNT_HEADER = "Forkline-Record-Count"  # a whole export has at least this many lines
-MAX_LABEL_LENGTH = 1024
+MAX_LABEL_COUNT, MAX_LABEL_LENGTH = 64, 1024
 REQUEST_ID_HEADER = "Forkline-Request-Id"
 CLUSTER_ID_HEADER = "Forkline-Cluster-Id"
 # These options describe the workers of one run, so they never apply to the run it is compared with.
@@ -49,7 +49,7 @@ DESIGN_OPTION_NAMES = ("branch_depth", "max_missing_share", "repeats", "precisio
 _Name = Annotated[str, Meta(min_length=1, max_length=1024)]
 RunLabels = Annotated[
     dict[Annotated[str, Meta(max_length=128)], Annotated[str, Meta(max_length=1024)]],
-    Meta(max_length=64),
+    Meta(max_length=MAX_LABEL_COUNT),
 ]
 _ScoreBound = Annotated[float, Meta(ge=-1e30, le=1e30)]
 # The lowest and the highest possible score. msgspec 0.23 reads invalid memory for a union of a

@@ -102,3 +102,18 @@ def test_resumed_amendment_counts_the_late_records_that_it_adds(
     submit_late_record(client, original_id, "later")
     amend_run("a", "a2", "--add-late")
     assert client.rank_runs(prefix=run_id).tied_for_best == [f"{run_id}-a2"]
+
+
+def test_amendment_without_space_for_its_labels_creates_no_run(client, run_id, run_on_cluster):
+    labels = {f"k{index}": "v" for index in range(62)}
+    create_run(client, run_id, [build_shard(name, 70) for name in "ab"], labels=labels)
+    arguments = "runs", "amend", run_id, f"{run_id}-copy", "--exclude-worker", "a"
+
+    assert "would have 65 labels" in " ".join(
+        run_on_cluster(*arguments, exit_code=2).stderr.split()
+    )
+    with pytest.raises(forkline.RunNotFoundError):
+        client.get_run(f"{run_id}-copy")
+    client.edit_labels(run_id, {"k0": None})
+    run_on_cluster(*arguments)
+    assert client.get_run(f"{run_id}-copy").state == "sealed"

@@ -67,12 +67,3 @@ def test_trend_of_sampled_runs_decides_with_one_undrawn_test(has_trigger):
             scores[other_test] = scores.pop("t0-0")
     trend = forkline.find_regressions(runs)
     assert_correct(trend.is_conclusive, trend.checkpoints[1].missing)
-
-
-@xfail_with_trigger("the labels of an amendment are counted only after the records are copied")
-def test_amendment_of_a_run_with_many_labels_is_sealed(client, run_id, try_on_cluster, has_trigger):
-    labels = {f"k{index}": "v" for index in range(61 + has_trigger)}
-    records = [record | {"worker_id": name} for record in build_run(70) for name in "ab"]
-    create_run(client, run_id, records, labels=labels)
-    result = try_on_cluster("runs", "amend", run_id, f"{run_id}-copy", "--exclude-worker", "a")
-    assert_correct(result.exit_code == 0, result)

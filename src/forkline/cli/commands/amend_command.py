@@ -27,6 +27,7 @@ from forkline.schema import (
     CHANGES_LABEL,
     GAP_LABEL,
     LATE_COUNT_LABELS,
+    MAX_LABEL_COUNT,
     MAX_LABEL_LENGTH,
     ORIGINAL_LABEL,
 )
@@ -80,20 +81,31 @@ class Amendment:
         expected_workers = expected_count and max(1, expected_count - self._count_excluded_jobs())
         roster = self._build_roster() if source.roster_digest else None
         inherited = {k: v for k, v in source.labels.items() if k not in LATE_COUNT_LABELS.values()}
+        labels, count_labels = (
+            inherited | labels | self._build_provenance(),
+            self._build_late_count_labels(),
+        )
+        if (label_count := len(labels | count_labels)) > MAX_LABEL_COUNT:
+            raise InvalidRequestError(
+                f"the amendment would have {label_count} labels, and the limit is "
+                f"{MAX_LABEL_COUNT}; remove some with `forkline runs label {source.run_id} "
+                "--remove NAME`",
+                field="labels",
+            )
         client.create_run(
             new_run_id,
             **get_run_arguments(source),
             require_scores=source.require_scores,
             expected_workers=None if roster else expected_workers,
             roster=roster,
-            labels=inherited | labels | self._build_provenance(),
+            labels=labels,
         )
         kept_lines = (line for line in self._iterate_lines() if not self._is_excluded(line))
         digest = compute_record_set_digest(
             client.submit_batches(new_run_id, join_lines(kept_lines))
         )
         # Not a label of the creation, because a resumed amendment may find more late records.
-        client.edit_labels(new_run_id, self._build_late_count_labels())
+        client.edit_labels(new_run_id, count_labels)
         try:
             result = client.seal(new_run_id, allow_incomplete=allow_incomplete)
         except RunIncompleteError as error:
