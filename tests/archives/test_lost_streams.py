@@ -1,6 +1,7 @@
 """Acknowledged records stay readable when a roster, an archive or the result cannot be had."""
 
 import asyncio
+import inspect
 from unittest import mock
 
 import msgspec
@@ -11,12 +12,14 @@ from forkline.cluster_schema import LossAcceptance
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Stream
 from forkline.reduce.client import ReducerClient
+from forkline.replication.replica_messages import CountRecords
 from forkline.replication.streams import StreamTable
 from forkline.schema import RunConfig
 from forkline.service import lifecycle, roster
 from forkline.service.background import maintenance
 from forkline.service.background.run_mover import RunMover
 from forkline.service.cluster_service import ClusterService
+from forkline.storage import batch_store
 from forkline.storage.archive_store import ArchiveStore
 from tests.service.test_roster import CONFIG, ROSTER_RECORDS
 from tests.simulator import progress
@@ -45,8 +48,21 @@ async def create_roster_run(script: Script, machine: Machine) -> RunClient:
     return client
 
 
+async def free_dropped_batches(script: Script, machine: Machine, stream_id: str) -> None:
+    """Have the log's compaction free the segments from which the archive could be rebuilt."""
+    handlers = script.cluster.network.servers[machine.replica_name].handlers
+    store = inspect.unwrap(handlers[CountRecords]).__self__.store
+    machine.replica_loop.call_soon(store.log.rotate_segment)
+    with mock.patch.multiple(batch_store, COMPACTION_DELAY_SECONDS=0, MIN_LIVE_FRACTION=1):
+        async with asyncio.timeout(SETTLING_SECONDS):
+            while store.list_dropped_batches(stream_id) or store.log.released_segments:
+                await wait_one_step()
+
+
 async def remove_archives(script: Script, stream: Stream) -> dict[str, File]:
-    """Return one of the files, by its path."""
+    """Remove every copy of the stream. Return one of the archives, by its path."""
+    for name in stream.replicas:
+        await free_dropped_batches(script, script.cluster.nodes[name], stream.stream_id)
     path = ArchiveStore.get_path(stream.stream_id)
     for name in stream.replicas:
         file_system = script.cluster.nodes[name].file_system

@@ -199,3 +199,34 @@ def test_scrub_replaces_a_segment_whose_table_or_index_is_damaged(tmp_path, targ
     for path in tmp_path.glob("log/*.index"):
         path.unlink()
     assert asyncio.run(reopen_and_read(tmp_path, "a#0")) == batches
+
+
+def test_restored_stream_has_the_dropped_batches_that_a_replay_would_find(tmp_path, monkeypatch):
+    monkeypatch.setattr(batch_store, "COMPACTION_DELAY_SECONDS", 0)
+    batches = [build_batch("sealed#0", sequence) for sequence in range(3)]
+
+    async def drop_and_restore():
+        async with open_store(tmp_path) as (store, _):
+            for batch in batches:
+                store.add(batch)
+                if batch.sequence:  # only the first segment has no live batch after the drop
+                    store.add(build_batch("open#0", batch.sequence, 9000))
+                store.log.rotate_segment()
+            await store.log.flush()
+            store.drop_stream("sealed#0")
+            assert store.list_dropped_batches("sealed#0") == {b"origin": [0, 3]}
+            await store.compact(max_copy_bytes=2**20)
+            await store.log.recycle_segments(store.log.released_segments.copy())
+            assert store.list_batches("sealed#0") == {}
+            for _ in range(2):
+                assert store.list_dropped_batches("sealed#0") == {b"origin": [1, 3]}
+                store.restore_stream("sealed#0")
+                assert store.get_min_copy_bytes(0) == 0, "a segment counts as sparse"
+                assert await read_all(store, "sealed#0") == batches[1:]
+                assert await reopen_and_read(tmp_path, "sealed#0") == batches[1:]
+                store.drop_stream("sealed#0")
+            store.drop_stream("open#0")
+            await store.compact(max_copy_bytes=2**20)
+            assert store.list_dropped_batches("sealed#0") == {}
+
+    asyncio.run(drop_and_restore())

@@ -25,6 +25,7 @@ from forkline.replication.replica_messages import (
     QuorumReply,
 )
 from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.storage.batch_sets import unite_batches
 
 MAX_BLOCKER_COUNT = 1000  # beyond this, the status only counts sealed runs that lack an archive
 NO_OBJECT_STORE_MESSAGE = "archives are in an object store; start the node with --object-store-url"
@@ -121,6 +122,8 @@ class ArchiveManager:
                 try:
                     await self.producer.obtain_archive(run, stream)
                 except (UnavailableError, StorageFullError):
+                    if stream.state == "archived":
+                        self._restore_dropped_batches(stream.stream_id)
                     await self._report_loss(run, stream)
                     if stream.state == "archived":
                         await self._replicate_remaining_batches(run, stream)
@@ -133,6 +136,12 @@ class ArchiveManager:
                 await self.producer.salvage_lost_batches(run, stream)
                 self._drop_batches(stream)
                 await self.mover.move_stream(run, stream)
+
+    def _restore_dropped_batches(self, stream_id: str) -> None:
+        """The log may have the only copy of a stream whose archive no replica supplies."""
+        if self._replica.store.list_dropped_batches(stream_id):
+            self._replica.store.restore_stream(stream_id)
+            self.producer.mismatched_ids.discard(stream_id)
 
     async def _replicate_remaining_batches(self, run: Run, stream: Stream) -> None:
         """Keep a second copy of what the logs have of an archived stream without an archive."""
@@ -175,7 +184,10 @@ class ArchiveManager:
         has_archive = self._archives.has_intact_archive(stream_id)
         is_unverified = self.verifier.has_unverified_file(stream_id)
         batches = self._replica.store.list_batches(stream_id)
-        if is_archived and not self.producer.may_build_from_log(stream_id):
+        dropped = {} if has_archive else self._replica.store.list_dropped_batches(stream_id)
+        if is_archived and dropped:  # the next job of the run restores them
+            batches = unite_batches([batches, dropped])
+        elif is_archived and not self.producer.may_build_from_log(stream_id):
             return CopyState(has_archive, has_archive or is_unverified, {}, batches)
         return CopyState(has_archive, has_archive or is_unverified, batches, {})
 

@@ -71,6 +71,8 @@ class BatchStore:
         self._written_bytes: Counter[int] = Counter()  # likewise, with the dropped batches
         self._shared_numbers: set[int] = set()  # of the segments that several streams have written
         self._damaged_numbers: set[int] = set()  # of the segments that failed a scrub or replay
+        # By stream ID. The `segment_bytes` of each omit the segments that were released since.
+        self._dropped_streams: dict[str, StoredStream] = {}
 
     async def load(self) -> None:
         await self.log.disk.run(functools.partial(self.log.replay, self._index_entries))
@@ -103,7 +105,34 @@ class BatchStore:
         return {} if batches == present else subtract_batches(batches, present)
 
     def drop_stream(self, stream_id: str) -> None:
-        self._live_bytes.subtract(self.streams.pop(stream_id, _EMPTY_STREAM).segment_bytes)
+        """Stop listing the stream's batches, and let a compaction release their segments."""
+        if stream_id in self.streams:
+            self.restore_stream(stream_id)
+            stream = self._dropped_streams[stream_id] = self.streams.pop(stream_id)
+            self._live_bytes.subtract(stream.segment_bytes)
+
+    def list_dropped_batches(self, stream_id: str) -> BatchSet:
+        """Return the batches that `restore_stream` would add."""
+        stream = self._dropped_streams.get(stream_id, _EMPTY_STREAM)
+        if sum(stream.segment_bytes.values()) == stream.size:
+            return self.find_missing(stream_id, copy_batches(stream.batches))
+        batches: BatchSet = {}
+        for number in stream.segment_bytes:
+            for position in _find_positions(stream, number):
+                add_batch(batches, position.origin, position.sequence)
+        return self.find_missing(stream_id, batches)
+
+    def restore_stream(self, stream_id: str) -> None:
+        """List the dropped batches that are still in a segment again, as a replay would."""
+        batches = self.list_dropped_batches(stream_id)
+        dropped = self._dropped_streams.pop(stream_id, _EMPTY_STREAM)
+        for origin, sequence in iterate_batches(batches):
+            _, _, number, offset, size, record_count, checksum = dropped.get_position(
+                origin, sequence
+            )
+            self._written_bytes[number] -= size  # `_index_batch` counts them again
+            entry = TableEntry(stream_id, origin, sequence, record_count, checksum, offset, size)
+            self._index_batch(entry, number, offset, size)
 
     def get_extents(self, stream_id: str, batches: BatchSet) -> Extents:
         """Return the positions of `batches`, all of which must be present."""
@@ -222,6 +251,10 @@ class BatchStore:
             del self._live_bytes[segment.number], self._written_bytes[segment.number]
             self._shared_numbers.discard(segment.number)
             self._damaged_numbers.discard(segment.number)
+            for stream_id, dropped in list(self._dropped_streams.items()):
+                dropped.segment_bytes.pop(segment.number, None)
+                if not any(dropped.segment_bytes.values()):
+                    del self._dropped_streams[stream_id]
             await self.log.release_segment(segment)
 
     async def _read_positions(
