@@ -1,5 +1,7 @@
 """`forkline gate` on two models of one table, and on runs."""
 
+import os
+
 import pytest
 
 POLICY = """
@@ -66,3 +68,21 @@ def test_check_of_a_pass_rate_does_not_show_the_mean_as_that_rate(run_command, t
     arguments = table, "--where", "model=new", "--pass-hat-k", 2, "--at-least", 0.1
     first_line = run_command("check", *arguments).stdout.splitlines()[0]
     assert first_line.endswith("is at least 0.1.")
+
+
+@pytest.mark.parametrize("stdin_role", ["candidate", "roster"])
+def test_every_check_reads_standard_input_and_pipes(run_command, tmp_path, stdin_role):
+    rows = "".join(f"w,t{n},{int(n > 0)}\n" for n in range(50))
+    contents = {"candidate": f"worker,id,score\n{rows}".encode(), "roster": b"w\n"}
+    policy = tmp_path / "policy.toml"
+    policy.write_text("".join(f'[[check]]\nname = "c{n}"\nat_least = 0.{n}\n' for n in (1, 2)))
+    stdin = contents.pop(stdin_role)
+    [(pipe_role, content)], (reader, writer) = contents.items(), os.pipe()
+    with open(writer, "wb") as file:
+        file.write(content)
+    with open(reader, "rb"):
+        names = {stdin_role: "-", pipe_role: f"/dev/fd/{reader}"}
+        outcome = run_command(
+            "gate", policy, names["candidate"], "--roster", names["roster"], "--json", stdin=stdin
+        )
+    assert [x["result"]["estimate"] for x in outcome.parse_json()["checks"]] == [0.98, 0.98]

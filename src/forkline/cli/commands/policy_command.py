@@ -1,5 +1,6 @@
 """`forkline gate`: every check of a policy file, with one report and one exit code."""
 
+import contextlib
 import dataclasses
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -38,6 +39,7 @@ def gate_policy(
     import msgspec
 
     from forkline.cli.commands.gate_commands import GateSelection
+    from forkline.cli.sources.buffered_inputs import BufferedInputs
     from forkline.cli.sources.source_reader import open_sources
     from forkline.gates.policy import evaluate_checks
 
@@ -52,22 +54,28 @@ def gate_policy(
             for name in ("allow_mixed_models", "allow_mixed_scoring", "test_id")
         }
         gate, given = msgspec.structs.replace(check.gate, **shared), check.method_arguments
-        with open_sources(
-            [[name] for name in names],
-            connection,
-            dataclasses.replace(selection, **shared),
-            given,
-            gate.allow_incomplete,
-            roster,
-            sides.parse_selectors(),
-        ) as sources:
+        with (
+            inputs.rewind_stdin(),
+            open_sources(
+                [[inputs.get_argument(name)] for name in names],
+                connection,
+                dataclasses.replace(selection, **shared),
+                given,
+                gate.allow_incomplete,
+                Path(inputs.get_argument(str(roster))) if roster else None,
+                sides.parse_selectors(),
+            ) as sources,
+        ):
             return GateSelection().evaluate_sources(sources, given, gate)
 
     try:
         text = policy_path.read_text(encoding="utf-8-sig")
     except UnicodeDecodeError as error:
         raise InvalidRequestError(f"{policy_path} is not UTF-8 text: {error}") from None
-    report = evaluate_checks(text, evaluate_check)
+    with contextlib.ExitStack() as stack:
+        # Each check imports the files with its own options.
+        inputs = BufferedInputs(stack, [*names, str(roster)] if roster else names)
+        report = evaluate_checks(text, evaluate_check)
     if as_json:
         print_json(report)
     else:
