@@ -106,15 +106,44 @@ def test_numbers_are_measurements_beside_declared_clusters(
 
 
 @pytest.mark.parametrize(
-    ("prefix", "value_count", "expected_code"),
-    [("r", 20, REFUSED), ("r", 2, PASSED), ("", 20, PASSED)],
+    ("name", "prefix", "value_count", "expected_code"),
+    [
+        ("repo", "r", 20, REFUSED),
+        ("repo", "r", 2, PASSED),
+        ("repo", "", 20, REFUSED),
+        ("answer_id", "", 20, REFUSED),
+        ("numSteps", "", 20, PASSED),
+        ("entropy", "1.5", 20, PASSED),
+    ],
 )
 def test_field_of_single_test_tables_is_found(
-    write_tables, gate_submissions, prefix, value_count, expected_code
+    write_tables, gate_submissions, name, prefix, value_count, expected_code
 ):
     tables = [[f"case-{n},{prefix}{n % value_count},{n % 2}"] for n in range(40)]
-    paths = write_tables("test_id,repo,score", tables)
+    paths = write_tables(f"test_id,{name},score", tables)
     assert gate_submissions([[path] for path in paths]) == expected_code
+
+
+def test_numbered_clusters_beside_declared_ones_are_found(write_tables, gate_submissions):
+    tables = [[f"q{x}-{n},r{x}-{n % 5},{n},{n % 2}" for n in range(30)] for x in range(3)]
+    paths = write_tables("test_id,repo,passage,score", tables)
+    assert gate_submissions([[path] for path in paths], "--cluster-by=repo") == REFUSED
+
+
+@pytest.mark.parametrize(("offset", "expected_names"), [(0, ["depth"]), (1, [])])
+def test_field_in_which_the_attempts_at_a_test_differ_is_no_lost_tag(offset, expected_names):
+    sketches = [
+        build_sketch("depth", {f"case-{test}": str(test % 25 + offset * trial)}, False)
+        for test in range(100)
+        for trial in range(2)
+    ]
+    assert list_lost_tags(sketches) == expected_names
+
+
+def test_single_test_has_a_sketch_of_its_ninth_field(write_tables):
+    [path] = write_tables("test_id,a,b,c,d,e,f,g,h,repo,score", [["q,s,t,u,v,w,x,y,z,django,1"]])
+    [record] = map(forkline.Record.from_stored, forkline.read_records(path))
+    assert "repo" in [name for name, *_ in record.metadata["imported_from"]["field_sketches"]]
 
 
 def test_field_of_shards_from_read_records_is_found(write_tables, client, run_id):

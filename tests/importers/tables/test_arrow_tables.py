@@ -59,7 +59,7 @@ def test_where_selects_a_model_and_metric_a_column():
     [
         (FRAME.drop(columns="trial"), "<table>: row 1 and row 2 have the same test 't0'"),
         (FRAME[:0], "<table>: no row has a score"),
-        (FRAME.assign(repo=["a", 1] * 20), "<table>: not a readable table"),
+        (FRAME.assign(repo=["a", 1] * 20), "<table>: the rows of a test differ in repo"),
         (FRAME["reward"], "<table>: not a readable table"),
     ],
 )
@@ -83,3 +83,20 @@ def test_cells_of_each_type_become_tags(cells, expected, monkeypatch):
     [stored] = forkline.read_records(table, ImportOptions(tag_columns=["kind"]))
     tags = [tags["kind"] for _, tags in sorted(forkline.Record.from_stored(stored).tags.items())]
     assert [text.removeprefix("1970-01-01 00:") for text in tags] == expected
+
+
+@pytest.mark.parametrize("index_name", [None, "task_id"])
+def test_columns_of_mixed_types_are_read_as_in_csv(tmp_path, index_name):
+    frame = pd.DataFrame(
+        {
+            "task_id": [index if index % 2 else f"t{index}" for index in range(20)],
+            "reward": [1, "fail", True, None, 0.0] * 4,
+            "answer": ["a", 1, 2**70, {"b": 1}, [2]] * 4,
+        }
+    )
+    frame.to_csv(path := tmp_path / "scores.csv", index=False)
+    frame = frame.set_index(index_name) if index_name else frame
+    original, result = frame.copy(), forkline.pool(frame)
+    assert result == forkline.pool(forkline.read_records(path, on_notice=print))
+    assert (result.estimate, result.missing_scores.count) == (0.5, 4)
+    assert frame.equals(original)

@@ -82,3 +82,32 @@ def test_error_for_invalid_utf8_names_its_line():
     chunks = ['{"id": "\xe9", "score": 1}\n'.encode()] * 2 + [b'{"id": "\xe9", "score": 1}\n']
     with pytest.raises(InvalidRecordError, match="line 3: not valid JSON in UTF-8"):
         read_json_table(iter(chunks), len)
+
+
+def write_lists(path, name, cell):
+    path.write_text("".join(json.dumps({"id": f"t{n}", name: cell}) + "\n" for n in range(20)))
+    return path
+
+
+@pytest.mark.parametrize(
+    ("name", "cell"),
+    [
+        ("passed", [True, True, True, False]),
+        ("passed", [1, 1, 1, 0]),
+        ("grade", ["pass", "pass", "pass", "fail"]),
+    ],
+)
+def test_list_of_flags_is_refused_unless_it_is_declared_as_repeats(tmp_path, name, cell):
+    path = write_lists(tmp_path / "a.jsonl", name, cell)
+    with pytest.raises(InvalidRecordError, match=r"line 1: .* pass --repeat-column :row"):
+        pool_files(path)
+    assert pool_files(path, repeat_columns=[":row"])[0].estimate == 0.75
+    assert pool_files(path, has_planned_repeats=True)[0].estimate == 0.75
+
+
+@pytest.mark.parametrize(
+    ("name", "cell", "expected"),
+    [("reward", [1, 1, 1, 0], 0.75), ("passed", [True, True], 1), ("result", [0.5, 0, 1], 0.5)],
+)
+def test_list_of_scores_or_of_equal_flags_holds_repeats(tmp_path, name, cell, expected):
+    assert pool_files(write_lists(tmp_path / "a.jsonl", name, cell))[0].estimate == expected

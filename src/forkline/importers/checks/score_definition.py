@@ -271,7 +271,7 @@ class ImportSummary(msgspec.Struct, frozen=True, kw_only=True):
     revised_worker_id: str | None = None  # this and the next are those of `AttemptVersions`
     retried_worker_id: str | None = None
     lost_tags: list[str] = []  # of `list_lost_tags`
-    text_fields: list[str] = []  # the sketched fields that have other values than numbers
+    text_fields: list[str] = []  # the sketched fields that are no measurements
 
     def list_scores(self, name: str, metric: str) -> list[DefinedScores]:
         """Return the scores of each definition, where `metric` is the one that is pooled."""
@@ -290,7 +290,7 @@ class ImportSummary(msgspec.Struct, frozen=True, kw_only=True):
 
     def describe_lost_tags(self, cluster_by: str | None) -> str | None:
         """Return the problem of the `lost_tags` that matter under `cluster_by`, and its remedy."""
-        # If the caller has named the clusters, another field of numbers counts as a measurement.
+        # If the caller has named the clusters, a measurement is not one of them.
         names = [name for name in self.lost_tags if cluster_by is None or name in self.text_fields]
         if not names or cluster_by == NO_CLUSTERS:
             return None

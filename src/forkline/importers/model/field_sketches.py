@@ -19,6 +19,18 @@ _MAX_TESTS_PER_VALUE = 4
 # A field is a tag from a mean of 2 tests for each value. The sample has a standard error of 0.2.
 _MIN_MEAN_TEST_COUNT = 1.6
 _MAX_HASH = "ffffffff"
+# Below this share, the tests with several values may be collisions of their 32-bit hashes.
+_MIN_VARYING_TEST_SHARE = 0.01
+_INTEGER = re.compile(r"-?\d+(\.0)?")
+_NAME_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
+_ID_WORDS = frozenset(("id", "idx", "index", "key", "no", "number"))
+_MEASUREMENT_WORD = re.compile(
+    r"(token|step|turn|call|message|action|iteration|attempt|error|line|word|char|character|byte"
+    r"|second|sec|minute|cent|count|score|reward|point|answer|prediction|target|label|output"
+    r"|response|result)s?|n|num|total|len|length|size|cost|usd|time|timestamp|duration|elapsed"
+    r"|latency|runtime|ms|memory|mb|mib|usage|retries|tests|passed|failed|pred|gold|expected"
+    r"|exit|status|pid|port"
+)
 _NUMBER = re.compile(r"-?\d+(\.\d+)?(e[-+]?\d+)?")
 
 
@@ -28,12 +40,21 @@ class FieldSketch(msgspec.Struct, frozen=True, array_like=True):
     name: str
     is_tag: bool
     values: tuple[tuple[str, tuple[str, ...]], ...]  # each hash, and the lowest ones of its tests
-    is_numeric: bool = False  # so it may be a measurement, whose values are equal by chance
+    # A measurement, whose values are equal by chance. Integers are IDs unless the name says so.
+    is_numeric: bool = False
     submission_hash: str = ""  # equal for the files whose tags were selected together
 
 
 def _hash_text(text: str) -> str:
     return hashlib.blake2b(text.encode(errors="replace"), digest_size=4).hexdigest()
+
+
+def _is_measurement(name: str, texts: Collection[str]) -> bool:
+    """Return whether the field `name` has numbers that do not identify groups of tests."""
+    words = [word.lower() for word in _NAME_WORD.findall(name)]
+    if not all(map(_NUMBER.fullmatch, texts)) or _ID_WORDS.intersection(words[-1:]):
+        return False
+    return any(map(_MEASUREMENT_WORD.fullmatch, words)) or not all(map(_INTEGER.fullmatch, texts))
 
 
 def build_sketch(name: str, texts_by_test: Mapping[str, str], is_tag: bool) -> FieldSketch:
@@ -44,12 +65,23 @@ def build_sketch(name: str, texts_by_test: Mapping[str, str], is_tag: bool) -> F
         if text in tests:
             tests[text].append(_hash_text(test_id))
     values = ((_hash_text(x), tuple(sorted(tests[x])[:_MAX_TESTS_PER_VALUE])) for x in texts)
-    return FieldSketch(name, is_tag, tuple(values), all(map(_NUMBER.fullmatch, texts)))
+    return FieldSketch(name, is_tag, tuple(values), _is_measurement(name, texts))
 
 
 def hash_submission(sketches: Iterable[FieldSketch]) -> str:
     """Return the `submission_hash` of the files that have these `sketches`."""
     return _hash_text(repr(sorted((sketch.name, sketch.values) for sketch in sketches)))
+
+
+def _varies_within_tests(sketches: Collection[FieldSketch]) -> bool:
+    """Return whether tables of one test differ in this field, which is then no tag among files."""
+    values_by_test: dict[str, set[str]] = defaultdict(set)
+    for sketch in sketches:
+        if not sketch.is_tag and len(sketch.values) == 1:
+            [(value, tests)] = sketch.values
+            values_by_test[tests[0]].add(value)
+    varying_count = sum(len(values) > 1 for values in values_by_test.values())
+    return varying_count > _MIN_VARYING_TEST_SHARE * len(values_by_test)
 
 
 def _is_lost_tag(sketches: Collection[FieldSketch]) -> bool:
@@ -72,6 +104,7 @@ def _is_lost_tag(sketches: Collection[FieldSketch]) -> bool:
         and sum(map(len, unions)) >= _MIN_MEAN_TEST_COUNT * len(unions)
         and any(len(tests) > count for tests, count in zip(unions, own_counts, strict=True))
         and not all(map(tagged_tests.issuperset, unions))
+        and not _varies_within_tests(sketches)
     )
 
 

@@ -18,6 +18,8 @@ from forkline.importers.model.imported_log import (
 )
 from forkline.records import record_limits
 
+_MAX_SINGLE_VALUE_SKETCH_COUNT = 64  # about 120 bytes each
+
 
 def _format_fields(source: TagFields) -> dict[str, dict[str, str]]:
     """Return the text of each field, by name and test ID."""
@@ -82,6 +84,8 @@ def assign_tags(logs: Sequence[ImportedLog], is_part_of_run: bool = False) -> No
         for source, names in kept_names.items()
     }
     names = sorted(counts, key=lambda name: (ranks[name] is not None, -counts[name], name))
+    has_single_values = all(count == 1 for count in counts.values())
+    limit = _MAX_SINGLE_VALUE_SKETCH_COUNT if has_single_values else MAX_AUTOMATIC_TAG_COUNT
     first_logs = {x.tag_fields: x for x in reversed(logs) if is_part_of_run}
     for source, log in first_logs.items():
         sketches = (
@@ -91,9 +95,9 @@ def assign_tags(logs: Sequence[ImportedLog], is_part_of_run: bool = False) -> No
             # A field that repeats here is omitted only for the limit on tags, as among all files.
             if ranks[name] != 0 or (name in kept_names[source] and counts[name] > 1)
         )
-        # The one number of a single test is usually a measurement, such as its step count.
+        # A single test's measurement, such as its step count, would refuse every large run.
         sketches = (x for x in sketches if counts[x.name] > 1 or not x.is_numeric)
-        log.field_sketches = list(islice(sketches, MAX_AUTOMATIC_TAG_COUNT))
+        log.field_sketches = list(islice(sketches, limit))
     digest = hash_submission(x for log in first_logs.values() for x in log.field_sketches)
     for log in first_logs.values():
         log.field_sketches = [

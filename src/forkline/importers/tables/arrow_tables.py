@@ -1,6 +1,7 @@
 """The reader of Parquet files, and of data frames and other tables with an Arrow interface."""
 
 import contextlib
+import sys
 from collections.abc import Iterator
 from typing import IO, Any
 
@@ -135,10 +136,34 @@ class _ColumnReader:
         return column.take_rows(slice(None)) if self._is_dictionary else column
 
 
+def _open_batches(source: Any) -> Any:
+    """Return the batches of `source`. A pandas column of mixed types becomes text, as in CSV."""
+    try:
+        return core.RecordBatchReader.from_arrow(source)
+    except Exception:  # pyarrow raises its own errors, and also `OverflowError`.
+        pandas, pyarrow = sys.modules.get("pandas"), sys.modules.get("pyarrow")
+        if not (pandas and pyarrow and isinstance(source, pandas.DataFrame)):
+            raise
+
+    def convert_column(column: Any) -> Any:
+        try:
+            pyarrow.array(column, from_pandas=True)
+        except (pyarrow.ArrowException, OverflowError, TypeError):
+            return column.astype(object).map(str, na_action="ignore")
+        return column
+
+    frame = source.copy(deep=False)
+    for index in range(frame.shape[1]):
+        frame.isetitem(index, convert_column(frame.iloc[:, index]))
+    if frame.index.nlevels == 1:
+        frame.index = convert_column(frame.index)
+    return core.RecordBatchReader.from_arrow(frame)
+
+
 def read_arrow_table(source: Any, subject: str = "table") -> Table:
     """Return the table of an object with the method `__arrow_c_stream__`."""
     with _convert_arrow_errors(subject):
-        batches, row_count = core.RecordBatchReader.from_arrow(source), 0
+        batches, row_count = _open_batches(source), 0
         names, readers = batches.schema.names, list(map(_ColumnReader, batches.schema.types))
         for batch in batches:
             row_count += batch.num_rows

@@ -56,6 +56,9 @@ _SCORE_NAMES = (
     *("score", "reward", "correct", "is_correct", "resolved", "passed", "pass", "success"),
     *("solved", "accuracy", "acc", "exact_match", "grade"),
 )
+_VERDICT_NAME = re.compile(
+    r"(.+_)?(correct|resolved|passed|pass|passes|success|solved|results?|outcomes?)"
+)
 _FALLBACK_SCORE_NAMES = ("value", "result", "outcome")
 _OTHER_SCORE_NAME = re.compile(
     r"em|f1|acc_norm|bleu|rouge.*|rating|pass(@|_at_)\d+|.+_(score|reward|accuracy)|score_.+"
@@ -133,6 +136,11 @@ def is_run_column(name: str) -> bool:
 def is_generic_score_column(name: str) -> bool:
     """Return whether the normalized `name` leaves it to another column to name the metric."""
     return name in (DEFAULT_METRIC, *_FALLBACK_SCORE_NAMES)
+
+
+def is_verdict_column(name: str) -> bool:
+    """Return whether a column `name` says that something passed, even if its cells are numbers."""
+    return bool(_VERDICT_NAME.fullmatch(normalize_column_name(name)))
 
 
 def is_metric_name(text: str) -> bool:

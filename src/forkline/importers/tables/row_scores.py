@@ -20,7 +20,7 @@ from forkline.importers.tables.coded_columns import (
     index_within_runs,
     split_rows,
 )
-from forkline.importers.tables.columns import FILE_COLUMN
+from forkline.importers.tables.columns import FILE_COLUMN, ROW_COLUMN, is_verdict_column
 from forkline.importers.tables.scores import check_decimal_marks, parse_score
 from forkline.importers.tables.summary_rows import classify_ids, find_summary_row
 from forkline.importers.tables.table_rows import TableRows
@@ -147,6 +147,31 @@ class RowScores:
         numbers[is_special.repeat(counts)] = items
         return ScoreCells(counts, numbers)
 
+    def _check_lists(self, index: int, cells: ScoreCells) -> None:
+        """Refuse a list of unequal flags, unless the caller has said that rows have repeats.
+
+        It may hold the unit tests of one attempt, whose mean is above the rate of passed attempts.
+        """
+        if self._options.has_planned_repeats or ROW_COLUMN in self._options.repeat_columns:
+            return
+        if self.rows.header.normalized_names[index] == DEFAULT_METRIC:
+            return  # As in a record, a list of scores holds repeats.
+        table, ends = self.rows.table, cells.counts.cumsum()
+        column, is_verdict = table.columns[index], is_verdict_column(table.header[index])
+        for code in np.flatnonzero(cells.counts > 1).tolist():
+            numbers = cells.numbers[ends[code] - cells.counts[code] : ends[code]].tolist()
+            if {x for x in numbers if not math.isnan(x)} != {0, 1}:
+                continue
+            has_numbers = any(_read_number(item) in (0, 1) for item in column.values[code])
+            if is_verdict or not has_numbers:
+                raise InvalidRecordError(
+                    f"{table.get_position(int(np.argmax(column.codes == code)))}: "
+                    f"{table.header[index]} {column.values[code]!r:.100} may hold the results of "
+                    "several attempts, or those of the checks of one attempt. For attempts, pass "
+                    f"--repeat-column {ROW_COLUMN}; for checks, give each row one score",
+                    field=table.header[index],
+                )
+
     def _add_column(self, index: int) -> None:
         self.rows.check_readable(index)
         table, metrics = self.rows.table, self._read_metrics(index)
@@ -154,6 +179,7 @@ class RowScores:
         if not isinstance(column.values, NumberValues):
             check_decimal_marks(column.values, name)
         cells = self._parse_cells(column, name)
+        self._check_lists(index, cells)
         self.columns.append(ParsedColumn(metrics, column.codes, cells))
         all_rows, items = cells.expand_cells(column.codes)
         all_rows, all_scores = (
