@@ -53,6 +53,7 @@ from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest, build_options_query, build_query, build_run_path
 from forkline.client.fork_guard import FORK_LOCK
 from forkline.client.record_spool import build_spool_error
+from forkline.client.resumed_exports import iterate_export
 from forkline.cluster_schema import AcceptedLosses, ClusterStatus, LossAcceptance
 from forkline.errors import (
     ConfigurationError,
@@ -654,15 +655,14 @@ class AsyncClient:
         use the slots that a node reserves for gates.
 
         Raises:
-            UnavailableError: The stream broke. What was yielded before is not the whole export.
+            UnavailableError: The stream broke, and could not be continued. What was yielded before
+                is not the whole export.
         """
         path = build_run_path(run_id, "/late_records" if late else "/records")
         flags = ["raw=true"] * raw + ["for_gate=true"] * for_gate
         path += f"?{'&'.join(flags)}" if flags else ""
         request = ApiRequest("GET", path, run_id=run_id, is_long=True, stream_type=NDJSON_TYPE)
-        session = self._get_session()
-        reply = await session.send(request)
-        async with contextlib.aclosing(session.iterate_lines(reply)) as chunks:
+        async with contextlib.aclosing(iterate_export(self._get_session(), request)) as chunks:
             async for chunk in chunks:
                 yield chunk
 
