@@ -1,5 +1,6 @@
 """One run's unread replies and slow bodies stay within the budgets, and delay no other run."""
 
+import asyncio
 import contextlib
 import gzip
 import json
@@ -11,7 +12,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from forkline.records.slow_calls import SlowCall
-from forkline.server import submission
+from forkline.server import application, submission
 from forkline.server.body_parser import BodyParser
 from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS
 from forkline.settings import MIB
@@ -141,3 +142,27 @@ def test_bodies_of_one_runs_commits_are_limited_to_its_share(monkeypatch):
             may_continue.set()
         for client in clients.values():
             client.read_response()
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "status"),
+    [(b"GET", b"explanation", 429), (b"GET", b"gate?at_least=0", 404), (b"POST", b"seal", 404)],
+)
+def test_reads_at_their_limit_refuse_no_seal_or_gate(monkeypatch, method, path, status):
+    monkeypatch.setattr(application, "MAX_CONCURRENT_REQUESTS", 1)
+    has_started, may_finish = threading.Event(), threading.Event()
+
+    async def get_result(*arguments):
+        has_started.set()
+        await asyncio.to_thread(may_finish.wait, TIMEOUT_SECONDS)
+        return b"{}"
+
+    with run_server() as server:
+        server.services.get_result = get_result
+        reader, client = server.connect(), server.connect()
+        reader.send(encode_get(b"/v1/runs/r1/result"))
+        assert has_started.wait(TIMEOUT_SECONDS)
+        client.send(encode_get(b"/v1/runs/r2/" + path, method=method))
+        actual_status, _ = client.read_json()
+        may_finish.set()
+    assert actual_status == status

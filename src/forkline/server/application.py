@@ -3,6 +3,7 @@
 import logging
 import re
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import lru_cache
 from typing import Any
@@ -34,7 +35,7 @@ from forkline.server.http.parsing import RequestHead, parse_head
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
 from forkline.server.openapi import build_openapi_document
-from forkline.server.query_parameters import RankQuery, RunListQuery
+from forkline.server.query_parameters import GateQuery, RankQuery, RunListQuery
 from forkline.server.routes import ROUTES, STAGE_ROUTE, SUBMIT_ROUTE
 from forkline.server.routing import UNMATCHED_ROUTE_NAME, Route, match_route, parse_query
 from forkline.server.submission import Submitter, build_acknowledgement
@@ -86,7 +87,7 @@ class Application:
             openapi_document=msgspec.json.encode(build_openapi_document(ROUTES)),
         )
         self._tasks = BackgroundTasks()
-        self._limited_count = 0
+        self._request_counts = Counter[str]()
         # The sandboxes of a run send heads that differ only in a few values of Content-Length.
         self._get_cached_request = lru_cache(_HEAD_CACHE_SIZE)(self._build_request)
 
@@ -149,11 +150,13 @@ class Application:
     ) -> None:
         route = _ROUTES_BY_NAME[request.route_name]
         is_limited = route.permission in ("read", "operate")
-        self._limited_count += is_limited
+        # Dashboards must not delay a decision, so gates and changes are counted apart from reads.
+        kind = "gate" if route.query_type is GateQuery else str(route.permission)
+        self._request_counts[kind] += 1
         try:
-            if is_limited and self._limited_count > MAX_CONCURRENT_REQUESTS:
+            if is_limited and self._request_counts[kind] > MAX_CONCURRENT_REQUESTS:
                 raise OverloadedError(
-                    f"the process handles its limit of {MAX_CONCURRENT_REQUESTS} requests"
+                    f"the process handles its limit of {MAX_CONCURRENT_REQUESTS} {kind} requests"
                 )
             response = await route.handler(self._backend, request, body)
         except Exception as error:
@@ -162,7 +165,7 @@ class Application:
                 redact_run_ids(error, claims.covers_run) if claims else error
             )
         finally:
-            self._limited_count -= is_limited
+            self._request_counts[kind] -= 1
         if route.permission in ("operate", "admin"):
             _log_operation(request, response)
         respond(response)
