@@ -383,6 +383,7 @@ class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
     """What a gate must know of a run's records, and no `Result` holds."""
 
     marked_gaps: list[str] = []  # what the runs lack from which the records were exported
+    worker_marks: list[str] = []  # the distinct values of `WORKERS_EXPORT_FIELD`
     has_imports: bool = False  # some record is from a log or table
     min_worker_test_count: int = 0  # every worker has a record with so many tests
     total_test_count: int = 0  # summed over the records

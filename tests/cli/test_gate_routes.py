@@ -230,6 +230,34 @@ def test_waived_workers_of_an_export_count_as_those_of_its_run(
     assert outcomes == [expected] * 3
 
 
+@pytest.mark.parametrize("design", ["repeated shards", "one test each"])
+def test_complete_export_has_the_expected_workers_of_its_run(
+    client, run_id, run_on_cluster, run_gate, design
+):
+    """Only that number shows that the further workers are copies, and that no test lacks any."""
+    size = 10 if design == "repeated shards" else 1
+    shards = [{f"t{x}": int(x % 5 > 0) for x in range(n, n + size)} for n in range(0, 100, size)]
+    shards = shards * 2 + shards[:2] if size > 1 else shards + shards[:2]
+    records = [{"worker_id": f"w{n}", "scores": scores} for n, scores in enumerate(shards)]
+    create_run(client, run_id, records, expected_workers=len(records) - 2, branch_depth=0)
+    create_run(client, f"{run_id}-copy", client.export_records(run_id), branch_depth=0)
+    for name, path in (run_id, "a.jsonl"), (run_id, "a.csv"), (f"{run_id}-copy", "b.jsonl"):
+        run_on_cluster("runs", "export", name, "-o", path)
+    with open("a.archive", "wb") as file:
+        file.writelines(client.download_archive(run_id))
+    gate = {"at_least": 0.65, "expected_tests": 100}
+
+    expected, *outcomes = (
+        run_gate([name], gate, "--branch-depth=0")
+        for name in (run_id, f"{run_id}-copy", "a.jsonl", "a.csv", "b.jsonl")
+    )
+    # A node's archive does not show whether its run has late records.
+    outcomes.append(run_gate(["a.archive"], gate, "--branch-depth=0", "--allow-incomplete"))
+
+    assert expected[0] == "pass"
+    assert outcomes == [expected] * 5
+
+
 @pytest.mark.parametrize(
     ("options", "message"),
     [({"stratify_by": "domain"}, "stratify_by must"), ({"metric": "cost"}, "metric must be one")],

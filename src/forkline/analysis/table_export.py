@@ -36,6 +36,7 @@ from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
+    WORKERS_EXPORT_FIELD,
     can_cancel_gap,
     list_marked_gaps,
 )
@@ -140,8 +141,9 @@ class _ExportSummary:
         marks = {name: str(mark) for name in EXPORT_FIELDS if (mark := metadata.get(name))}
         self._exports.add_item(marks.get(ID_EXPORT_FIELD, ""), self.counts.total())
         self._late_run_ids.add(marks.get(LATE_EXPORT_FIELD))
-        if OPTIONS_EXPORT_FIELD in marks:
-            self.marks[OPTIONS_EXPORT_FIELD] = marks[OPTIONS_EXPORT_FIELD]
+        self.marks |= {
+            x: marks[x] for x in (OPTIONS_EXPORT_FIELD, WORKERS_EXPORT_FIELD) if x in marks
+        }
         self.has_other_evidence |= bool(record.scores and _list_other_evidence(record))
         self._has_altered_text |= not all(texts) or list(map(str.strip, texts)) != texts
         self.imports.add_record(

@@ -11,6 +11,7 @@ from forkline.records.export_mark import (
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
     SURPLUS_EXPORT_FIELD,
+    WORKERS_EXPORT_FIELD,
     format_late_gap,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
@@ -35,6 +36,16 @@ def format_run_options(run: RunInfo | RunConfig) -> str:
     return msgspec.json.encode(options).decode() if options else ""
 
 
+def format_worker_mark(completeness: Completeness, worker_count: int) -> str:
+    """Return the `WORKERS_EXPORT_FIELD` of a run, or "" if it is open or expects no workers."""
+    if completeness.is_open or not (expected_count := completeness.expected_workers):
+        return ""
+    missing_count = completeness.missing_worker_count
+    return (
+        f"{expected_count - missing_count if missing_count else worker_count} of {expected_count}"
+    )
+
+
 def build_export_marks(
     run: RunInfo, is_late: bool, late_record_count: int | None
 ) -> dict[str, str]:
@@ -49,6 +60,8 @@ def build_export_marks(
             if lacks_others or late_record_count is None
             else format_late_gap(run.run_id, late_record_count)
         )
+    if run.expected_workers and not is_late:  # Otherwise a copy keeps the mark of its source.
+        marks[WORKERS_EXPORT_FIELD] = format_worker_mark(completeness, run.worker_count or 0)
     surplus = ""
     if run.expected_workers and not (lacks_others or is_late):
         surplus = str(max(0, (run.worker_count or 0) - run.expected_workers))

@@ -250,7 +250,7 @@ class FileSet:
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records. `forkline.pool` accepts them as they are."""
-        return ValidRecords(self._iterate_records())
+        return ValidRecords(self.archived_runs.mark_workers(self._iterate_records()))
 
     def _iterate_records(self) -> Iterator[bytes]:
         yield from encode_logs(self.logs, self._options)

@@ -26,6 +26,7 @@ from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
+    WORKERS_EXPORT_FIELD,
 )
 from forkline.records.ingest import encode_mapping
 
@@ -40,6 +41,8 @@ def build_metadata(log: ImportedLog, description: dict[str, Any]) -> dict[str, o
     marks = {INCOMPLETE_EXPORT_FIELD: log.gaps[0][:_MAX_GAP_LENGTH]} if log.gaps else {}
     if log.late_run_id:
         marks[LATE_EXPORT_FIELD] = log.late_run_id
+    if len(log.worker_marks) == 1:
+        marks[WORKERS_EXPORT_FIELD] = log.worker_marks[0]
     if log.run_options:
         marks[OPTIONS_EXPORT_FIELD] = log.run_options[0]
     elif log.cluster_by:

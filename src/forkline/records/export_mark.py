@@ -21,6 +21,7 @@ from forkline.records.record_limits import LATE_EXPORT_FIELD as LATE_EXPORT_FIEL
 from forkline.records.record_limits import MAX_RECORD_SIZE
 from forkline.records.record_limits import OPTIONS_EXPORT_FIELD as OPTIONS_EXPORT_FIELD
 from forkline.records.record_limits import SURPLUS_EXPORT_FIELD as SURPLUS_EXPORT_FIELD
+from forkline.records.record_limits import WORKERS_EXPORT_FIELD as WORKERS_EXPORT_FIELD
 
 _FIELDS_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ENCODED_PREFIX = b'"forkline_'
@@ -30,7 +31,8 @@ _ROSTER_GAP_PATTERN = re.compile(
     r"run '[^']+' (?:was sealed with ([0-9]+ of [0-9]+) workers)?(?: and )?"
     r"(?:lacks ([0-9]+) scores of its roster)?"
 )
-_WORKER_GAP_PATTERN = re.compile(r"was sealed with ([0-9]{1,18}) of ([0-9]{1,18}) workers")
+_WORKER_MARK_PATTERN = re.compile(r"([0-9]{1,18}) of ([0-9]{1,18})")
+_WORKER_GAP_PATTERN = re.compile(rf"was sealed with {_WORKER_MARK_PATTERN.pattern} workers")
 
 
 def format_late_gap(run_id: str, late_record_count: int) -> str:
@@ -52,9 +54,13 @@ def parse_roster_gap(gap: str) -> tuple[str, ...] | None:
     return match.groups("") if match else None
 
 
-def find_worker_counts(gaps: Iterable[str]) -> set[tuple[int, int]]:
-    """Return the reported and the expected workers of each run that lacks some in `gaps`."""
-    matches = filter(None, map(_WORKER_GAP_PATTERN.search, gaps))
+def find_worker_counts(gaps: Iterable[str], worker_marks: Iterable[str]) -> set[tuple[int, int]]:
+    """Return the reported and the expected workers of each exported run.
+
+    `gaps` take precedence, because a copy of a run may expect more workers than its records mark.
+    """
+    matches = list(filter(None, map(_WORKER_GAP_PATTERN.search, gaps)))
+    matches = matches or list(filter(None, map(_WORKER_MARK_PATTERN.fullmatch, worker_marks)))
     return {(int(match[1]), int(match[2])) for match in matches}
 
 
@@ -110,8 +116,9 @@ def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
             stored_mark = str(msgspec.json.decode(metadata[ID_EXPORT_FIELD]) or "")
             added = added | {ID_EXPORT_FIELD: join_export_ids(stored_mark, export_id)}
         if len(line := _encode_line(fields, kept | added)) > MAX_RECORD_SIZE:
-            # The ID must not make an accepted record too large to be read again.
-            added = {name: text for name, text in added.items() if name != ID_EXPORT_FIELD}
+            # These marks must not make an accepted record too large to be read again.
+            omitted_names = ID_EXPORT_FIELD, WORKERS_EXPORT_FIELD
+            added = {name: text for name, text in added.items() if name not in omitted_names}
             line = _encode_line(fields, kept | added)
         lines.append(line)
     return b"".join(lines)

@@ -18,6 +18,7 @@ INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"  # a sentence on what the run la
 OPTIONS_EXPORT_FIELD = "forkline_options"  # the run's `MethodOptions`, as JSON text
 # The run's workers beyond the expected ones. Only imported records without a worker ID have it.
 SURPLUS_EXPORT_FIELD = "forkline_surplus_workers"
+WORKERS_EXPORT_FIELD = "forkline_workers"  # "N of M": a sealed run's reported and expected ones
 LATE_EXPORT_FIELD = "forkline_late_records"  # the ID of the run whose seal a record missed
 ID_EXPORT_FIELD = "forkline_export"  # the exports that held the record; see `export_ids`
 EXPORT_FIELDS = (
@@ -26,6 +27,7 @@ EXPORT_FIELDS = (
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
     SURPLUS_EXPORT_FIELD,
+    WORKERS_EXPORT_FIELD,
 )
 MAX_MARKED_METADATA_SIZE = 2 * MAX_METADATA_SIZE  # the marks count only toward this limit
 MAX_METADATA_DEPTH = 32

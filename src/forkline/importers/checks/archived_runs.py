@@ -9,9 +9,13 @@ import msgspec
 
 from forkline.errors import CorruptDataError
 from forkline.gates.completeness import Completeness
-from forkline.gates.exports import format_run_options
+from forkline.gates.exports import format_run_options, format_worker_mark
 from forkline.records.encoding import decode_record, encode_record
-from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.export_mark import (
+    INCOMPLETE_EXPORT_FIELD,
+    OPTIONS_EXPORT_FIELD,
+    WORKERS_EXPORT_FIELD,
+)
 from forkline.records.formats.archive_description import ArchiveDescription, decode_description
 from forkline.results import Result
 from forkline.schema import RunConfig
@@ -23,16 +27,26 @@ class ArchivedRuns:
 
     configs: list[RunConfig] = field(default_factory=list)
     gaps: list[str] = field(default_factory=list)
+    worker_marks: list[str] = field(default_factory=list)  # of the sealed runs that expect workers
+
+    def mark_workers(self, records: Iterator[bytes]) -> Iterator[bytes]:
+        """Yield `records`. If one archived run expects workers, the first has that mark."""
+        has_mark = len(self.worker_marks) == 1
+        return _add_marks(records, {WORKERS_EXPORT_FIELD: self.worker_marks[0]} if has_mark else {})
 
     def mark_first_record(self, records: Iterator[bytes]) -> Iterator[bytes]:
         """Yield the `records` of one archive, the first with the marks of an export."""
         marks = {INCOMPLETE_EXPORT_FIELD: self.gaps[0]} if self.gaps else {}
         for text in filter(None, map(format_run_options, self.configs)):
             marks[OPTIONS_EXPORT_FIELD] = text
-        if marks and (stored := next(records, None)):
-            fields = decode_record(stored).to_dict()
-            yield encode_record(fields | {"metadata": (fields.get("metadata") or {}) | marks})
-        yield from records
+        return _add_marks(records, marks)
+
+
+def _add_marks(records: Iterator[bytes], marks: dict[str, str]) -> Iterator[bytes]:
+    if marks and (stored := next(records, None)):
+        fields = decode_record(stored).to_dict()
+        yield encode_record(fields | {"metadata": (fields.get("metadata") or {}) | marks})
+    yield from records
 
 
 def read_archived_runs(paths: Sequence[Path], allow_unknown_gaps: bool) -> ArchivedRuns:
@@ -65,6 +79,8 @@ def read_archived_runs(paths: Sequence[Path], allow_unknown_gaps: bool) -> Archi
         result = msgspec.json.decode(last.result, type=Result | None)
         completeness = Completeness.from_labels(run_id, last.config.labels)
         completeness = completeness.add_result(result) if result else completeness
+        if result and (mark := format_worker_mark(completeness, result.worker_count)):
+            runs.worker_marks.append(mark)
         gaps = [gap] if (gap := completeness.describe_run(includes_late_records=False)) else []
         if (count := len({part.part_index for part in parts})) < last.part_count:
             gaps.append(

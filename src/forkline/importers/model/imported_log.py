@@ -107,6 +107,7 @@ class ImportedLog:
     exported_description: ImportDescription | None = None  # of that record
     evidence: dict[str, list[str]] | list[str] = field(default_factory=list)  # other than tests
     run_options: list[str] = field(default_factory=list)  # of exported runs, as JSON
+    worker_marks: list[str] = field(default_factory=list)  # their `WORKERS_EXPORT_FIELD`
     diagnostics: list[str] = field(default_factory=list)
     test_names: dict[str, str] = field(default_factory=dict)  # for people, by test ID
     # Keys that identify a test in every file of a data set, and the test ID that each has here.

@@ -41,6 +41,7 @@ from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
+    WORKERS_EXPORT_FIELD,
     can_cancel_gap,
 )
 
@@ -90,6 +91,7 @@ def _add_marks(table: Table, log: ImportedLog) -> None:
     """Give `log` what `table` says about its run, also in the rows that `where` leaves out."""
     log.gaps += _read_export_marks(table, INCOMPLETE_EXPORT_FIELD)
     log.run_options += _read_export_marks(table, OPTIONS_EXPORT_FIELD)
+    log.worker_marks += _read_export_marks(table, WORKERS_EXPORT_FIELD)
 
 
 def _describe_partial_exports(tables: Sequence[Table]) -> list[str]:

@@ -25,27 +25,34 @@ def build_evidence(
         replace(run, survey=item.summary, option_marks={*run.option_marks, *item.option_marks})
         for run, item in zip(inputs, surveys, strict=True)
     ]
-    if gate.allow_incomplete and isinstance(document, Result):
-        document = _add_marked_workers(document, surveys[0].summary)
-    elif gate.allow_incomplete and isinstance(document, Comparison):
-        a, b = map(_add_marked_workers, (document.a, document.b), (x.summary for x in surveys))
+    if isinstance(document, Result):
+        document = _add_marked_workers(document, surveys[0].summary, gate)
+    else:
+        a = _add_marked_workers(document.a, surveys[0].summary, gate)
+        b = _add_marked_workers(document.b, surveys[1].summary, gate)
         document = structs.replace(document, a=a, b=b)
     return GateEvidence(document, options, surveyed)
 
 
-def _add_marked_workers(result: Result, survey: SurveySummary) -> Result:
-    """Return the `result` of an export with the workers that its run lacks, as its mark says.
+def _add_marked_workers(result: Result, survey: SurveySummary, gate: GateOptions) -> Result:
+    """Return the `result` of an export with the workers that its run expects, as its marks say.
 
-    Waived workers still matter: they explain absent tests, and may have had further clusters.
+    That number gives the planned attempts at each test. Waived workers still matter: they explain
+    absent tests, and may have had further clusters.
     """
-    counts = find_worker_counts(survey.marked_gaps)
+    counts = find_worker_counts(survey.marked_gaps, survey.worker_marks)
     is_open = result.run_id and result.state != "sealed"
     if len(counts) != 1 or result.expected_workers or is_open:
         return result
     reported_count, expected_count = counts.pop()
-    is_whole_run = 0 <= result.worker_count - reported_count <= survey.retry_worker_count
-    if not (is_whole_run and reported_count < expected_count):
-        return result
+    if not 0 <= result.worker_count - reported_count <= survey.retry_worker_count:
+        return result  # The records are not those of the run.
+    if reported_count >= expected_count:
+        return structs.replace(
+            result, expected_workers=expected_count or None, missing_worker_count=0
+        )
+    if not gate.allow_incomplete:
+        return result  # The gate refuses it for its gap.
     return structs.replace(
         result,
         is_incomplete=True,

@@ -30,7 +30,11 @@ from forkline.pooling.surveys.arrival_order import add_arrival_order
 from forkline.pooling.surveys.import_survey import summarize_imports
 from forkline.records.export_ids import ExportCounter, format_export_id
 from forkline.records.export_mark import ID_EXPORT_FIELD, list_marked_gaps, select_export_marks
-from forkline.records.record_limits import LATE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.record_limits import (
+    LATE_EXPORT_FIELD,
+    OPTIONS_EXPORT_FIELD,
+    WORKERS_EXPORT_FIELD,
+)
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.results import Result, SurveySummary
 
@@ -83,7 +87,10 @@ def compute_survey(
         import_error = str(error)
     has_imports = bool(imports or import_error)
     options = {marks[OPTIONS_EXPORT_FIELD] for marks, _ in groups if OPTIONS_EXPORT_FIELD in marks}
-    summary = msgspec.structs.replace(summary, marked_gaps=gaps, has_imports=has_imports)
+    workers = {marks[WORKERS_EXPORT_FIELD] for marks, _ in groups if WORKERS_EXPORT_FIELD in marks}
+    summary = msgspec.structs.replace(
+        summary, marked_gaps=gaps, worker_marks=sorted(workers), has_imports=has_imports
+    )
     return RecordSurvey(summary, sorted(options), imports, import_error)
 
 
