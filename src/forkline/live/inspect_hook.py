@@ -44,7 +44,7 @@ class ForklineHooks(Hooks):
         if data.log.status == "success":
             self._get_reporter().add_log(data.eval_id, data.log.location)
         else:
-            self._get_reporter().fail_task(data.eval_id)
+            self._get_reporter().fail_task(data.eval_id, data.log.location)
 
     async def on_run_end(self, data: RunEnd) -> None:
         reporter = self._get_reporter()

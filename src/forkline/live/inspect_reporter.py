@@ -24,7 +24,9 @@ from forkline.importers.model.import_description import AbsentLog
 from forkline.importers.model.imported_log import ImportedLog
 from forkline.importers.model.run_labels import MODEL_LABEL, TEST_ID_LABEL, build_import_labels
 from forkline.live.import_labels import find_record_with_content_ids, set_import_labels
+from forkline.live.metric_aliases import encode_metric_aliases, may_need_aliases
 from forkline.live.record_sender import RecordSender
+from forkline.live.report_markers import write_report_marker
 from forkline.records import Record
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import NO_CLUSTERS
@@ -54,6 +56,7 @@ class InspectReporter:
         self._last_log: tuple[ImportedLog, ImportOptions] | None = None
         self._imported_record: Record | None = None  # if the run identifies its tests by content
         self._sent_logs: dict[str, _SentLog] = {}  # by task ID
+        self._is_unlabeled = False  # the token could not record that the run names its tests
 
     def start_task(self, header: EvalLog) -> None:
         """Create the run unless it exists, and report which samples the task plans."""
@@ -69,16 +72,22 @@ class InspectReporter:
 
     def add_log(self, eval_id: str, location: str) -> None:
         """Report the log of a task that succeeded."""
+        self._sender.add_producer(partial(self._write_marker, location))
         self._sender.add_producer(partial(self._encode_log, eval_id, location))
         self._sender.add_producer(self._encode_marks, is_required=True)
 
-    def fail_task(self, eval_id: str) -> None:
+    def fail_task(self, eval_id: str, location: str = "") -> None:
         """Make gates refuse the run, even if this process has had no test for the task's mark."""
+        self._sender.add_producer(partial(self._write_marker, location))
         self._sender.add_producer(partial(self._encode_failure, eval_id), is_required=True)
 
     def wait_until_sent(self) -> bool:
         """Return whether the run has everything that was reported."""
         self._sender.add_producer(self._complete_suite)
+        if not self._sender.wait_until_sent():
+            return False
+        # Each process reads after its logs are stored, so the last one sees those of all.
+        self._sender.add_producer(self._encode_aliases)
         return self._sender.wait_until_sent()
 
     def describe_failure(self) -> str:
@@ -133,8 +142,10 @@ class InspectReporter:
                 "it has auto_seal, so the nulls of a task's plan would seal it; submit the logs "
                 "when the evaluation has ended"
             )
-        with contextlib.suppress(ForbiddenError):  # The token may only submit.
+        try:
             self._follow_first_import(labels)
+        except ForbiddenError:  # The token may only submit.
+            self._is_unlabeled = not self._imported_record
         return ImportOptions(
             metric=run.metric,
             is_run_metric=True,
@@ -170,6 +181,11 @@ class InspectReporter:
         if not options.test_id or (log := task.convert_sample(sample, options)) is None:
             return []
         return self._encode_provisional_log(log, task.select_options(options))
+
+    def _write_marker(self, location: str) -> list[bytes]:
+        if self._is_unlabeled and location:
+            write_report_marker(location, self._run_id)
+        return []
 
     def _encode_log(self, eval_id: str, location: str) -> list[bytes]:
         if eval_id not in self._tasks:
@@ -208,3 +224,11 @@ class InspectReporter:
                     partial(self._import_log, log.location, options, has_alias or log.has_alias)
                 )
         return []
+
+    def _encode_aliases(self) -> list[bytes]:
+        """Return the metric `score` of all logs, if other processes have other scorers."""
+        logs = self._sent_logs.values()
+        has_one_metric = logs and all(x.only_metric and x.options.metric is None for x in logs)
+        if not (has_one_metric and may_need_aliases(self._client, self._run_id)):
+            return []
+        return encode_metric_aliases(self._client, self._run_id)

@@ -73,7 +73,8 @@ def submit_files(
     from forkline.cli.sources.spool import check_run_constraints, spool_records
     from forkline.cli.views.progress_bar import show_progress
     from forkline.gates.exports import get_run_arguments
-    from forkline.importers.model.run_labels import apply_run_labels
+    from forkline.importers.model.run_labels import TEST_ID_LABEL, apply_run_labels
+    from forkline.live.report_markers import has_report_marker
     from forkline.records.export_mark import remove_export_ids
 
     given, run_labels = method.build_arguments(), parse_assignments("--label", labels)
@@ -105,7 +106,8 @@ def submit_files(
             is_part_of_run=is_existing_run or not seal,
             omits_other_tasks=True,
         )
-        options = apply_run_labels(options, run.labels if run else {})
+        marked_labels = {TEST_ID_LABEL: "name"} if has_report_marker(files, run_id) else {}
+        options = apply_run_labels(options, (run.labels if run else {}) | marked_labels)
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
         _check_worker_id(source, worker_id, run)

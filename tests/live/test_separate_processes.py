@@ -1,0 +1,95 @@
+"""Processes that know nothing of each other give a run the result of all their logs."""
+
+import os
+
+import pytest
+from inspect_ai.scorer import accuracy, scorer
+
+import forkline
+from forkline.live import inspect_hook
+from forkline.live.inspect_reporter import InspectReporter
+from forkline.live.metric_aliases import encode_metric_aliases
+from forkline.tokens import create_token
+from tests.importers.inspect_logs import make_sample, make_samples, read_score, scripted, write_log
+from tests.known_issues.commands import INVALID, PASSED, REFUSED, try_command, try_on_cluster
+from tests.live.test_live_runs import SECRET, extend_report_timeout, report_live
+
+__all__ = ["extend_report_timeout", "report_live", "try_command", "try_on_cluster", "write_log"]
+
+
+@scorer(metrics=[accuracy()])
+def renamed():
+    async def score(state, target):
+        return await read_score(state, target)
+
+    return score
+
+
+@pytest.fixture
+def report_task(write_log, report_live, run_id, monkeypatch):
+    """A function that reports a task of two epochs with a new reporter, as a process has."""
+
+    def report(name, task_scorer):
+        reporter = InspectReporter(os.environ["FORKLINE_URL"], run_id)
+        monkeypatch.setattr(inspect_hook.ForklineHooks, "_get_reporter", lambda _: reporter)
+        samples = [make_sample([1, int(n > 0)], f"{name} {n}") for n in range(10)]
+        with report_live():
+            write_log(samples, name=name, scorer=task_scorer, epochs=2)
+
+    return report
+
+
+def test_differently_named_scorers_are_gated_like_their_logs(
+    report_task, try_on_cluster, client, run_id
+):
+    for name, task_scorer in ("a", scripted()), ("b", renamed()), ("c", scripted()):
+        report_task(name, task_scorer)
+    assert encode_metric_aliases(client, run_id) == []
+    assert client.seal(run_id).estimate == pytest.approx(0.95)
+    options = "--metric=score", "--branch-depth=0", "--at-least=0.7", "--json"
+    logs, live = (try_on_cluster("check", name, *options) for name in ("logs/", run_id))
+    assert (logs.exit_code, live.exit_code) == (PASSED, PASSED), live
+    assert live.parse_json()["gate_interval"] == logs.parse_json()["gate_interval"]
+
+
+def test_two_scorers_of_one_task_are_refused_like_their_logs(
+    report_task, try_on_cluster, client, run_id
+):
+    for task_scorer in scripted(), renamed():
+        report_task("a", task_scorer)
+    client.seal(run_id)
+    for name in "logs/", run_id:
+        assert try_on_cluster("check", name, "--at-least=0.5").exit_code in (INVALID, REFUSED)
+
+
+@pytest.mark.parametrize("has_two_scorers", [False, True])
+def test_equal_scorers_and_tasks_with_several_get_no_alias(
+    report_task, client, run_id, has_two_scorers
+):
+    report_task("a", [scripted(), renamed()] if has_two_scorers else scripted())
+    report_task("b", scripted())
+    assert "score" not in client.seal(run_id).metrics
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_logs_of_a_live_run_count_once_with_a_submit_token(
+    write_log, try_command, start_cluster, monkeypatch, is_directory
+):
+    urls = start_cluster(1, secret=SECRET).urls
+    with forkline.Client(urls, token=create_token(SECRET, "operate")) as operator:
+        operator.create_run("run")
+        operator.create_run("run-2")
+        monkeypatch.setenv("FORKLINE_URL", urls[0])
+        monkeypatch.setenv("FORKLINE_RUN", "run")
+        monkeypatch.setenv("FORKLINE_TOKEN", create_token(SECRET, "submit", "run"))
+        log = write_log(make_samples(*[[1]] * 10))
+        monkeypatch.delenv("FORKLINE_RUN")
+        path = "logs/" if is_directory else log.location
+        assert try_command("runs", "submit", "run", path).exit_code == PASSED
+        assert operator.seal("run").design.test_count == 10
+        assert operator.evaluate_gate("run", at_least=0.5).decision == "pass"
+        # Another run still gets the default IDs.
+        monkeypatch.setenv("FORKLINE_TOKEN", create_token(SECRET, "submit", "run-2"))
+        assert try_command("runs", "submit", "run-2", path).exit_code == PASSED
+        [record] = operator.export_records("run-2")
+    assert not any(test_id.startswith(log.eval.task) for test_id in record.scores)
