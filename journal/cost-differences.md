@@ -55,9 +55,59 @@ Misses in 600 runs, with a shape of 0.8 against 0.1:
 
 The last column widened eight forks with equal effects of 0.3 by 47%, so the factor is 1 + 10 / K. Single runs missed in at most 3.7% of these designs, and are unchanged.
 
+## Rare outliers
+
+Those terms read the tail from the bulk. Real agents also have outliers that the bulk does not predict: in tau2-bench's telecom domain, 3 of one model's 456 attempts cost ten times the mean.
+Resampled pairs missed in up to 14% of runs and single runs in 16%. A sample without the outlier is also a sample of an agent that has none, so any fix must widen sound runs.
+
+A copy of the formula on arrays, equal to the product's to 10⁻⁹, ran about 2,400 designs with 2,000 samples each. They resample 20 to 278 tasks with 1 or 4 attempts from tau2-bench's costs and durations
+and from METR's tokens. Pairs are taken as they are and scaled to equal means. U is the share that a sample may lack, μ the mean, and ν the noise of the attempts as a share of μ.
+The table has each group's highest miss rate. *Mixtures* have 1% to 10% of attempts at 3 to 10 times the cost. *Power* is the share of a paired t test's decisions where that has 80%, for tau2-bench's agents against
+themselves; *width* is their margin over t's.
+
+| Option | tau2: pairs | One run | METR: pairs, unscaled | Scaled | Mixtures, pairs | Power | Width |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 13.6% | 15.7% | 24.9% | 26.2% | 22.2% | 87% | 1.27 |
+| 5 U μ, in quadrature | 4.2% | 5.8% | 5.0% | 25.4% | 8.2% | 28% | 3.05 |
+| 4 U times the largest deviation of either run, in quadrature | 1.6% | 4.8% | 3.6% | 3.2% | 0.7% | 6% | 4.94 |
+| U μ min(8, 10 ν √2), in quadrature | 2.8% | 5.5% | 4.3% | 24.4% | 7.2% | 35% | 2.33 |
+| U min(6, 8 ν √2) times the larger mean, added to t's margin | 1.2% | 3.6% | 4.2% | 9.2% | 2.9% | 15% | 2.61 |
+| **U min(6, 8 ν) (μ + margin), added to t's margin** | 2.1% | 3.6% | 3.6% | 9.6% | 6.6% | 28% | 2.30 |
+| The same with 6 ν | 3.4% | 4.5% | 5.8% | 9.6% | 8.3% | 39% | 2.02 |
+
+One run has U min(4, 8 ν) μ. With the comparison's term, its mixtures missed in 4.0% instead of about 8%, but 32 log-normal costs were 1.21 times as wide, which broke their scenario's bound on width. Its real costs miss in at most 3.7%, with a standard error of 0.4.
+
+Scaling with ν keeps deterministic and proportional costs as they were, and lets repeats count without trusting a number of attempts that copies could raise.
+Refusing a pass without `score_range` was not needed, and would decide less: a range of 11 μ gives a margin of at least 7.7 U μ.
+
+The term fades with the skewness. A ramp from 0.3 to 0.8, in place of 0 to 0.5, let single runs miss in 6.3%. Scores of both signs must exceed two standard errors of skewness, or 30 normal scores would pay in most samples.
+
+**Checks afterwards,** on the product with 500 runs each:
+
+| Design | Before | After |
+|---|--:|--:|
+| The three worst designs of tau2-bench, new samples | 10.0% to 14.2% | 0.2% to 0.4% |
+| The same, negated | 9.4% to 14.2% | 0.2% to 0.4% |
+| The same, less their mean, so that they have both signs | 9.4% to 14.2% | 0.8% to 4.6% |
+| 18 designs from the dollar costs of METR's earlier release | Up to 3.0% | Up to 2.2% |
+
+Log-normal pairs of 15 to 30 tests, one noisier and dearer, fell from 5.6% to under 2.7% on arrays.
+
+**What it costs.** Median width over t's, for one run and for a comparison, without `score_range`:
+
+| Scores | 30 tests | 100 | 500 | 5,000 |
+|---|--:|--:|--:|--:|
+| Log-normal, shape 0.5: before | 1.33, 1.27 | 1.12, 1.06 | 1.06, 1.01 | 1.02, 1.00 |
+| After | **1.91, 3.10** | **1.63, 2.15** | **1.29, 1.50** | 1.10, 1.15 |
+| Normal around 50: before | 1.35, 1.55 | 1.18, 1.02 | 1.07, 1.00 | 1.02, 1.00 |
+| After | 1.45, 1.77 | 1.20, 1.25 | 1.07, 1.03 | 1.02, 1.00 |
+| Uniform grades: before | 1.07, 1.09 | 1.04, 1.01 | 1.03, 1.00 | 1.01, 1.00 |
+| After | 1.07, 1.17 | 1.05, 1.06 | 1.03, 1.02 | 1.01, 1.00 |
+
+Normal scores around 0, ratings and percentages of passes are within 0.01 of before. On the published results, comparisons make 34 of the t test's 38 decisions for tau2-bench (before: 38), and 409 of 445 for METR (437).
+`plan` has the same term, and names 1.6 to 2.3 times as many tests for costs. Without it, plans for 80% power reached 23% to 72%.
+
 ## What remains
 
-Twenty costs with a shape of 1.2, noise of 1.2 against 0.3 and a ratio of 1.3 miss in 5.6% of 3,000 runs. That is the worst of the 48 designs of `costs_paired`.
-
-Rare large costs that the bulk does not predict. If a tenth of the candidate's attempts cost five times as much, 15 to 500 tests miss in about 7% of runs.
-Some resampled pairs of real agents, scaled to equal means, miss in up to 12%, as the t test does in up to 15%.
+Outliers far beyond ten times the mean. One of METR's agents has a few tasks at over 25 times its mean tokens, and misses in 10% of single runs and scaled pairs.
+Mixtures with 2% to 5% tenfold attempts and little other noise miss in up to about 8%. The third option covers the pairs, but decides almost nothing.

@@ -4,7 +4,7 @@ import numpy as np
 from scipy import special, stats
 
 from calibration.one_sided import MAX_MISS_RATE, measure_design
-from calibration.tail_designs import CostPairDesign, SizedClusterDesign
+from calibration.tail_designs import SizedClusterDesign
 from forkline import compare, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.scores.score_builders import build_record, get_width, name_scores
@@ -55,17 +55,6 @@ def test_comparison_with_strata_of_two_tests_covers_rare_regressions(has_trigger
     assert_correct(miss_rate <= MAX_MISS_RATE, miss_rate)
 
 
-@xfail_with_trigger("the other costs do not predict rare attempts that cost ten times as much")
-def test_comparison_covers_rare_expensive_attempts(has_trigger):
-    rng, rate, miss_count = np.random.default_rng(0), 0.05 * has_trigger, 0
-    for _ in range(150):
-        costs = rng.lognormal(0, 0.8, 50) * rng.lognormal(0, 0.3, (2, 50))
-        costs[0] *= np.where(rng.random(50) < rate, 10, 1) / (1 + 9 * rate)
-        runs = ([build_record(0, name_scores(row))] for row in costs.tolist())
-        miss_count += compare(*runs).interval.upper < 0
-    assert_correct(miss_count <= stats.binom.ppf(0.999, 150, 0.025), miss_count)
-
-
 @xfail_with_trigger("on a slice, a fork's size is its weight, which shared tests reduce")
 def test_slice_of_forks_with_equal_attempts_is_not_refused(has_trigger):
     rng, records = np.random.default_rng(0), []
@@ -79,13 +68,6 @@ def test_slice_of_forks_with_equal_attempts_is_not_refused(has_trigger):
         )
     result = pool(records, where={"half": "0"} if has_trigger else None)
     assert_correct("informative_branch_size" not in result.warnings, result.warnings)
-
-
-@xfail_with_trigger("twenty costs that miss their tail understate its variance on the log scale")
-def test_comparison_covers_twenty_noisier_and_higher_costs(has_trigger):
-    design = CostPairDesign(20, 1.2, (1.2 if has_trigger else 0.3, 0.3), 1.3)
-    miss_count, _ = measure_design(design, 400, seed=0)
-    assert_correct(miss_count <= stats.binom.ppf(0.99, 400, 0.025), miss_count)
 
 
 @xfail_with_trigger("a failure in a small cluster weakens the trend of the scores in the sizes")

@@ -112,3 +112,16 @@ def test_plan_is_finite_for_any_pilot(seed):
     counts = [plan(explanation, x * unit).sizes[0].test_count for x in (1e-3, -0.1, 1, 1e6)]
 
     assert counts[0] > counts[1] >= counts[2] >= counts[3] >= 10
+
+
+def test_plan_allows_for_rare_expensive_attempts():
+    rng = np.random.default_rng(0)
+
+    def draw_records(test_count, ratio=1.0):
+        return [build_record(0, name_scores((ratio * rng.lognormal(0, 0.5, test_count)).tolist()))]
+
+    difference = 0.3 * math.exp(0.5**2 / 2)
+    count = plan(explain(draw_records(400)), difference, correlation=0).sizes[0].test_count
+    verdicts = [compare(draw_records(count, 0.7), draw_records(count)).verdict for _ in range(48)]
+
+    assert 48 - verdicts.count("b_higher") <= stats.binom.ppf(0.999, 48, 0.2)

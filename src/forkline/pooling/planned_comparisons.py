@@ -11,6 +11,7 @@ from scipy import special
 
 from forkline.errors import InvalidRequestError
 from forkline.pooling.numerics.group_spread import GROUP_ROW_COUNT
+from forkline.pooling.numerics.long_tails import estimate_outlier_ratio
 from forkline.pooling.numerics.margins import Bound, FactorTerm, TermKind, TestTerm
 from forkline.pooling.scores.factor_terms import Weighting
 from forkline.pooling.scores.score_fit import build_bounds, list_distances
@@ -23,6 +24,7 @@ _STABLE_VARIANCE_EXPONENT = 1.3
 # A fixed tag with fewer values, such as a difficulty, is taken to keep them in a larger run.
 _MIN_GROWING_VALUE_COUNT = 8
 _MIN_PLANNED_CLUSTER_COUNT = 2
+_MIN_COST_SKEWNESS_EXCESS = 0.25
 _MAX_WEIGHT_SHARE = 0.5  # The bound on the weights' effect is then four times the measured one.
 
 
@@ -54,6 +56,7 @@ class PlannedComparison:
     lowest: float  # the start of the range, measured from the lower mean
     width: float  # of the range; 0 if there is none
     skewness: float  # of unbounded scores
+    cost_mean: float  # the distance of their mean from 0 if they may be costs, and otherwise 0
 
     def compute_min_difference(
         self, test_count: int, branch_count: int | None, power: float
@@ -81,6 +84,12 @@ class PlannedComparison:
         position = min(1.0, (1 + 1 / width) / 2), 2 * width
         runs = rates, (width, width)
         bound = Bound(1.0, self.confidence, self.is_bounded, True, *position, *runs, 0.0)
+        if mean := self.cost_mean:
+            variation = math.sqrt(self.variance / self.weight_effect / 2) / mean
+            ratio = estimate_outlier_ratio(
+                variation, abs(self.skewness), math.inf, has_cost_sign=True, is_paired=True
+            )
+            bound = bound._replace(cost_mean=mean, tail_weight=1.0, outlier_ratio=ratio)
         return bound._replace(two_value_weight=1.0)
 
     def _list_terms(self, test_count: int, branch_count: int | None) -> list[FactorTerm]:
@@ -166,13 +175,23 @@ def list_planned_comparisons(
             lowest=min(0.0, -below - min(0.0, shift)),
             width=below + above,
             skewness=0.0 if result.score_range else spread.skewness,
+            cost_mean=abs(mean) / unit if may_be_costs else 0.0,
         )
 
+    may_be_costs = not result.score_range and _may_be_costs(mean / unit, stddev, spread.skewness)
     confidence, max_weight_ratio = result.interval.confidence, result.design.max_weight_ratio
     effect = _bound_weight_effect(spread.weight_effect, max_weight_ratio, test_count)
     shifts = [x for x in (1.0, -1.0) if not result.score_range or -below <= x <= above]
     counts = _REPEAT_COUNTS if result.repeated_pass_rates else (None,)
     return {count: [build_comparison(count or 1, x) for x in shifts or [1.0]] for count in counts}
+
+
+def _may_be_costs(mean: float, stddev: float, skewness: float) -> bool:
+    """Return whether scores are skewed away from 0, and more than if they were 0 or one value."""
+    if not (mean * skewness > 0 and stddev and abs(mean) < _MAX_LENGTH):
+        return False
+    variation = stddev / abs(mean)
+    return abs(skewness) > variation - 1 / variation + _MIN_COST_SKEWNESS_EXCESS
 
 
 def _bound_weight_effect(effect: float, max_weight_ratio: float, test_count: int) -> float:

@@ -165,3 +165,47 @@ def test_difference_covers_proportionally_higher_costs():
     miss_count, _ = measure_design(CostPairDesign(50, 1.5, (0.3, 0.3), 1.2), 300, seed=0)
 
     assert miss_count <= stats.binom.ppf(0.99, 300, 0.025)
+
+
+def test_comparison_covers_twenty_noisier_and_higher_costs():
+    miss_count, _ = measure_design(CostPairDesign(20, 1.2, (1.2, 0.3), 1.3), 400, seed=0)
+
+    assert miss_count <= stats.binom.ppf(0.99, 400, 0.025)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_comparison_covers_rare_expensive_attempts(sign):
+    rng, rate, miss_count = np.random.default_rng(0), 0.05, 0
+    for _ in range(150):
+        costs = rng.lognormal(0, 0.8, 50) * rng.lognormal(0, 0.3, (2, 50))
+        costs[0] *= np.where(rng.random(50) < rate, 10, 1) / (1 + 9 * rate)
+        runs = ([build_record(0, name_scores(row))] for row in (sign * costs).tolist())
+        miss_count += compare(*runs).verdict == ("b_higher" if sign > 0 else "a_higher")
+
+    assert miss_count <= stats.binom.ppf(0.999, 150, 0.025)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_one_run_covers_rare_expensive_attempts(sign):
+    rng, rate, miss_count = np.random.default_rng(0), 0.01, 0
+    for _ in range(200):
+        costs = rng.lognormal(-0.125, 0.5, 120) * np.where(rng.random(120) < rate, 10, 1)
+        interval = pool([build_record(0, name_scores((sign * costs).tolist()))]).interval
+        miss_count += max(sign * interval.lower, sign * interval.upper) < 1 + 9 * rate
+
+    assert miss_count <= stats.binom.ppf(0.999, 200, 0.025)
+
+
+def test_strata_do_not_hide_the_noise_of_costs_with_unequal_means():
+    rng, levels = np.random.default_rng(0), np.repeat([1, 4], 60)
+    tags = name_scores([{"level": str(level)} for level in levels])
+    costs = np.c_[[5, 1]] * levels * rng.lognormal(0, 0.4, (2, 120))
+    runs = [[build_record(0, name_scores(row), tags=tags)] for row in costs.tolist()]
+
+    plain, stratified = (compare(*runs, stratify_by=tag) for tag in (None, "level"))
+
+    excess, plain_excess = (
+        item.interval.upper + item.interval.lower - 2 * item.difference
+        for item in (stratified, plain)
+    )
+    assert excess > 0.8 * plain_excess > 0

@@ -283,7 +283,8 @@ def _sum_costs(tests: _PairedTests, side: int, query: queries.CostPowersQuery) -
     weights = tests.weigh_tests(query.sample, query.centering)[1]
     scales = tuple(map(float, (query.mean, query.highest, query.centering.scale)))
     costs = np.abs(tests.own_means[side] - query.origin)
-    sum_cost_powers(costs, weights, scales, sums := np.zeros(COST_SUM_COUNT, int))
+    residuals = (tests.values - query.centering.mean) / query.centering.unit
+    sum_cost_powers(costs, residuals, weights, scales, sums := np.zeros(COST_SUM_COUNT, int))
     return sums
 
 

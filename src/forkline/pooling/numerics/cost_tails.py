@@ -14,7 +14,8 @@ from typing import Any
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.numerics.long_tails import compute_excess_tail
 
-COST_SUM_COUNT = 7  # the weights, and three powers each of the costs and of their roots
+# The weights, three powers each of the costs and of their roots, and the squared differences.
+COST_SUM_COUNT = 8
 # This share of the mean is added to each cost, so that costs near 0 do not dominate the spread.
 _OFFSET_SHARE = 1 / 32
 _SURPLUS_TAIL_SHARE = 0.5
@@ -23,12 +24,15 @@ _MIN_ROOT_SKEWNESS, _ROOT_SKEWNESS_ERROR, _ROOT_SKEWNESS_RAMP = 0.2, 2.5, 0.3
 
 
 @compile_kernel
-def sum_cost_powers(costs: Any, weights: Any, scales: Any, sums: Any) -> None:
-    """Fill `sums` in fixed point. `scales` is (mean cost, highest cost, fixed-point scale)."""
+def sum_cost_powers(costs: Any, residuals: Any, weights: Any, scales: Any, sums: Any) -> None:
+    """Fill `sums` in fixed point. `scales` is (mean cost, highest cost, fixed-point scale).
+
+    `residuals` are the runs' differences less their mean, in the unit of the fit.
+    """
     mean, highest, scale = scales
     mean, inverse = mean / highest, 1 / highest
     center = math.sqrt(math.sqrt(mean + _OFFSET_SHARE * mean))
-    total = costs_1 = costs_2 = costs_3 = roots_1 = roots_2 = roots_3 = 0
+    total = costs_1 = costs_2 = costs_3 = roots_1 = roots_2 = roots_3 = squares = 0
     for test in range(len(costs)):
         weight, cost = weights[test] * scale, costs[test] * inverse
         x, root = cost - mean, math.sqrt(math.sqrt(cost + _OFFSET_SHARE * mean)) - center
@@ -37,7 +41,9 @@ def sum_cost_powers(costs: Any, weights: Any, scales: Any, sums: Any) -> None:
         costs_2, roots_2 = costs_2 + int(weight * x * x), roots_2 + int(weight * root * root)
         costs_3 += int(weight * x * x * x)
         roots_3 += int(weight * root * root * root)
-    for index, value in enumerate((total, costs_1, costs_2, costs_3, roots_1, roots_2, roots_3)):
+        squares += int(weight * residuals[test] * residuals[test])
+    totals = total, costs_1, costs_2, costs_3, roots_1, roots_2, roots_3, squares
+    for index, value in enumerate(totals):
         sums[index] = value
 
 
@@ -55,7 +61,7 @@ def estimate_excess_tails(
     for (total, *powers), (mean, highest) in zip(sums, costs, strict=True):
         mean /= highest
         variance, skewness = _compute_moments(*(item / total for item in powers[:3]))
-        root_variance, root_skewness = _compute_moments(*(item / total for item in powers[3:]))
+        root_variance, root_skewness = _compute_moments(*(item / total for item in powers[3:6]))
         variances.append(16 * root_variance / math.sqrt(mean))  # about that of the logarithms
         # Grades have no long tail. Scores with two values have the least possible skewness.
         if variation := math.sqrt(variance) / mean:
@@ -77,6 +83,25 @@ def estimate_excess_tails(
 def compute_cost_stddev(sums: list[int], highest: float) -> float:
     """Return the standard deviation of the costs behind the `sums` of `sum_cost_powers`."""
     return highest * math.sqrt(_compute_moments(*(item / sums[0] for item in sums[1:4]))[0])
+
+
+def measure_cost_noise(
+    sums: list[list[int]], costs: list[tuple[float, float]], unit: float
+) -> tuple[float, float]:
+    """Return the variation of one run's costs that the other's do not explain, and the skewness.
+
+    The variation is a share of the mean, and 0 for proportional costs. The skewness is the larger
+    of the two runs'. `sums` and `costs` are as for `estimate_excess_tails`.
+    """
+    (a, skewness_a), (b, skewness_b) = (
+        _compute_moments(*(item / row[0] for item in row[1:4])) for row in sums
+    )
+    (mean_a, highest_a), (mean_b, highest_b) = costs
+    a, b = math.sqrt(a) * (highest_a / mean_a), math.sqrt(b) * (highest_b / mean_b)
+    # The variance of A / mean_a - B / mean_b follows from those of A, B and A - B.
+    variance = sums[0][-1] / sums[0][0] * (unit / mean_a) * (unit / mean_b)
+    variance += a * a * (1 - mean_a / mean_b) + b * b * (1 - mean_b / mean_a)
+    return math.sqrt(max(0.0, variance) / 2), max(skewness_a, skewness_b)
 
 
 def _compute_moments(first: float, second: float, third: float) -> tuple[float, float]:

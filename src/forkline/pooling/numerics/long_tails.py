@@ -12,6 +12,29 @@ _MIN_TAIL_VARIATION, _MAX_SMALL_COST_COUNT, _SMALL_COST_COUNT_RAMP = 0.2, 50, 20
 # These are fitted likewise for differences of 15 or more pairs of costs.
 _EXCESS_TAIL_FACTOR, _MAX_EXCESS_EXTENSION, _LARGE_LOG_VARIANCE = 28, 11, 1.5
 AMPLE_COST_COUNT = 100  # below it, the limits of the extension grow in inverse proportion
+# An unseen test may exceed the others by this many standard deviations of their noise, and by at
+# most this many means. These are fitted to public costs of agents; see journal/cost-differences.md.
+_OUTLIER_STDDEV_COUNT, _MAX_OUTLIER_RATIO, _MAX_PAIRED_OUTLIER_RATIO = 8, 4, 6
+_OUTLIER_SKEWNESS_RAMP, _CHANCE_SKEWNESS_ERROR_COUNT = 0.5, 2
+
+
+def estimate_outlier_ratio(
+    variation: float, skewness: float, count: float, *, has_cost_sign: bool, is_paired: bool
+) -> float:
+    """Return the multiple of the mean by which an unseen test may exceed `count` others.
+
+    Args:
+        variation: The standard deviation of their noise, as a share of their mean.
+        skewness: Their skewness, toward the tail.
+        has_cost_sign: Whether the tail points away from 0. If it does not, the scores count as
+            costs only if they are more skewed than normal ones are by chance.
+        is_paired: Whether the run is compared with another.
+    """
+    if not has_cost_sign:
+        skewness -= _CHANCE_SKEWNESS_ERROR_COUNT * math.sqrt(6 / count)
+    weight = min(1.0, max(0.0, skewness / _OUTLIER_SKEWNESS_RAMP))
+    max_ratio = _MAX_PAIRED_OUTLIER_RATIO if is_paired else _MAX_OUTLIER_RATIO
+    return weight * min(max_ratio, _OUTLIER_STDDEV_COUNT * variation)
 
 
 @compile_helper

@@ -117,6 +117,7 @@ class Bound(NamedTuple):
     tail_side: int = 0  # the run of `cost_mean`
     tail_weight: float = 0.0  # of the allowance for that tail
     two_value_weight: float = 0.0  # at 1, unbounded runs differ as pass/fail ones do
+    outlier_ratio: float = 0.0  # an unseen test may exceed the others by this multiple of the mean
 
 
 def _build_dtype(*classes: type, **derived_fields: type) -> np.dtype[Any]:
@@ -437,6 +438,10 @@ def _compute_long_tail_margin(bound: Any, terms: Any) -> Any:
         # With effects, fewer independent units than tests may have drawn the tail.
         count *= squared_margin / (margin * margin)
         extension = max(extension, _compute_excess_extension(bound, terms, margin, count))
+    # The bulk of the costs does not predict rare outliers, such as attempts that reach a timeout.
+    # In a comparison, a sample that lacks them is low beside the other run, so its margin counts.
+    step = bound.outlier_ratio * (mean + margin * bound.is_difference)
+    extension = max(extension, bound.unseen_test_share * step)
     extension *= bound.tail_weight
     return math.sqrt(squared_margin + added + extension * (2 * margin + extension))
 

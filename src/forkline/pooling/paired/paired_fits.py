@@ -14,7 +14,11 @@ from forkline.pooling.design.score_shape import ScoreShape
 from forkline.pooling.design.strata import weigh_strata
 from forkline.pooling.numerics.arithmetic import compute_critical_value, sum_ordered
 from forkline.pooling.numerics.arrays import Floats
-from forkline.pooling.numerics.cost_tails import compute_cost_stddev, estimate_excess_tails
+from forkline.pooling.numerics.cost_tails import (
+    compute_cost_stddev,
+    estimate_excess_tails,
+    measure_cost_noise,
+)
 from forkline.pooling.numerics.margins import FactorTerm
 from forkline.pooling.paired.run_summary import FactorSummary, HypothesisSummary, IndexRequiredError
 from forkline.pooling.paired.sibling_summary import SiblingSummary
@@ -113,6 +117,7 @@ class HypothesisPair:
                 [mean for mean, _ in ranges],
                 estimate_excess_tails(powers, ranges, count, margin),
                 [compute_cost_stddev(row, x[1]) for row, x in zip(powers, ranges, strict=True)],
+                *measure_cost_noise(powers, ranges, centering.unit),
             )
         return build_fit(sums, builder, confidence, detail, tails)
 

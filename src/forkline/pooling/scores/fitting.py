@@ -10,6 +10,7 @@ from forkline.pooling.design.score_scale import ScoreScale, are_equal
 from forkline.pooling.design.score_shape import ScoreShape
 from forkline.pooling.design.strata import measure_stratum_distance
 from forkline.pooling.numerics.arithmetic import compute_critical_value, compute_unseen_share
+from forkline.pooling.numerics.long_tails import estimate_outlier_ratio
 from forkline.pooling.numerics.margins import (
     Bound,
     Position,
@@ -47,6 +48,8 @@ class PairedTails(NamedTuple):
     origin_distances: Sequence[float] = (0.0, 0.0)
     excess_tails: Sequence[float] = (0.0, 0.0)  # see `Bound.excess_tail`
     stddevs: Sequence[float] = (0.0, 0.0)  # of the tests' means
+    noise_variation: float = 0.0  # this and `skewness` are those of `measure_cost_noise`
+    skewness: float = 0.0
 
 
 class _Scales(NamedTuple):
@@ -203,6 +206,36 @@ def _build_bound(
         tail_side=side,
         tail_weight=scales.tail_weights[side],
         two_value_weight=scales.two_value_weight,
+        outlier_ratio=_measure_outlier_ratio(
+            tails.sign if tails else -sign, sums, side, origin_distance / unit, tests, tails
+        ),
+    )
+
+
+def _measure_outlier_ratio(
+    tail_sign: float,
+    sums: SampleSums,
+    side: int,
+    origin_distance: float,
+    tests: TestTerm,
+    tails: PairedTails | None,
+) -> float:
+    """Return `Bound.outlier_ratio` for the run `side`. `origin_distance` is in the fit's unit."""
+    scale, totals, count = sums.runs[side].scale, sums.totals[side], tests.effective_count
+    # Below non-negative scores, the margin for an unseen 0 already covers every outlier.
+    if scale.bounds or (tail_sign < 0 and scale.unseen_low == 0):
+        return 0.0
+    if not (origin_distance and tests.variance):
+        return 0.0
+    if tails:
+        variation, skewness = tails.noise_variation, tails.skewness
+    else:
+        error, root = math.sqrt(tests.variance), math.sqrt(count)
+        variation = error * root / origin_distance
+        skewness = tail_sign * tests.third_moment / tests.variance / error * root
+    has_cost_sign = totals.lowest_cell >= 0 if tail_sign > 0 else totals.highest_cell <= 0
+    return estimate_outlier_ratio(
+        variation, skewness, count, has_cost_sign=has_cost_sign, is_paired=bool(tails)
     )
 
 
