@@ -107,6 +107,8 @@ class RestoredSegment(msgspec.Struct, frozen=True, kw_only=True):
     conflicting_runs: dict[str, str]  # those that the cluster has otherwise, with the differences
     incomplete_run_ids: list[str] = []  # the restored ones whose late records were not all uploaded
     skipped_sealed_run_ids: list[str] = []  # the skipped ones that this segment could restore
+    # Only for the cluster's own ID: the sealed runs that it has as open runs, or with other seals.
+    lost_seal_run_ids: list[str] | None = None
 
 
 UploadId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$")]

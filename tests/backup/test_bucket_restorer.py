@@ -201,3 +201,38 @@ def test_edits_that_a_cluster_takes_from_its_own_bucket_fail_no_backup(
         summary = restore_from_bucket(client, client.get_cluster_status().cluster_id)
         assert summary.run_counts == {"sealed": 1}
         assert not write_backup(client, location).failures
+
+
+@pytest.mark.parametrize("is_sealed_again", [False, True])
+def test_restore_under_the_own_id_names_a_lost_seal(
+    start_cluster, open_bucket_client, bucket, tmp_path, is_sealed_again
+):
+    def prepare(client):
+        create_run(client, "a", RECORDS[:5], is_sealed=False)
+        create_run(client, "b", is_sealed=False)
+        wait_until(lambda: any(key.endswith("/claim") for key in list_keys(bucket, "")))
+
+    def change(client):
+        client.submit_many("a", RECORDS[5:])
+        client.seal("a")
+        wait_for_saved_run(bucket, client.get_cluster_status().cluster_id)
+
+    def has_later_value():
+        return any(run.labels and run.run_id == "a" for run in bucket.read_saved_runs(cluster_id))
+
+    arguments = [f"--object-store-url={bucket.url}"]
+    urls = copy_and_change_cluster(start_cluster, tmp_path, prepare, change, arguments)
+    with forkline.Client(urls) as client:
+        cluster_id = client.get_cluster_status().cluster_id
+        client.promote_cluster()
+        if is_sealed_again:
+            client.seal("a")
+        client.edit_labels("a", {"state": "later"})
+        wait_until(has_later_value)
+        for run_ids in (), ["a"]:
+            summary = restore_from_bucket(client, cluster_id, run_ids)
+            assert summary.restore_errors.keys() == {"a"}
+            assert summary.run_counts == ({} if run_ids else {"open": 1})
+    segment = str(summary.restore_errors["a"]).partition("--run a --segment ")[2]
+    restore_from_bucket(target := open_bucket_client(), cluster_id, ["a"], segment)
+    assert len(export_raw(target, "a")) == len(RECORDS)

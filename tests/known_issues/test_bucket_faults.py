@@ -2,7 +2,6 @@
 
 import asyncio
 
-from tests.archives.tier.test_saved_pins import lose_history, promote_cluster, unpin_run
 from tests.known_issues.expected_failures import (
     assert_correct,
     xfail_with_trigger,
@@ -16,11 +15,8 @@ from tests.simulator.steps import (
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
-    get_cluster_status,
     get_outcome,
     get_stored_run,
-    pin_run,
-    restart_with_settings,
     simulate,
 )
 
@@ -49,14 +45,15 @@ def test_deletion_frees_a_full_bucket_after_a_restart(has_trigger):
         await create_sealed_run(machine)
         cluster.bucket.refused_operations = {"write"}
         if has_trigger:
-            machine.kill_node()
-            await start_machines([machine])
+            for stopped in cluster.machines:
+                stopped.kill_node()
+            await start_machines(cluster.machines)
         cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
         await delete_run(machine)
         await asyncio.sleep(10)
         assert_correct(not cluster.bucket.list_archive_keys(), "the run's object remains")
 
-    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+    simulate(steps, archive_cache_bytes=0)
 
 
 @xfail_with_trigger("nothing tells a reboot of all nodes from copies of their block devices")
@@ -70,39 +67,3 @@ def test_uploads_continue_after_all_nodes_have_rebooted(has_trigger):
         assert_correct(get_stored_run(cluster).streams[0].stored_object, "nothing is uploaded")
 
     simulate(steps, archive_cache_bytes=2**30)
-
-
-@xfail_with_trigger("only a scrub or a read finds a missing object if the newest segment exists")
-def test_status_fails_on_a_copy_of_the_prefix_that_lacks_an_archive(has_trigger):
-    async def steps(cluster):
-        [machine], bucket = cluster.machines, cluster.bucket
-        await create_sealed_run(machine)
-        machine.kill_node()
-        bucket.damage_object(bucket.list_archive_keys()[0], is_removal=True)
-        await start_machines([machine])
-        if not has_trigger:
-            await call_ingress(machine, lambda ingress: ingress.cluster.start_scrub())
-        await asyncio.sleep(10)
-        assert_correct((await get_cluster_status(machine)).problems, "the status passes")
-
-    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
-
-
-@xfail_with_trigger("an unpin's version is below that of a pin which the lost history has repeated")
-def test_unpin_before_the_promotion_lets_the_run_expire(has_trigger):
-    async def steps(cluster):
-        [machine] = cluster.machines
-        await create_sealed_run(machine)
-        await pin_run(machine)
-        async with lose_history(cluster):
-            await unpin_run(machine)
-            await pin_run(machine)
-        if not has_trigger:
-            await promote_cluster(machine)
-        await unpin_run(machine)
-        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
-        await restart_with_settings([machine], retention_seconds=1)
-        await asyncio.sleep(3)
-        assert_correct(not get_stored_run(cluster).is_pinned, "the run is pinned again")
-
-    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)

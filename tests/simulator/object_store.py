@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from forkline.archives.tier.backup_segments import decode_segment, parse_segment_name
-from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_layout import HOLDS_DIRECTORY, ObjectLayout
 from forkline.archives.tier.object_store import MissingObjectError
 from forkline.errors import CorruptDataError, ObjectStoreError
 from forkline.metadata.model import Run, Stream, decode_value
@@ -94,7 +94,7 @@ class ObjectServer:
         if key.endswith(SUMMARY_SUFFIX):  # several replicas can upload one summary
             is_same = self._written_contents.get(key, content) == content
             self._check(is_same, f"{key} is written twice, with different bytes")
-        elif key != LAYOUT.claim_key:
+        elif key != LAYOUT.claim_key and not key.startswith(LAYOUT.hold_directory):
             self._check(key not in self._written_contents, f"{key} is written twice")
         self._written_contents[key] = content
         await self._send_request("write", self.objects.__setitem__, key, self._transmit(content))
@@ -120,8 +120,8 @@ class ObjectServer:
             run.has_tombstone and key.startswith(LAYOUT.format_stream_directory(f"{run_id}#"))
             for run_id, run in self._cluster.checker.runs.items()
         )
-        is_segment = key.startswith(LAYOUT.segment_directory)
-        self._check(is_deleted or is_segment, f"{key} is deleted without a tombstone")
+        is_metadata = key.startswith((LAYOUT.segment_directory, f"{HOLDS_DIRECTORY}/"))
+        self._check(is_deleted or is_metadata, f"{key} is deleted without a tombstone")
         await self._send_request("delete", self.objects.pop, key, None)
 
     async def _send_request(self, operation: str, *change: object) -> None:
@@ -172,6 +172,10 @@ class SimulatedObjectStore:
             yield chunk
         if key.endswith(".archive"):
             self._notify("read object")
+
+    async def iterate_keys(self, directory: str) -> AsyncIterator[list[str]]:
+        for key in await self._server.list_keys(directory):
+            yield [key]
 
     async def delete_object(self, key: str) -> None:
         await self._server.delete_object(key)

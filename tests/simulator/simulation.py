@@ -67,6 +67,7 @@ REDUCED_CONSTANTS = {
     (metadata_backup, "MAX_TAIL_RUN_COUNT"): 2,
     (metadata_backup, "TAKEOVER_SECONDS"): 0.5,
     (object_ownership, "RENEWAL_SECONDS"): 1.0,
+    (object_ownership, "TAKEOVER_GRACE_SECONDS"): 1.0,
     (result_archiver, "TAKEOVER_SECONDS"): 0.2,
     (run_queue, "MIN_RETRY_SECONDS"): 0.05,
     (run_queue, "MAX_RETRY_SECONDS"): 0.5,

@@ -29,7 +29,8 @@ def restore_from_bucket(
 
     names, finished_names = [segment] if segment else client.list_segments(cluster_id), set()
     unsealed_ids: set[str] = set()  # an older segment can have their seals in an abandoned history
-    while names and (not run_ids or unsealed_ids or any(map(is_undecided, run_ids))):
+    is_own_id = False  # any older segment can then have a seal that the cluster has lost
+    while names and (not run_ids or is_own_id or unsealed_ids or any(map(is_undecided, run_ids))):
         name, *names = names
         request = SegmentRestoration(
             cluster_id=cluster_id,
@@ -68,6 +69,14 @@ def restore_from_bucket(
                 f"in the cluster, it {reply.conflicting_runs[run_id]}; a restore from the bucket "
                 "changes no existing run, so restore into a new cluster"
             )
+        is_own_id = reply.lost_seal_run_ids is not None
+        for run_id in reply.lost_seal_run_ids or ():
+            if run_id not in errors:
+                states.pop(run_id, None)
+                errors[run_id] = ConflictError(
+                    "the cluster lacks a seal from a state from which it was put back; to restore "
+                    f"that into a new cluster, pass --run {run_id} --segment {name}"
+                )
     summary.run_counts.update(states.values())
     for run_id in (run_id for run_id in run_ids if run_id not in states and run_id not in errors):
         reason = summary.failures.pop(run_id, "no segment has it")

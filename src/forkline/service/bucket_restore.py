@@ -85,6 +85,7 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
             others[key] = replace(others[key], pin_version=run.pin_version)
     differences = {key: _describe_difference(run, others[key]) for key, run in stored.items()}
     restored_runs = (*created_runs, *(run for key, run in stored.items() if not differences[key]))
+    lost_seal_ids = [key for key, run in stored.items() if _lacks_seal(run, others[key])]
     return RestoredSegment(
         restored_runs={run.run_id: run.state for run in restored_runs},
         missing_runs={key: run.state for key, run in others.items() if key not in stored},
@@ -96,7 +97,17 @@ async def restore_segment(lifecycle: Lifecycle, request: SegmentRestoration) -> 
             if run.run_id in created_ids or (run.run_id in stored and stored[run.run_id].lost_disks)
         ],
         skipped_sealed_run_ids=[r.run_id for r in skipped_runs if r.result and _is_restorable(r)],
+        lost_seal_run_ids=lost_seal_ids if is_own else None,
     )
+
+
+def _lacks_seal(run: Run, saved: Run) -> bool:
+    """Return whether `saved` has a seal that can be restored, and that `run` has lost."""
+    if saved.result is None or not _is_restorable(saved):
+        return False
+    if run.is_deleted:
+        return run.created_at != saved.created_at
+    return run.hash_result() != saved.hash_result()
 
 
 def _describe_difference(run: Run, saved: Run) -> str | None:

@@ -18,6 +18,7 @@ from typing import TypeVar
 
 import msgspec
 
+from forkline.archives.tier.saved_pins import request_lost_pin
 from forkline.backup_schema import (
     ArchivedRunRestoration,
     RestoreCompletion,
@@ -276,6 +277,8 @@ class RunService:
     async def set_pinned(
         self, run_id: str, is_pinned: bool, request: ChangeRequest = REQUEST_WITHOUT_ID
     ) -> None:
+        if not is_pinned:
+            await request_lost_pin(self._context, run_id)
         attempt = partial(self._lifecycle.set_pinned, run_id, is_pinned)
         await self._change_run(run_id, "pin", request, attempt)
 

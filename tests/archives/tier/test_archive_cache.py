@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from tests.simulator import progress
 from tests.simulator.client import read_export
 from tests.simulator.cluster import RESERVED_DISK_BYTES
@@ -13,6 +15,7 @@ from tests.simulator.steps import (
     create_run,
     list_paths,
     seal_run,
+    start_machines,
     submit_records,
 )
 from tests.simulator.unchecked_steps import (
@@ -98,12 +101,16 @@ def test_open_run_with_an_archive_is_sealed_while_the_bucket_is_down():
     simulate(steps, 4, archive_cache_bytes=2**30, request_timeout_seconds=2)
 
 
-def test_deletion_frees_a_bucket_that_refuses_writes():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_deletion_frees_a_bucket_that_refuses_writes(is_restarted):
     async def steps(cluster):
         machine = cluster.machines[0]
         await create_sealed_run(machine)
         assert cluster.bucket.list_archive_keys()
         cluster.bucket.refused_operations = {"write"}
+        if is_restarted:
+            machine.kill_node()
+            await start_machines([machine])
         await asyncio.sleep(3)
         for run_id in "abc":  # their uploads must not occupy the workers
             await create_sealed_run(machine, run_id)

@@ -185,3 +185,39 @@ def test_unpin_after_the_promotion_outranks_a_repeated_pin_of_the_lost_history()
         assert get_stored_run(cluster).has_expired
 
     simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+@pytest.mark.parametrize("was_pinned", [False, True])
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_unpin_before_the_promotion_outranks_a_pin_of_the_lost_history(was_pinned, is_promoted):
+    async def steps(cluster):
+        [machine] = cluster.machines
+        await create_sealed_run(machine)
+        if was_pinned:
+            await pin_run(machine)
+        async with lose_history(cluster):
+            await unpin_run(machine)
+            await pin_run(machine)
+        await unpin_run(machine)
+        if is_promoted:
+            await promote_cluster(machine)
+        cluster.checker.runs[RUN_ID].stored_states.add("deleted")  # permits the objects' deletion
+        await restart_with_settings([machine], retention_seconds=1)
+        await asyncio.sleep(3)
+        assert get_stored_run(cluster).has_expired
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)
+
+
+def test_unpin_succeeds_while_the_bucket_hangs():
+    async def steps(cluster):
+        [machine] = cluster.machines
+        await create_sealed_run(machine)
+        async with lose_history(cluster):
+            await pin_run(machine)
+        await pin_run(machine)
+        cluster.bucket.min_latency_seconds = cluster.bucket.max_latency_seconds = 1000
+        await unpin_run(machine)
+        assert not get_stored_run(cluster).is_pinned
+
+    simulate(steps, 1, replication_factor=1, archive_cache_bytes=0)

@@ -15,6 +15,7 @@ from forkline.archives.tier.backup_segments import SegmentService
 from forkline.archives.tier.foreign_objects import CheckCopier, ForeignObjectCopier
 from forkline.archives.tier.location_check import CheckLocation
 from forkline.archives.tier.object_holds import ObjectHolds
+from forkline.archives.tier.object_inventory import ObjectInventory
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import ObjectOwnership
 from forkline.archives.tier.object_reconciler import CheckUploader, ObjectReconciler
@@ -22,7 +23,7 @@ from forkline.archives.tier.object_scrubber import CheckObjectScrub, ObjectScrub
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.archives.tier.open_run_fetcher import OpenRunFetcher
-from forkline.archives.tier.saved_pins import SavedPins
+from forkline.archives.tier.saved_pins import RestorePin, SavedPins
 from forkline.cluster_schema import ObjectStoreStatus
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
@@ -65,12 +66,16 @@ class ArchiveTier:
         self.layout = layout = ObjectLayout(replica.context.cluster_id)
         objects = ArchiveObjects(replica, store, layout, verifier, transfer)
         ownership = ObjectOwnership(replica.context, store, layout, process)
-        self.monitor = monitor = ObjectStoreMonitor(replica.context, store, layout, ownership)
         holds = ObjectHolds(replica.context, store, layout)
+        monitor = ObjectStoreMonitor(replica.context, store, layout, ownership, holds)
+        self.monitor = monitor
         self._reconciler = ObjectReconciler(
-            replica, runs, producer, objects, monitor, holds, self._follow_attempt
+            replica, runs, producer, objects, monitor, self._follow_attempt
         )
         self.scrubber = ObjectScrubber(replica.context, witness, objects, monitor, self._reconciler)
+        self._inventory = ObjectInventory(
+            replica.context, witness, store, layout, monitor, self._reconciler
+        )
         self.pins = SavedPins(runs, store, layout.segment_directory, monitor)
         self._backup = metadata_backup.MetadataBackup(
             replica.context, witness, runs, store, layout, monitor, self.pins
@@ -94,6 +99,7 @@ class ArchiveTier:
             CheckCopier: self._copier.check_copier,
             ScrubObjects: self.scrubber.begin_scrub,
             CheckObjectScrub: self.scrubber.check_scrub,
+            RestorePin: self.pins.prepare_unpin,
             CheckUploader: self._reconciler.check_uploader,
         }
 
@@ -108,6 +114,9 @@ class ArchiveTier:
             )
             group.create_task(
                 repeat_forever(self.pins.repeat_failed_read, metadata_backup.INTERVAL_SECONDS)
+            )
+            group.create_task(
+                repeat_forever(self._inventory.find_missing, metadata_backup.INTERVAL_SECONDS)
             )
             group.create_task(self._fetcher.queue.run_worker(self._fetcher.process_run))
             for _ in range(WORKER_COUNT):

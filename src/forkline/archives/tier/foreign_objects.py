@@ -1,7 +1,6 @@
 """Giving restored runs objects of their own, which their original cluster cannot delete."""
 
 import asyncio
-import math
 from contextlib import suppress
 
 from forkline.archives.archive_placement import rank_replicas
@@ -55,7 +54,8 @@ class ForeignObjectCopier:
         self._objects = objects
         self._loop = asyncio.get_running_loop()
         self._due_at = self._loop.time()
-        self._restored_at = -math.inf  # when a restore last read a segment through this node
+        # When a restore last read a segment through this node, which an earlier process may have.
+        self._restored_at = self._loop.time()
         self._missing_keys: set[str] = set()  # of the original's objects, at the last check
         self._needs_holds = False  # a run with another object was seen since that check began
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
@@ -77,6 +77,7 @@ class ForeignObjectCopier:
 
     async def copy_objects(self) -> None:
         """Make one pass over the index, if one is due."""
+        self._needs_holds = False
         runs = await self._witness.list_foreign_runs("", 1)
         self.has_foreign_objects, last_error = bool(runs), None
         if not runs:
@@ -135,8 +136,14 @@ class ForeignObjectCopier:
         return False
 
     async def _release_holds(self) -> None:
-        if self._monitor.is_usable and self._loop.time() > self._restored_at + QUIET_SECONDS:
+        # Without all runs, the index does not show that an earlier process's holds are unneeded.
+        if self._is_release_due() and self._witness.has_metadata_copy:
+            await self._holds.add_earlier_holds()
+        if self._is_release_due() and not self._needs_holds:
             await self._holds.release_holds()
+
+    def _is_release_due(self) -> bool:
+        return self._monitor.is_usable and self._loop.time() > self._restored_at + QUIET_SECONDS
 
     async def _renew_holds(self) -> None:
         """A bucket that refuses the hold must stop no restore. The next step tries again."""

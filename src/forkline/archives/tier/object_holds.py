@@ -1,5 +1,6 @@
-"""A restored cluster's hold on the objects of its original, which then deletes none of them.
+"""A hold on the objects of another cluster, which then deletes none of them.
 
+A restored cluster holds those of its original, and a former owner those of the promoted copy.
 A hold expires unless it is renewed, so a copy that was abandoned delays deletions only for a time.
 """
 
@@ -7,7 +8,7 @@ from contextlib import suppress
 
 import msgspec
 
-from forkline.archives.tier.object_layout import ObjectLayout
+from forkline.archives.tier.object_layout import HOLDS_DIRECTORY, ObjectLayout
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
 from forkline.errors import CorruptDataError, ObjectStoreError, UnavailableError
 from forkline.metadata.model import decode_value, encode_value
@@ -29,6 +30,8 @@ class ObjectHolds:
         self._store = store
         self.layout = layout
         self._renewed_at: dict[str, float] = {}  # Unix time by the original's ID; 0: not written
+        self._has_listed_holds = False
+        self._displaced_hold: tuple[str, float] | None = None  # its key and Unix time of renewal
 
     def add_original(self, cluster_id: str) -> None:
         """Have the next `renew_holds` hold the objects of `cluster_id`."""
@@ -43,13 +46,38 @@ class ObjectHolds:
                 await self._store.write_object(self._format_key(cluster_id), content)
                 self._renewed_at[cluster_id] = now
 
+    async def renew_displaced_hold(self, sequence: int) -> None:
+        """Hold this cluster's objects, whose claim with `sequence` a promoted copy has taken over.
+
+        Both clusters have the same ID and node names, so the key has `sequence` instead.
+        """
+        now, (key, renewed_at) = self._context.get_unix_time(), self._displaced_hold or ("", 0.0)
+        if abs(now - renewed_at) >= RENEWAL_SECONDS:
+            key = key or f"{self.layout.hold_directory}/former-owner-{sequence}"
+            self._displaced_hold = key, renewed_at  # a write that fails can still take effect
+            await self._store.write_object(key, encode_value(Hold(now + HOLD_SECONDS)))
+            self._displaced_hold = key, now
+
+    async def release_displaced_hold(self) -> None:
+        if self._displaced_hold:
+            await self._store.delete_object(self._displaced_hold[0])
+            self._displaced_hold = None
+
+    async def add_earlier_holds(self) -> None:
+        """Have `release_holds` also delete the holds that this node's earlier processes wrote."""
+        if not self._has_listed_holds:
+            for key in await self._store.list_keys(HOLDS_DIRECTORY):
+                if key == self._format_key(cluster_id := key.split("/")[1]):
+                    self.add_original(cluster_id)
+            self._has_listed_holds = True
+
     async def release_holds(self) -> None:
         for cluster_id in list(self._renewed_at):
             await self._store.delete_object(self._format_key(cluster_id))
             self._renewed_at.pop(cluster_id, None)
 
     async def require_no_hold(self) -> None:
-        """Raise `UnavailableError` while a restored cluster needs this cluster's objects."""
+        """Raise `UnavailableError` while another cluster needs this cluster's objects."""
         for key in await self._store.list_keys(self.layout.hold_directory):
             with suppress(MissingObjectError):
                 content = await read_whole_object(self._store, key)
@@ -58,7 +86,7 @@ class ObjectHolds:
                 except CorruptDataError:
                     raise ObjectStoreError(f"the hold {key!r} is damaged; delete it") from None
                 if hold.expires_at > self._context.get_unix_time():
-                    raise UnavailableError(f"a restored cluster has the hold {key!r}")
+                    raise UnavailableError(f"another cluster has the hold {key!r}")
                 await self._store.delete_object(key)
 
     def _format_key(self, cluster_id: str) -> str:

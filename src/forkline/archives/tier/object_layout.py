@@ -5,6 +5,7 @@ import hashlib
 from forkline.metadata.model import StoredObject, format_cluster_id
 
 LAYOUT_VERSION = 1
+HOLDS_DIRECTORY = "holds"
 
 
 def get_owner_id(stored: StoredObject) -> str:
@@ -22,8 +23,9 @@ class ObjectLayout:
         """`cluster_id` is the stored ID as bytes, or the public one as a string."""
         directory = cluster_id if isinstance(cluster_id, str) else format_cluster_id(cluster_id)
         self.cluster_id = directory
-        self.hold_directory = f"holds/{directory}"  # other clusters write these
+        self.hold_directory = f"{HOLDS_DIRECTORY}/{directory}"  # other clusters write these
         self._root = f"{directory}/v{LAYOUT_VERSION}"
+        self.archive_directory = f"{self._root}/archives"
         self.segment_directory = f"{self._root}/runs"
         self.claim_key = f"{self._root}/claim"
 
@@ -41,7 +43,7 @@ class ObjectLayout:
         """
         run_id, _, stream_number = stream_id.partition("#")
         run_hash = hashlib.sha256(run_id.encode()).hexdigest()[:32]
-        return f"{self._root}/archives/{run_hash}/{stream_number}"
+        return f"{self.archive_directory}/{run_hash}/{stream_number}"
 
     def format_summary_key(self, stream_id: str, name: str) -> str:
         return f"{self.format_stream_directory(stream_id)}/{name}"

@@ -10,9 +10,13 @@ Every claim is committed to the metadata store first. A node is part of the owne
 Otherwise only `forkline cluster promote` makes it one. No timeout does: nodes on copies of block
 devices cannot be distinguished from nodes that have all rebooted, and their original may only be
 stopped. journal/archive-tier.md has the options.
+
+A promotion can be a mistake. A former owner that still runs therefore holds the objects, and the
+new owner deletes none until the former one has had the time to write that hold.
 """
 
 import asyncio
+import math
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -31,6 +35,7 @@ from forkline.rpc.node_context import NodeContext
 CLAIM_KEY = "forkline/object_store_claim"
 RENEWAL_SECONDS = 60.0
 TAKEOVER_STEP = 2**32  # of `Claim.sequence`; the former owner's renewals never catch up
+TAKEOVER_GRACE_SECONDS = 10.0  # several probes of the former owner
 FOREIGN_OWNER_MESSAGE = (
     "the cluster only reads its objects, because it may be a copy of their owner: all nodes have "
     "rebooted, or their data directories were copied. Run `forkline cluster promote`, unless "
@@ -70,6 +75,9 @@ class ObjectOwnership:
         layout: ObjectLayout,
         process: ProcessIdentity,
     ) -> None:
+        # While another cluster has taken over from this node's: the sequence of its last claim.
+        self.displaced_sequence: int | None = None
+        self.was_excluded = False  # whether any read has found this node outside the owner
         self._context = context
         self._registry = context.registry
         self._store = store
@@ -77,6 +85,8 @@ class ObjectOwnership:
         self._directory = _identify_directory(process)
         self._published: Claim | None = None  # the bucket's claim at the last read
         self._changed_at = asyncio.get_running_loop().time()  # of `_published`
+        self._takeover_number = 0  # changes at each takeover
+        self._takeover_seen_at = -math.inf
         self._listed_nodes: object = None  # `NodeDirectory.nodes` at the last `add_peers`
 
     async def read_own_claim(self) -> ClaimState | None:
@@ -85,6 +95,8 @@ class ObjectOwnership:
         published, now = await self._read_published(), asyncio.get_running_loop().time()
         if published != self._published:
             self._published, self._changed_at = published, now
+        if published and (number := published.sequence // TAKEOVER_STEP) != self._takeover_number:
+            self._takeover_number, self._takeover_seen_at = number, now
         stored, revision = await self._read_stored()
         claims = [published] if published else []
         is_current = published is None or (
@@ -93,10 +105,20 @@ class ObjectOwnership:
         ) >= (published.generation_number, published.sequence)
         claims += [stored] if stored and is_current else []
         if published and all(self._directory not in claim.directories for claim in claims):
+            # A copy's store has the directories of its original, so a copy is never displaced.
+            is_displaced = stored is not None and self._directory in stored.directories
+            self.displaced_sequence = stored.sequence if stored and is_displaced else None
+            self.was_excluded = True
             return None
+        self.displaced_sequence = None
         is_complete = stored and published and stored.directories == published.directories
         is_due = not (is_complete and is_current) or now > self._changed_at + RENEWAL_SECONDS
         return ClaimState(published, stored, revision, is_due)
+
+    def require_no_recent_takeover(self) -> None:
+        """Raise `UnavailableError` while the former owner may have yet to write its hold."""
+        if asyncio.get_running_loop().time() < self._takeover_seen_at + TAKEOVER_GRACE_SECONDS:
+            raise UnavailableError("the former owner of the objects may still run")
 
     async def renew_claim(self, state: ClaimState) -> None:
         if state.is_renewal_due:

@@ -9,7 +9,6 @@ from forkline.archives.archive_placement import get_replica_rank, rank_replicas
 from forkline.archives.archive_producer import ArchiveProducer
 from forkline.archives.run_queue import RunQueue
 from forkline.archives.tier.archive_objects import ArchiveObjects
-from forkline.archives.tier.object_holds import ObjectHolds
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
 from forkline.errors import CorruptDataError, ForklineError, ObjectStoreError, UnavailableError
 from forkline.metadata.model import Run, StoredObject, Stream, get_run_id
@@ -33,7 +32,7 @@ class ObjectReconciler:
     """Sets and clears `Stream.stored_object`.
 
     Invariants: an object is committed only after it was read back and verified. It is deleted only
-    for a confirmed tombstone, and while no restored cluster holds it.
+    for a confirmed tombstone, and while no other cluster holds it.
 
     The field only indexes the stream's directory, which is searched whenever the field is unset. So
     an upload resumes after a crash, and a recovery of the metadata that forgets one loses nothing.
@@ -50,7 +49,6 @@ class ObjectReconciler:
         producer: ArchiveProducer,
         objects: ArchiveObjects,
         monitor: ObjectStoreMonitor,
-        holds: ObjectHolds,
         report_run: Callable[[Run], None],
     ) -> None:
         self.queue = RunQueue()
@@ -62,7 +60,6 @@ class ObjectReconciler:
         self._producer = producer
         self._objects = objects
         self._monitor = monitor
-        self._holds = holds
         self._report_run = report_run
         self._suspect_keys: dict[str, set[str]] = {}  # by run ID: objects whose last read failed
 
@@ -220,8 +217,7 @@ class ObjectReconciler:
 
     async def _delete_objects(self, tombstone: Run) -> None:
         tombstone = await self._runs.confirm_run(tombstone)
-        await self._monitor.require_ownership()
-        await self._holds.require_no_hold()
+        await self._monitor.require_unshared_objects()
         await self._objects.delete_objects(tombstone)
         self.absent_ids.difference_update(stream.stream_id for stream in tombstone.streams)
         streams = tuple(replace(stream, stored_object=None) for stream in tombstone.streams)

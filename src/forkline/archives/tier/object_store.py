@@ -22,6 +22,9 @@ class ObjectStore(Protocol):
     async def list_keys(self, directory: str) -> list[str]:
         """Return the keys that start with `directory` and a slash."""
 
+    def iterate_keys(self, directory: str) -> AsyncGenerator[list[str], None]:
+        """Yield the keys of `list_keys` in pages."""
+
     async def delete_object(self, key: str) -> None:
         """Delete the object if it exists."""
 

@@ -3,10 +3,16 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
-from forkline.archives.tier.location_check import CheckLocation, compare_locations, get_store_url
+from forkline.archives.tier.location_check import (
+    CheckLocation,
+    compare_locations,
+    get_store_url,
+    list_peer_names,
+)
+from forkline.archives.tier.object_holds import ObjectHolds
 from forkline.archives.tier.object_layout import ObjectLayout
 from forkline.archives.tier.object_ownership import FOREIGN_OWNER_MESSAGE, ObjectOwnership
 from forkline.archives.tier.object_store import MissingObjectError, ObjectStore, read_whole_object
@@ -47,10 +53,12 @@ class ObjectStoreMonitor:
         store: ObjectStore,
         layout: ObjectLayout,
         ownership: ObjectOwnership,
+        holds: ObjectHolds,
     ) -> None:
         self.error: str | None = None  # of the last probe
         self.write_refusal: str | None = None  # why this node may only read
         self._ownership = ownership
+        self._holds = holds
         self._context = context
         self._store = store
         self._layout = layout
@@ -97,6 +105,11 @@ class ObjectStoreMonitor:
     def is_usable(self) -> bool:
         return self._is_usable.is_set()
 
+    @property
+    def may_have_lost_history(self) -> bool:
+        """Whether the bucket may have later metadata than the cluster, as after older disks."""
+        return self._ownership.was_excluded or not self.is_usable
+
     async def wait_until_usable(self) -> None:
         """Wait until the object store answers, and this node may write and delete objects."""
         await self._is_usable.wait()
@@ -125,6 +138,12 @@ class ObjectStoreMonitor:
         if await self._ownership.read_own_claim() is None:
             raise ObjectStoreError(FOREIGN_OWNER_MESSAGE)
 
+    async def require_unshared_objects(self) -> None:
+        """Like `require_ownership`, and no other cluster may need the archives."""
+        await self.require_ownership()
+        self._ownership.require_no_recent_takeover()
+        await self._holds.require_no_hold()
+
     async def probe_marker(self) -> None:
         """Raise `UnavailableError` unless the object store returns the marker now."""
         try:
@@ -147,9 +166,16 @@ class ObjectStoreMonitor:
     async def _find_write_refusal(self, marker: _Marker) -> tuple[str | None, bool]:
         """Replace the marker and renew the claim if that is due, unless this node may not write.
 
-        Also return whether it may delete objects, which needs the marker but not the renewal.
+        Also return whether it may delete objects. That needs no renewal, and the marker only if
+        the node has peers whose location could differ.
         """
-        if (claim := await self._ownership.read_own_claim()) is None:
+        claim = await self._ownership.read_own_claim()
+        with suppress(ObjectStoreError):  # the next probe repeats it
+            if claim is not None:
+                await self._holds.release_displaced_hold()
+            elif (sequence := self._ownership.displaced_sequence) is not None:
+                await self._holds.renew_displaced_hold(sequence)
+        if claim is None:
             return FOREIGN_OWNER_MESSAGE, False
         if not self._has_common_url:
             if refusal := await self._find_minority_refusal(None):
@@ -172,7 +198,7 @@ class ObjectStoreMonitor:
         except ObjectStoreError as error:  # a bucket that refuses writes can still be read
             if self.write_refusal != str(error):
                 logger.warning("%s", error)
-            return str(error), has_new_marker
+            return str(error), has_new_marker or not await list_peer_names(self._context)
         return None, True
 
     async def _find_minority_refusal(self, new_key: str | None) -> str | None:

@@ -11,6 +11,7 @@ from forkline.utils.buckets import MAX_SMALL_BODY_BYTES, convert_errors, open_bu
 READ_CHUNK_BYTES = 2**20
 PART_BYTES = 16 * 2**20  # S3 allows 10,000 parts, so an archive can have 156 GiB
 MAX_CONCURRENT_PARTS = 2
+LIST_PAGE_SIZE = 1000
 
 
 class RemoteObjectStore:
@@ -41,9 +42,12 @@ class RemoteObjectStore:
                 raise MissingObjectError(f"the object store has no object {key!r}") from None
 
     async def list_keys(self, directory: str) -> list[str]:
+        return [key async for keys in self.iterate_keys(directory) for key in keys]
+
+    async def iterate_keys(self, directory: str) -> AsyncGenerator[list[str], None]:
         with convert_errors("list", directory):
-            entries = await obstore.list(self._store, directory).collect_async()
-        return [entry["path"] for entry in entries]
+            async for entries in obstore.list(self._store, directory, chunk_size=LIST_PAGE_SIZE):
+                yield [entry["path"] for entry in entries]
 
     async def delete_object(self, key: str) -> None:
         with convert_errors("delete", key), suppress(FileNotFoundError):

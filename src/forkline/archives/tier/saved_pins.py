@@ -1,20 +1,44 @@
 """Restoring the pins that the bucket's segments have, and that the metadata store has lost."""
 
 import logging
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from forkline.archives.tier.backup_segments import index_segments
 from forkline.archives.tier.object_store import ObjectStore
 from forkline.archives.tier.object_store_monitor import ObjectStoreMonitor
-from forkline.errors import ObjectStoreError
+from forkline.errors import ForklineError, ObjectStoreError
 from forkline.metadata.model import Run
 from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.rpc.node_context import NodeContext
+from forkline.rpc.transport import Endpoint, PeerRequest
 from forkline.utils.concurrency import Coalescer
+
+RESTORE_TIMEOUT_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
 
 _PinVersions = dict[tuple[str, float], int]  # by run ID and `created_at`
+
+
+class RestorePin(PeerRequest, frozen=True):
+    """Give the run any pin that it has lost. Reply: None."""
+
+    run_id: str
+
+
+async def request_lost_pin(context: NodeContext, run_id: str) -> None:
+    """Call this before an unpin, whose version then exceeds that of a pin in a lost history.
+
+    An outage of the bucket must not fail the unpin. Such a pin then returns once.
+    """
+    if context.settings.object_store_url:
+        endpoint = Endpoint(context.settings.name)
+        with suppress(ForklineError):
+            await context.transport.call(
+                endpoint, RestorePin(run_id), object, RESTORE_TIMEOUT_SECONDS
+            )
 
 
 class SavedPins:
@@ -57,6 +81,12 @@ class SavedPins:
         if run.is_pinned and not was_pinned:
             logger.warning("run %s had lost its pin, which the object store has", run.run_id)
         return run
+
+    async def prepare_unpin(self, request: RestorePin) -> None:
+        if self._monitor.may_have_lost_history:
+            run = await self._runs.read_run(request.run_id)
+            if not run.is_deleted:
+                await self.restore_pin(run)
 
     async def repeat_failed_read(self) -> None:
         """Keep `error` current, because `restore_pin` may never be called again."""
