@@ -10,6 +10,10 @@ with 404. The backup exited with 0.
 **Fix.** The new archive's count is then compared with the earlier entry's. Failing the run in any case was rejected: an archive that is
 really lost would block every later backup of a sound run.
 
-**Cost.** One more read of the new archive. A loss that new records outnumber stays hidden, which is a known issue.
+**Cost.** One more read of the new archive.
+
+**Later.** That missed a loss which new records outnumber, and any loss of late records. A backup now saves the IDs of such archives in a file of their own, which the
+record set digest verifies, and compares those. In the manifest, the IDs would be repeated for every open run in every backup. The cost is one more file, with the size of the IDs,
+for each archive of an open run or of late records, and one more deletion for each pruned archive.
 
 **Test.** `tests/backup/test_manifest_order.py`.

@@ -143,6 +143,8 @@ class RunChanges(msgspec.Struct, frozen=True, kw_only=True):
     cursor: str
     cluster_id: str = ""  # empty: the cluster has a release before 0.6.0
     is_restored_copy: bool = False
+    # The cluster has returned to a state from before the request's cursor, or is another cluster.
+    has_lost_cursor: bool = False
 
 
 class RunVersions(EditVersions, frozen=True, kw_only=True, omit_defaults=True):

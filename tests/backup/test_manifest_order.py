@@ -1,5 +1,6 @@
 """A backup succeeds only with all that its parent has, and pruning removes no only copy."""
 
+import contextlib
 import errno
 import shutil
 
@@ -454,7 +455,8 @@ def test_counts_of_records_are_compared_if_the_earlier_archive_is_absent(
     restore_backup(target, write_backup(source, tmp_path).manifest_path)
     source.submit_many("a", RECORDS)
     [name] = read_manifest(write_backup(source, tmp_path).manifest_path).entries["a"].archive_names
-    (tmp_path / name).unlink()
+    for file_name in name, backup_files.format_id_copy_name(name):  # as in a backup of 0.5.0
+        (tmp_path / file_name).unlink()
     target.promote_cluster()
     target.submit_many("a", [*RECORDS, *LATE_RECORDS][:record_count])
     failures = write_backup(target, tmp_path, is_full=True).failures
@@ -462,3 +464,90 @@ def test_counts_of_records_are_compared_if_the_earlier_archive_is_absent(
         assert "lacks at least 25 records" in failures["a"]
     else:
         assert not failures
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_new_records_and_a_missing_archive_hide_no_loss(open_client, tmp_path, is_late, is_lost):
+    def submit_records(client, records):
+        with contextlib.suppress(forkline.RunSealedError):
+            client.submit_many("a", records)
+
+    source, target = open_client(), open_client()
+    create_run(source, "a", RECORDS[:5], is_sealed=is_late)
+    restore_backup(target, write_backup(source, tmp_path).manifest_path)
+    submit_records(source, RECORDS[5:10])
+    entry = read_manifest(write_backup(source, tmp_path).manifest_path).entries["a"]
+    (tmp_path / entry.archive_names[-1]).unlink()
+    target.promote_cluster()
+    submit_records(target, RECORDS[10 if is_lost else 5 :])
+    failures = write_backup(target, tmp_path, is_full=True).failures
+    subject = "late records" if is_late else "records"
+    assert f"lacks 5 {subject}" in failures["a"] if is_lost else not failures
+
+
+def test_pruning_removes_the_copies_of_record_ids(open_client, tmp_path):
+    client = open_client()
+    for record_count in 5, 10, 20:
+        create_run(client, "a", RECORDS[:record_count], is_sealed=False)
+        write_backup(client, tmp_path)
+    prune_backups(tmp_path, 1)
+    [archive_path], [id_path] = tmp_path.glob("archives/*"), tmp_path.glob("record_ids/*")
+    assert id_path.stem == archive_path.stem
+
+
+def remove_versions(path):
+    """Give a manifest the fields that 0.5.0 wrote."""
+    manifest = backup_files.read_manifest_file(DirectoryStore(path.parent), path.name)
+    entries = {k: replace(e, cluster_id="", versions=None) for k, e in manifest.entries.items()}
+    path.write_bytes(encode_manifest(manifest._replace(entries=entries, format_version=4)))
+
+
+@pytest.mark.parametrize("subject", ["the pin", "labels"])
+def test_earlier_edit_excuses_no_loss_against_a_manifest_of_0_5_0(start_cluster, tmp_path, subject):
+    def prepare(client):
+        create_pinned_run(client)
+        REMOVALS[subject](client)
+
+    def change(client):
+        client.pin_run("a")
+        client.edit_labels("a", {"model": "m"})
+        remove_versions(write_backup(client, location).manifest_path)
+
+    location = tmp_path / "backup"
+    with forkline.Client(
+        copy_and_change_cluster(start_cluster, tmp_path, prepare, change)
+    ) as client:
+        for _ in range(2):
+            assert f"lacks {subject}" in write_backup(client, location).failures["a"]
+        client.pin_run("a")
+        client.edit_labels("a", {"model": "m"})
+        assert not write_backup(client, location).failures
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_later_edits_count_against_a_manifest_of_0_5_0(open_client, tmp_path, is_restored):
+    create_pinned_run(client := open_client())
+    remove_versions(write_backup(client, tmp_path).manifest_path)
+    if is_restored:
+        restore_backup(client := open_client(), tmp_path)
+        client.promote_cluster()
+    for subject in "the pin", "labels":
+        REMOVALS[subject](client)
+    assert not write_backup(client, tmp_path).failures
+
+
+def test_edits_that_overflow_the_log_excuse_no_lost_label(start_cluster, tmp_path):
+    def change(client):
+        client.edit_labels("a", {"stage": "final"})
+        write_backup(client, location)
+
+    location = tmp_path / "backup"
+    urls = copy_and_change_cluster(start_cluster, tmp_path, create_pinned_run, change)
+    with forkline.Client(urls) as client:
+        for index in range(70):
+            client.edit_labels("a", {"other": str(index)})
+        for _ in range(2):
+            assert "lacks labels" in write_backup(client, location).failures["a"]
+        client.edit_labels("a", {"stage": "final"})
+        assert not write_backup(client, location).failures

@@ -1,4 +1,4 @@
-"""A manifest of 0.5.0 has no versions, so it cannot show whether an unpin precedes its pin."""
+"""A manifest without versions or a cursor cannot show whether an unpin precedes its pin."""
 
 from msgspec.structs import replace
 

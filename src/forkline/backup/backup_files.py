@@ -2,6 +2,7 @@
 
     manifest-N.jsonl             a `ManifestHeader`, then a `RunEntry` for each run
     archives/RUN-HASH.archive    a run's records, late records or roster; shared by manifests
+    record_ids/RUN-HASH.v1       the IDs in such an archive, if its records can still grow
 
 A manifest is written last. An incremental one has only the runs that have changed since its parent.
 Only pruning removes a file, and nothing changes an archive's records.
@@ -12,18 +13,19 @@ import fnmatch
 import hashlib
 import re
 from collections.abc import Callable, Iterator
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 
-from forkline.backup.backup_store import ARCHIVE_DIRECTORY, BackupStore
+from forkline.backup.backup_store import ARCHIVE_DIRECTORY, RECORD_ID_DIRECTORY, BackupStore
 from forkline.backup.store_errors import MissingFileError, UnreadableFileError
 from forkline.backup_schema import EditVersions, RunVersions
 from forkline.errors import CorruptDataError, ObjectStoreError
 from forkline.records.formats import archive
 from forkline.records.formats.archive_description import ArchiveContent, ArchiveDescription
 from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.records.set_digest import hash_sorted_ids
 from forkline.schema import Roster, RunConfig, RunInfo
 
 MANIFEST_PATTERN = "manifest-*.jsonl"
@@ -194,7 +196,32 @@ def read_saved_ids(store: BackupStore, run_id: str, digest: str | None) -> set[s
     if digest is None:
         return set()
     with open_archive(store, run_id, digest) as path:
-        return set(archive.read_record_ids(path).hex(" ", RECORD_ID_SIZE).split())
+        return _split_record_ids(archive.read_record_ids(path))
+
+
+def format_id_copy_name(archive_name: str) -> str:
+    """Return the path of the copy of an archive's record IDs."""
+    return f"{RECORD_ID_DIRECTORY}/{PurePosixPath(archive_name).stem}.v1"
+
+
+def write_id_copy(store: BackupStore, archive_path: Path, archive_name: str) -> None:
+    """Save the IDs of a local archive, so that a later backup can be compared without it."""
+    with store.create_temporary_path() as path:
+        path.write_bytes(archive.read_record_ids(archive_path))
+        store.add_file(path, format_id_copy_name(archive_name))
+
+
+def read_id_copy(store: BackupStore, run_id: str, digest: str) -> set[str]:
+    """Like `read_saved_ids`, from the file of `write_id_copy`."""
+    with store.open_file(format_id_copy_name(format_archive_name(run_id, digest))) as path:
+        record_ids = path.read_bytes()
+    if (found_digest := hash_sorted_ids(record_ids)) != digest:
+        raise CorruptDataError(f"{path} has record set digest {found_digest}, expected {digest}")
+    return _split_record_ids(record_ids)
+
+
+def _split_record_ids(record_ids: bytes) -> set[str]:
+    return set(record_ids.hex(" ", RECORD_ID_SIZE).split())
 
 
 def describe_archive(

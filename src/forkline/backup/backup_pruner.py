@@ -11,6 +11,7 @@ from forkline.backup.backup_files import (
     MANIFEST_PATTERN,
     Manifest,
     RunEntry,
+    format_id_copy_name,
     list_manifests,
     read_manifest,
     read_manifest_file,
@@ -83,6 +84,8 @@ def prune_backups(
             write_manifest(store, kept_names[0], base, is_new=False)
         for name in sorted(unused_names := old_archive_names - used_names - unverified_names):
             store.remove_file(name)
+        for name in sorted(old_archive_names - used_names):
+            store.remove_file(format_id_copy_name(name))
         for name in reversed(old_names):  # so no manifest is left whose parent is reduced
             if name in retained:
                 write_manifest(store, name, retained[name], is_new=False)

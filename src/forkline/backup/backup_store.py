@@ -15,6 +15,7 @@ from forkline.errors import ConflictError, InvalidRequestError
 from forkline.settings import OBJECT_STORE_URL_PATTERN
 
 ARCHIVE_DIRECTORY = "archives"
+RECORD_ID_DIRECTORY = "record_ids"
 LOCK_NAME = "backup.lock"
 TEMPORARY_SUFFIX = ".incomplete"
 
@@ -93,6 +94,9 @@ class DirectoryStore:
         directory, archives = self._directory, self._directory / ARCHIVE_DIRECTORY
         new_paths = [path for path in (archives, *archives.parents) if not path.exists()]
         archives.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not (directory / RECORD_ID_DIRECTORY).exists():
+            new_paths.append(directory / RECORD_ID_DIRECTORY)
+            new_paths[-1].mkdir(mode=0o700, exist_ok=True)
         for path in new_paths:
             _sync_path(path.parent)
         with open(directory / LOCK_NAME, "ab") as file:  # NFS locks only a file open to write

@@ -1,6 +1,7 @@
 """Adding a backup of a serving cluster to a directory or a bucket."""
 
 import contextlib
+import functools
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
@@ -17,6 +18,8 @@ from forkline.backup.backup_files import (
     list_manifests,
     open_archive,
     read_manifest_file,
+    read_with_retry,
+    write_id_copy,
     write_manifest,
 )
 from forkline.backup.backup_store import BackupStore, open_backup_store
@@ -115,6 +118,17 @@ def _compare_runs(
     def read_versions(run_id: str) -> RunVersions:
         return client.get_run_versions(run_id).versions
 
+    @functools.cache
+    def read_changes_since(name: str) -> tuple[str, RunChanges]:
+        cursor = read_with_retry(functools.partial(read_manifest_file, store, name)).cursor
+        return cursor, client.list_changes(cursor) if cursor and changes.cluster_id else changes
+
+    def was_put_back(name: str, entry: RunEntry) -> bool:
+        cursor, reply = read_changes_since(name)
+        # The first field of a cursor depends on the cluster's ID, which an entry of 0.5.0 lacks.
+        is_own = entry.cluster_id or cursor.partition("-")[0] == reply.cursor.partition("-")[0]
+        return bool(cursor and is_own) and reply.has_lost_cursor
+
     read_errors: list[CorruptDataError] = []
     regressions = find_regressions(
         store,
@@ -123,6 +137,7 @@ def _compare_runs(
         run_ids=run_ids,
         is_restored_copy=changes.is_restored_copy,
         read_versions=read_versions if changes.cluster_id else None,
+        was_put_back=was_put_back,
         read_errors=read_errors,
     )
     comparison_errors += map(str, read_errors)
@@ -387,7 +402,10 @@ def _save_records(
             )
         if not info.record_count:
             return None
-        store.add_file(temporary_path, format_archive_name(run.run_id, info.record_set_digest))
+        name = format_archive_name(run.run_id, info.record_set_digest)
+        if result is None:  # the records of an open run, or late ones
+            write_id_copy(store, temporary_path, name)
+        store.add_file(temporary_path, name)
     return info.record_set_digest
 
 

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from forkline.backup.backup_files import (
     RunEntry,
     format_archive_name,
+    read_id_copy,
     read_manifest_file,
     read_saved_ids,
     read_with_retry,
@@ -39,6 +40,7 @@ def find_regressions(
     run_ids: Collection[str] | None = None,
     is_restored_copy: bool = False,
     read_versions: Callable[[str], RunVersions] | None = None,
+    was_put_back: Callable[[str, RunEntry], bool] = lambda name, entry: False,
     read_errors: list[CorruptDataError] | None = None,
 ) -> dict[str, Regression]:
     """Return the runs of which `entries` lack something that an earlier manifest has.
@@ -47,6 +49,8 @@ def find_regressions(
         run_ids: The runs to compare. The default is all that the last backup names.
         is_restored_copy: Whether `entries` are from a restored copy that is not promoted.
         read_versions: Returns the versions of a deleted run, which its entry lacks.
+        was_put_back: Returns whether the cluster of an entry has since returned to a state from
+            before the named manifest. It is called only if the versions cannot show an edit.
         read_errors: Receives the error of each earlier manifest that could not be compared.
     """
     regressions = {}
@@ -56,7 +60,10 @@ def find_regressions(
         entry, was_pinned = entries.get(run_id), earlier and earlier.run.is_pinned
         if read_versions and was_pinned and entry and entry.state == "deleted":
             entry = replace(entry, versions=read_versions(run_id))
-        if problem := _describe_regression(store, entry, earlier, is_restored_copy):
+        is_other_history = functools.partial(was_put_back, name)
+        if problem := _describe_regression(
+            store, entry, earlier, is_restored_copy, is_other_history
+        ):
             reason = (
                 f"{problem.format(manifest=name)}; if that is lost, or this is another "
                 "cluster, back up into a new directory"
@@ -93,19 +100,15 @@ def describe_missing_content(
     if earlier.result not in (None, entry.result):
         return "the sealed result"
     run_id = entry.run.run_id
-    for digest, earlier_digest, subject in (
-        (entry.records_digest, earlier.records_digest, "records"),
-        (entry.late_records_digest, earlier.late_records_digest, "late records"),
-    ):
+    for digest, earlier_digest, subject in _pair_record_digests(entry, earlier):
         earlier_ids: set[str] = set()
-        if earlier_digest and digest != earlier_digest:
-            try:
-                earlier_ids = read_saved_ids(store, run_id, earlier_digest)
-            except UnreadableFileError:
-                raise
-            except CorruptDataError:
-                skipped_names.add(format_archive_name(run_id, earlier_digest))
-                read_saved_ids(store, run_id, digest)  # raises unless the successor is intact
+        try:
+            earlier_ids = read_saved_ids(store, run_id, earlier_digest)
+        except UnreadableFileError:
+            raise
+        except CorruptDataError:
+            skipped_names.add(format_archive_name(run_id, earlier_digest))
+            read_saved_ids(store, run_id, digest)  # raises unless the successor is intact
         if earlier_ids and (lost_ids := earlier_ids - read_saved_ids(store, run_id, digest)):
             return f"{len(lost_ids)} {subject}"
     if earlier.roster and not (
@@ -113,6 +116,18 @@ def describe_missing_content(
     ):
         return "the roster"
     return None
+
+
+def _pair_record_digests(
+    entry: RunEntry, earlier: RunEntry
+) -> Iterator[tuple[str | None, str, str]]:
+    """Yield the digests of `entry` and `earlier`, and their subject, for each changed archive."""
+    for digest, earlier_digest, subject in (
+        (entry.records_digest, earlier.records_digest, "records"),
+        (entry.late_records_digest, earlier.late_records_digest, "late records"),
+    ):
+        if earlier_digest and digest != earlier_digest:
+            yield digest, earlier_digest, subject
 
 
 def _iterate_last_entries(
@@ -161,7 +176,11 @@ def _iterate_last_entries(
 
 
 def _describe_regression(
-    store: BackupStore, entry: RunEntry | None, earlier: RunEntry | None, is_restored_copy: bool
+    store: BackupStore,
+    entry: RunEntry | None,
+    earlier: RunEntry | None,
+    is_restored_copy: bool,
+    was_put_back: Callable[[RunEntry], bool],
 ) -> str | None:
     if entry is None:
         return "the cluster did not list it, although {manifest} names it"
@@ -173,18 +192,27 @@ def _describe_regression(
     is_same_cluster = (
         earlier.cluster_id == entry.cluster_id if earlier.cluster_id else not is_restored_copy
     )
+
+    def is_same_history() -> bool:
+        """Return False if the cluster is known to lack a part of the history of `earlier`."""
+        return not (is_same_cluster and was_put_back(earlier))
+
     if entry.state == "deleted":
         if entry.cluster_id and entry.run.created_at != earlier.run.created_at:
             return "the cluster has deleted another run with its ID than {manifest} has"
         versions = entry.versions
-        if versions and versions.has_expired and not _has_unpin(versions, earlier, is_same_cluster):
+        if (
+            versions
+            and versions.has_expired
+            and not _has_unpin(versions, earlier, is_same_cluster, is_same_history)
+        ):
             return (
                 "retention has deleted it, although {manifest} has its pin; restore it from that "
                 "manifest into another cluster"
             )
         losses = [_Loss("the content", is_confirmed=True)]
     else:
-        losses = list(_iterate_losses(store, entry, earlier, is_same_cluster))
+        losses = list(_iterate_losses(store, entry, earlier, is_same_cluster, is_same_history))
     for subject, is_confirmed in losses:
         if not is_confirmed:
             return f"it lacks {subject} that {{manifest}} has"
@@ -203,7 +231,11 @@ class _Loss(NamedTuple):
 
 
 def _iterate_losses(
-    store: BackupStore, entry: RunEntry, earlier: RunEntry, is_same_cluster: bool
+    store: BackupStore,
+    entry: RunEntry,
+    earlier: RunEntry,
+    is_same_cluster: bool,
+    is_same_history: Callable[[], bool],
 ) -> Iterator[_Loss]:
     """Yield what `entry` lacks of `earlier`. Neither is a deletion."""
     subject, has_accepted_loss = None, _has_accepted_loss(entry, earlier, is_same_cluster)
@@ -214,7 +246,8 @@ def _iterate_losses(
             if subject or not skipped_names:
                 break
     else:
-        subject = _describe_missing_count(store, entry, earlier)
+        subject = _describe_missing_ids(store, entry, earlier)
+        subject = subject or _describe_missing_count(store, entry, earlier)
     if subject and (entry.versions or subject != "the roster"):
         has_result = earlier.result in (None, entry.result)
         yield _Loss(subject, has_result and has_accepted_loss)
@@ -222,13 +255,29 @@ def _iterate_losses(
         return
     if earlier.run.is_pinned and not entry.run.is_pinned:
         is_given_up = entry.run.may_lack_pin and not versions.has_unaccepted_loss
-        yield _Loss("the pin", _has_unpin(versions, earlier, is_same_cluster) or is_given_up)
+        has_unpin = _has_unpin(versions, earlier, is_same_cluster, is_same_history)
+        yield _Loss("the pin", has_unpin or is_given_up)
     if not earlier.run.labels.items() <= entry.run.labels.items():
         is_edited = any(
-            _has_later_label_edit(later, base) if base else later.label_edit_count
+            _has_later_label_edit(later, base, is_same_history)
+            if base
+            else later.label_edit_count and is_same_history()
             for later, base in _iterate_version_pairs(versions, earlier, is_same_cluster)
         )
         yield _Loss("labels", is_edited or has_accepted_loss)
+
+
+def _describe_missing_ids(store: BackupStore, entry: RunEntry, earlier: RunEntry) -> str | None:
+    """Compare the records by the copies of the IDs of `earlier`, whose archives are unreadable."""
+    run_id = entry.run.run_id
+    for digest, earlier_digest, subject in _pair_record_digests(entry, earlier):
+        with contextlib.suppress(CorruptDataError):
+            earlier_ids = read_with_retry(
+                functools.partial(read_id_copy, store, run_id, earlier_digest)
+            )
+            if lost_ids := earlier_ids - read_saved_ids(store, run_id, digest):
+                return f"{len(lost_ids)} {subject}"
+    return None
 
 
 def _describe_missing_count(store: BackupStore, entry: RunEntry, earlier: RunEntry) -> str | None:
@@ -241,20 +290,33 @@ def _describe_missing_count(store: BackupStore, entry: RunEntry, earlier: RunEnt
     return None
 
 
-def _has_later_label_edit(later: EditVersions, base: EditVersions) -> bool:
+def _has_later_label_edit(
+    later: EditVersions, base: EditVersions, is_same_history: Callable[[], bool]
+) -> bool:
     """After a return to older disks, other edits can exceed the `label_version` of `base`."""
     if later.label_version <= base.label_version:
         return False
     new_count, keys = later.label_edit_count - base.label_edit_count, later.label_edit_keys
-    if not base.label_edit_keys or new_count >= len(keys) > 0:
-        return True  # the log is too short to have the last edit of `base`
+    if not base.label_edit_keys:
+        return True
+    if new_count >= len(keys) > 0:  # the log is too short to have the last edit of `base`
+        return is_same_history()
     return new_count > 0 and keys[-1 - new_count :][:1] == base.label_edit_keys[-1:]
 
 
-def _has_unpin(versions: RunVersions, earlier: RunEntry, is_same_cluster: bool) -> bool:
+def _has_unpin(
+    versions: RunVersions,
+    earlier: RunEntry,
+    is_same_cluster: bool,
+    is_same_history: Callable[[], bool],
+) -> bool:
     """A restore sets `pin_version` to 0 or 1."""
     pairs = _iterate_version_pairs(versions, earlier, is_same_cluster)
-    return any(later.pin_version > (base.pin_version if base else 1) for later, base in pairs)
+    has_unpin = any(later.pin_version > (base.pin_version if base else 1) for later, base in pairs)
+    # Without versions, `earlier` does not show whether the unpin precedes its pin.
+    return has_unpin and (
+        earlier.versions is not None or not earlier.run.is_pinned or is_same_history()
+    )
 
 
 def _iterate_version_pairs(

@@ -61,6 +61,13 @@ async def has_mark(registry: Registry, nonce: bytes) -> bool:
     return await registry.store.get(MARK_PREFIX + nonce.hex()) is not None
 
 
+async def was_mark_kept(registry: Registry, issued: ChangeCursor, current: ChangeCursor) -> bool:
+    """Return whether neither a recovery nor pruning can have removed the mark of `issued`."""
+    floor = await registry.store.get(FLOOR_KEY)
+    is_same_generation = issued.series == current.series or not registry.generation.number
+    return is_same_generation and int.from_bytes(floor.value if floor else b"") <= issued.revision
+
+
 async def prune_changes(registry: Registry) -> None:
     if await registry.store.count_prefix(CHANGES_PREFIX) <= MAX_CHANGE_COUNT:
         return

@@ -13,7 +13,13 @@ from msgspec.structs import replace
 
 from forkline.backup_schema import RunChanges
 from forkline.errors import InvalidRequestError, UnavailableError
-from forkline.metadata.change_log import ChangeCursor, has_mark, read_changes, write_mark
+from forkline.metadata.change_log import (
+    ChangeCursor,
+    has_mark,
+    read_changes,
+    was_mark_kept,
+    write_mark,
+)
 from forkline.metadata.cluster_flags import RESTORED_COPY_KEY
 from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.history import includes_run
@@ -85,10 +91,12 @@ async def find_changes(
 ) -> RunChanges:
     """Active runs gain records without a commit, so they always count as changed."""
     registry, after, mark = context.registry, ChangeCursor(), b""
+    issued = after
     if cursor:
         series, revision, mark_text = cursor.split("-")
+        issued = ChangeCursor(bytes.fromhex(series), int(revision))
         if await has_mark(registry, mark := bytes.fromhex(mark_text)):
-            after = ChangeCursor(bytes.fromhex(series), int(revision))
+            after = issued
     await confirmed_runs.homes.audit_homes([])
     active_runs, _ = await registry.list_active_runs()
     changes = await read_changes(registry, context.cluster_id, after)
@@ -99,6 +107,7 @@ async def find_changes(
         cursor="",
         cluster_id=format_cluster_id(context.cluster_id),
         is_restored_copy=await registry.store.get(RESTORED_COPY_KEY) is not None,
+        has_lost_cursor=issued != after and await was_mark_kept(registry, issued, changes.cursor),
     )
     if find_lost_homes(await confirmed_runs.homes.get_layout(), await context.directory.refresh()):
         return unknown_changes  # their runs have `lost_disks` without a commit
