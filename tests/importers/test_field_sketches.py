@@ -154,3 +154,16 @@ def test_field_of_shards_from_read_records_is_found(write_tables, client, run_id
     client.seal(run_id)
     with pytest.raises(forkline.ConflictError, match="field passage"):
         client.evaluate_gate(run_id, at_least=0)
+
+
+@pytest.mark.parametrize(("name", "column_count"), [("passage", 100), ("zone", 25)])
+def test_field_of_a_wide_table_is_found(write_tables, gate_submissions, name, column_count):
+    header = ",".join(["test_id", "score", name, *(f"c{x}" for x in range(column_count))])
+    tables = [
+        [
+            ",".join([f"q{shard}-{n},{n % 2},p{n}", *[f"v{shard}-{n}"] * column_count])
+            for n in range(40)
+        ]
+        for shard in range(2)
+    ]
+    assert gate_submissions([[path] for path in write_tables(header, tables)]) == REFUSED

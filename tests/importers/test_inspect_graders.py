@@ -5,7 +5,7 @@ import msgspec
 import pytest
 from inspect_ai.log import write_eval_log
 from inspect_ai.model import ModelOutput, get_model
-from inspect_ai.scorer import Score, accuracy, model_graded_qa, scorer
+from inspect_ai.scorer import Score, accuracy, cascade, model_graded_qa, scorer
 
 from forkline.errors import ConflictError
 from forkline.importers import FileSet, ImportOptions
@@ -132,3 +132,57 @@ def test_grader_of_some_samples_is_found(write_log, compare_logs, log_format):
     samples = make_samples(*[[1]] * 40)
     logs = [write_log(samples, log_format, build_model(x), scorer=match_or_ask()) for x in "ab"]
     assert compare_logs(logs) == REFUSED
+
+
+@scorer(metrics=[accuracy()], name="match")
+def ask_under_built_in_name():
+    return match_or_ask()
+
+
+def test_custom_scorer_with_a_built_in_name_is_probed(write_log, compare_logs):
+    samples = make_samples(*[[1]] * 40)
+    logs = [
+        write_log(samples, "eval", build_model(x), scorer=ask_under_built_in_name()) for x in "ab"
+    ]
+    assert compare_logs(logs) == REFUSED
+
+
+@pytest.mark.parametrize(("grader", "expected_code"), [(None, REFUSED), ("mockllm/g", PASSED)])
+def test_default_grader_within_a_cascade_is_found(write_logs, compare_logs, grader, expected_code):
+    logs = write_logs(scorer=cascade(first=scripted(), second=model_graded_qa(model=grader)))
+    assert compare_logs(logs) == expected_code
+
+
+def test_simulated_user_does_not_name_the_grader(write_logs, compare_logs):
+    roles = {"model_roles": {"user": "mockllm/a"}}
+    assert compare_logs(write_logs(scorer=ask_model(), eval_options=roles)) == REFUSED
+
+
+@scorer(metrics=[accuracy()])
+def ask_critic():
+    async def score(state, target):
+        await get_model(role="critic").generate("Is it right?")
+        return Score(value=1)
+
+    return score
+
+
+@pytest.mark.parametrize(("critics", "expected_code"), [("aa", PASSED), ("gh", REFUSED)])
+def test_role_that_a_scorer_calls_is_its_grader(write_log, compare_logs, critics, expected_code):
+    logs = [
+        write_log(
+            make_samples(*[[1]] * 10),
+            model=build_model(name),
+            scorer=ask_critic(),
+            eval_options={"model_roles": {"critic": build_model(critic)}},
+        )
+        for name, critic in zip("ab", critics, strict=True)
+    ]
+    assert compare_logs(logs) == expected_code
+
+
+def test_reading_the_events_of_scorers_logs_no_warning(write_log, caplog):
+    log = write_log(make_samples([1], [0]))
+    caplog.clear()
+    with FileSet([log.location]):
+        assert "span" not in caplog.text

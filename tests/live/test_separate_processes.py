@@ -1,20 +1,29 @@
 """Processes that know nothing of each other give a run the result of all their logs."""
 
 import os
+import re
 
 import pytest
 from inspect_ai.scorer import accuracy, scorer
 
 import forkline
-from forkline.live import inspect_hook
+from forkline.live import inspect_hook, inspect_reporter
 from forkline.live.inspect_reporter import InspectReporter
 from forkline.live.metric_aliases import encode_metric_aliases
 from forkline.tokens import create_token
+from tests.client.conftest import refusing_url
 from tests.importers.inspect_logs import make_sample, make_samples, read_score, scripted, write_log
 from tests.known_issues.commands import INVALID, PASSED, REFUSED, try_command, try_on_cluster
 from tests.live.test_live_runs import SECRET, extend_report_timeout, report_live
 
-__all__ = ["extend_report_timeout", "report_live", "try_command", "try_on_cluster", "write_log"]
+__all__ = [
+    "extend_report_timeout",
+    "refusing_url",
+    "report_live",
+    "try_command",
+    "try_on_cluster",
+    "write_log",
+]
 
 
 @scorer(metrics=[accuracy()])
@@ -93,3 +102,22 @@ def test_logs_of_a_live_run_count_once_with_a_submit_token(
         assert try_command("runs", "submit", "run-2", path).exit_code == PASSED
         [record] = operator.export_records("run-2")
     assert not any(test_id.startswith(log.eval.task) for test_id in record.scores)
+
+
+@pytest.mark.parametrize(("edition", "expected_code"), [("new", PASSED), ("old", REFUSED)])
+def test_run_that_is_completed_after_an_outage_keeps_its_questions(
+    write_log, try_on_cluster, run_id, refusing_url, monkeypatch, capsys, edition, expected_code
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(inspect_reporter, "REQUEST_TIMEOUT_SECONDS", 0.1)
+        patch.setenv("FORKLINE_URL", refusing_url)
+        patch.setenv("FORKLINE_RUN", run_id)
+        log = write_log([make_sample([1], f"new {n}") for n in range(10)])
+    [command] = re.findall("`forkline (runs submit.*?)`", capsys.readouterr().err)
+    arguments = command.replace("LOG_DIRECTORY", log.location).split()
+    assert try_on_cluster(*arguments, "--seal").exit_code == PASSED
+    log = write_log([make_sample([0], f"{edition} {n}") for n in range(10)])
+    options = log.location, "--create", "--seal", "--test-id=name"
+    assert try_on_cluster("runs", "submit", f"{run_id}-b", *options).exit_code == PASSED
+    outcome = try_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0")
+    assert outcome.exit_code == expected_code, outcome

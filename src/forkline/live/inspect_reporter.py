@@ -57,6 +57,9 @@ class InspectReporter:
         self._imported_record: Record | None = None  # if the run identifies its tests by content
         self._sent_logs: dict[str, _SentLog] = {}  # by task ID
         self._is_unlabeled = False  # the token could not record that the run names its tests
+        self._has_followed_run = False  # its labels say which test IDs it has
+        self._log_locations: list[str] = []
+        self._lacks_marker = False  # neither a label nor a marker says so for some log
 
     def start_task(self, header: EvalLog) -> None:
         """Create the run unless it exists, and report which samples the task plans."""
@@ -72,19 +75,22 @@ class InspectReporter:
 
     def add_log(self, eval_id: str, location: str) -> None:
         """Report the log of a task that succeeded."""
-        self._sender.add_producer(partial(self._write_marker, location))
+        self._add_location(location)
         self._sender.add_producer(partial(self._encode_log, eval_id, location))
         self._sender.add_producer(self._encode_marks, is_required=True)
 
     def fail_task(self, eval_id: str, location: str = "") -> None:
         """Make gates refuse the run, even if this process has had no test for the task's mark."""
-        self._sender.add_producer(partial(self._write_marker, location))
+        self._add_location(location)
         self._sender.add_producer(partial(self._encode_failure, eval_id), is_required=True)
 
     def wait_until_sent(self) -> bool:
         """Return whether the run has everything that was reported."""
         self._sender.add_producer(self._complete_suite)
         if not self._sender.wait_until_sent():
+            # Other processes may have reported by name, although this one has not read the run.
+            locations = () if self._has_followed_run else self._log_locations
+            self._lacks_marker = False in [write_report_marker(x, self._run_id) for x in locations]
             return False
         # Each process reads after its logs are stored, so the last one sees those of all.
         self._sender.add_producer(self._encode_aliases)
@@ -93,7 +99,8 @@ class InspectReporter:
     def describe_failure(self) -> str:
         """Return what to tell the user after `wait_until_sent` has returned False."""
         command = f"forkline runs submit {shlex.quote(self._run_id)} LOG_DIRECTORY --create"
-        command += "" if self._imported_record else " --test-id name"
+        # The option also declares that samples of one name are one test, whatever their content.
+        command += " --test-id name" if self._lacks_marker else ""
         summary = f"Forkline has not stored all scores; complete the run with `{command}`"
         # The full-screen display repeats the lines with this word when it closes.
         return "\n".join(f"WARNING: {line}" for line in (*self._sender.list_warnings(), summary))
@@ -144,6 +151,7 @@ class InspectReporter:
             )
         try:
             self._follow_first_import(labels)
+            self._has_followed_run = True
         except ForbiddenError:  # The token may only submit.
             self._is_unlabeled = not self._imported_record
         return ImportOptions(
@@ -182,8 +190,13 @@ class InspectReporter:
             return []
         return self._encode_provisional_log(log, task.select_options(options))
 
+    def _add_location(self, location: str) -> None:
+        if location:
+            self._log_locations.append(location)
+            self._sender.add_producer(partial(self._write_marker, location))
+
     def _write_marker(self, location: str) -> list[bytes]:
-        if self._is_unlabeled and location:
+        if self._is_unlabeled:
             write_report_marker(location, self._run_id)
         return []
 

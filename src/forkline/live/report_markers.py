@@ -1,7 +1,7 @@
 """An empty hidden file beside logs, which says that their run has their tests by name.
 
-A submit token can neither set nor read the label that says so. Without either, `runs submit` would
-identify the same samples by content, and the run would count each twice.
+A report cannot set the label that says so with a submit token, or during an outage. Without either,
+`runs submit` would identify the same samples by content, and the run would count each twice.
 """
 
 import contextlib
@@ -15,13 +15,15 @@ def _format_marker_name(run_id: str) -> str:
     return ".forkline-live-" + xxhash.xxh3_64_hexdigest(run_id.encode(errors="replace"))
 
 
-def write_report_marker(log_location: str, run_id: str) -> None:
-    """Create the marker of `run_id` beside the log at a path or a URL, if that is possible."""
+def write_report_marker(log_location: str, run_id: str) -> bool:
+    """Create the marker of `run_id` beside the log at a path or URL. Return whether it exists."""
     import fsspec  # type: ignore[import-untyped]  # Inspect AI writes its logs through it.
 
     with contextlib.suppress(Exception):  # Each file system has its own errors.
         file_system, path = fsspec.core.url_to_fs(log_location)
         file_system.touch(f"{path.rpartition('/')[0]}/{_format_marker_name(run_id)}")
+        return True
+    return False
 
 
 def has_report_marker(paths: Iterable[str | Path], run_id: str) -> bool:

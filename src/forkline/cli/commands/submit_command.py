@@ -106,8 +106,9 @@ def submit_files(
             is_part_of_run=is_existing_run or not seal,
             omits_other_tasks=True,
         )
-        marked_labels = {TEST_ID_LABEL: "name"} if has_report_marker(files, run_id) else {}
-        options = apply_run_labels(options, (run.labels if run else {}) | marked_labels)
+        options = apply_run_labels(options, run.labels if run else {})
+        if has_report_marker(files, run_id):
+            options = apply_run_labels(options, {TEST_ID_LABEL: "name"})
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
         _check_worker_id(source, worker_id, run)

@@ -51,12 +51,17 @@ def _select_settings(group: str, values: Mapping[str, object]) -> dict[str, obje
     }
 
 
+def is_grader_role(role: str) -> bool:
+    """Return whether the model of `role` is part of the scoring, and not of the settings."""
+    return bool(_GRADER_ROLE.search(role))
+
+
 def _describe_roles(log: EvalLog, are_graders: bool) -> dict[str, object]:
     """Return the models and settings of the roles that grade, or of the other roles."""
     settings: dict[str, object] = {}
     roles: dict[str, Any] = log.eval.model_dump(include={"model_roles"})["model_roles"] or {}
     for role, item in roles.items():
-        if bool(_GRADER_ROLE.search(role)) == are_graders:
+        if is_grader_role(role) == are_graders:
             models = item if isinstance(item, list) else [item]
             options = [
                 _select_settings("config", model["config"])

@@ -9,6 +9,7 @@ import heapq
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from itertools import accumulate
 
 import msgspec
 
@@ -31,6 +32,10 @@ _MEASUREMENT_WORD = re.compile(
     r"|latency|runtime|ms|memory|mb|mib|usage|retries|tests|passed|failed|pred|gold|expected"
     r"|exit|status|pid|port"
 )
+_GROUP_WORD = re.compile(
+    r"cluster|group|family|passage|context|paragraph|article|story|doc|document|template|repo"
+    r"|repository|project|subject|topic|category|source|scenario|env|environment"
+)
 _NUMBER = re.compile(r"-?\d+(\.\d+)?(e[-+]?\d+)?")
 
 
@@ -49,12 +54,29 @@ def _hash_text(text: str) -> str:
     return hashlib.blake2b(text.encode(errors="replace"), digest_size=4).hexdigest()
 
 
+def _list_words(name: str) -> list[str]:
+    return [word.lower() for word in _NAME_WORD.findall(name)]
+
+
 def _is_measurement(name: str, texts: Collection[str]) -> bool:
     """Return whether the field `name` has numbers that do not identify groups of tests."""
-    words = [word.lower() for word in _NAME_WORD.findall(name)]
+    words = _list_words(name)
     if not all(map(_NUMBER.fullmatch, texts)) or _ID_WORDS.intersection(words[-1:]):
         return False
     return any(map(_MEASUREMENT_WORD.fullmatch, words)) or not all(map(_INTEGER.fullmatch, texts))
+
+
+def select_sketches(sketches: Iterable[FieldSketch], max_size_bytes: int) -> list[FieldSketch]:
+    """Return the `sketches` that fit into `max_size_bytes`, with the likeliest clusters first."""
+
+    def rank_sketch(sketch: FieldSketch) -> tuple[bool, bool]:
+        words = _list_words(sketch.name)
+        is_group = any(map(_GROUP_WORD.fullmatch, words))
+        return not is_group, sketch.is_numeric or any(map(_MEASUREMENT_WORD.fullmatch, words))
+
+    ranked = sorted(sketches, key=rank_sketch)
+    sizes = accumulate(len(msgspec.json.encode(sketch)) for sketch in ranked)
+    return [x for x, size in zip(ranked, sizes, strict=True) if size <= max_size_bytes]
 
 
 def build_sketch(name: str, texts_by_test: Mapping[str, str], is_tag: bool) -> FieldSketch:

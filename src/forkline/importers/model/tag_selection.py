@@ -3,11 +3,10 @@
 import json
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import islice
 
 from msgspec import structs
 
-from forkline.importers.model.field_sketches import build_sketch, hash_submission
+from forkline.importers.model.field_sketches import build_sketch, hash_submission, select_sketches
 from forkline.importers.model.imported_log import (
     MAX_AUTOMATIC_TAG_COUNT,
     MAX_AUTOMATIC_TAG_LENGTH,
@@ -18,7 +17,8 @@ from forkline.importers.model.imported_log import (
 )
 from forkline.records import record_limits
 
-_MAX_SINGLE_VALUE_SKETCH_COUNT = 64  # about 120 bytes each
+# Of the 64 KiB of a record's metadata. A log also needs room for the digests of its samples.
+_MAX_LOG_SKETCH_BYTES, _MAX_TABLE_SKETCH_BYTES = 15_000, 30_000
 
 
 def _format_fields(source: TagFields) -> dict[str, dict[str, str]]:
@@ -84,8 +84,6 @@ def assign_tags(logs: Sequence[ImportedLog], is_part_of_run: bool = False) -> No
         for source, names in kept_names.items()
     }
     names = sorted(counts, key=lambda name: (ranks[name] is not None, -counts[name], name))
-    has_single_values = all(count == 1 for count in counts.values())
-    limit = _MAX_SINGLE_VALUE_SKETCH_COUNT if has_single_values else MAX_AUTOMATIC_TAG_COUNT
     first_logs = {x.tag_fields: x for x in reversed(logs) if is_part_of_run}
     for source, log in first_logs.items():
         sketches = (
@@ -97,7 +95,8 @@ def assign_tags(logs: Sequence[ImportedLog], is_part_of_run: bool = False) -> No
         )
         # A single test's measurement, such as its step count, would refuse every large run.
         sketches = (x for x in sketches if counts[x.name] > 1 or not x.is_numeric)
-        log.field_sketches = list(islice(sketches, limit))
+        limit = _MAX_TABLE_SKETCH_BYTES if log.kind == "table" else _MAX_LOG_SKETCH_BYTES
+        log.field_sketches = select_sketches(sketches, limit)
     digest = hash_submission(x for log in first_logs.values() for x in log.field_sketches)
     for log in first_logs.values():
         log.field_sketches = [
