@@ -31,3 +31,23 @@ A burst of 4,000 new Python clients was acknowledged in full in every trial:
 **Cost.** A sandbox that waits in a node's queue opens one more connection every 3 to 4 s, where it was every 8 to 12 s. A client still cannot tell a hung node from a busy one, so each hung node after the first costs 3 to 4 s.
 
 **Tests.** `test_hung_handshakes_are_passed_without_a_refill` and `test_oldest_handshake_outlasts_its_replacements` in `tests/client/test_handshake_budget.py`.
+
+## Slow handshakes beside a paused node
+
+Two failures remained, and one was a regression against 0.5.0. With several URLs that the cluster does not advertise, a node refuses the first request until the client has probed them. That refusal closed the
+connection, so the repetition needed a second handshake, which 0.5.0 often had open by chance. A node now reads a body of up to 64 KiB before it refuses, and keeps the connection. With one URL, no replacement outlasted
+the timeout. One more handshake now stays open for each refill period of the budget, up to three, which is no more than 0.5.0 held.
+
+Failed calls of 60 new clients, beside one hung node of three, with a proxy that delays each connection. Single trials:
+
+| Delay | One URL: 0.5.0 | Before | After | Three URLs: 0.5.0 | Before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 6 | 0 | 0 | 0 | 0 | 0 |
+| 5 s | 15 | 22 | 4 | 0 | 0 | 0 |
+| 10 s | 16 | 15 | 2 | 0 | 0 | 0 |
+| 15 s | 25 | 20 | 10 | 21 | 36 | 0 |
+| 22 s | 21 | 21 | 12 | 60 | 37 | 0 |
+
+The remaining calls drew the hung node for every handshake that could have ended before the deadline of 30 s. Keeping more open would lengthen the queues that make handshakes slow.
+
+**Tests.** `test_busy_node_is_reached_past_a_paused_one_behind_a_load_balancer`, and `test_refusal_of_unknown_urls_leaves_the_connection_open` in `tests/client/test_cluster_identity.py`.

@@ -235,6 +235,14 @@ def _parse_time(field: str, value: object) -> float | None:
     )
 
 
+def require_type(name: str, value: object, expected_type: Any, description: str) -> None:
+    """Raise `InvalidRequestError` unless the argument `name` is an instance of `expected_type`."""
+    if not isinstance(value, expected_type):
+        raise InvalidRequestError(
+            f"{name} must be {description}, got {reprlib.repr(value)}", field=name
+        )
+
+
 def convert_value(value: object, depth: int = 0) -> object:
     """Return containers as built-in types, a NumPy scalar as a number, and 200.0 as 200."""
     if isinstance(value, str):
@@ -248,6 +256,8 @@ def convert_value(value: object, depth: int = 0) -> object:
         return int(number) if number.is_integer() and abs(number) < 2**53 else number
     if isinstance(value, dict | Mapping):
         return {key: convert_value(item, depth + 1) for key, item in value.items()}
+    if getattr(value, "shape", None) == () and hasattr(value, "item"):  # it cannot be iterated
+        return convert_value(value.item(), depth + 1)
     if isinstance(value, Iterable):
         return [convert_value(item, depth + 1) for item in value]
     return value

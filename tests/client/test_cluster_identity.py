@@ -1,9 +1,13 @@
 """A client gets its acknowledgements from one cluster, even if another has the same run."""
 
 import asyncio
+import contextlib
+import http.client
 import threading
+from urllib.parse import urlsplit
 
 import httpx
+import msgspec
 import pytest
 
 import forkline
@@ -13,7 +17,7 @@ from forkline.client.connection_pool import ConnectionPool
 from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest
 from forkline.schema import CLUSTER_ID_HEADER, RunInfo
-from forkline.utils.url_digests import compute_url_digest
+from forkline.utils.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 from tests.client.scripted_node import encode_reply, reply_with, reply_with_problem
 from tests.client.test_retries import ACKNOWLEDGEMENT, NO_HEDGING, RECORD, serve_run
 from tests.cluster.helpers import wait_until
@@ -138,3 +142,20 @@ def test_urls_of_two_clusters_do_not_split_a_run(start_cluster, run_id):
             client.submit(run_id, RECORD)
     results = [httpx.get(f"{url}/v1/runs/{run_id}/result", timeout=120).json() for url in urls]
     assert [result["record_count"] for result in results] == [0, 0]
+
+
+@pytest.mark.parametrize("padding_size", [0, 60_000])
+def test_refusal_of_unknown_urls_leaves_the_connection_open(cluster, run_id, padding_size):
+    """With TLS, the repetition would otherwise wait in the node's queue of handshakes again."""
+    with Client(cluster.urls) as client:
+        client.create_run(run_id)
+    body = msgspec.json.encode(RECORD.to_dict()) + b" " * padding_size
+    connection = http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc, timeout=30)
+    with contextlib.closing(connection):
+        for headers in {URL_DIGESTS_HEADER: compute_url_digest("http://unknown")}, {}:
+            connection.request("POST", f"/v1/runs/{run_id}/records", body, headers)
+            reply = connection.getresponse()
+            assert (b"unknown_url_digests" in reply.read()) == bool(headers)
+            assert not reply.will_close
+            with Client(cluster.urls) as client:
+                assert client.get_run(run_id).received_count == (not headers)

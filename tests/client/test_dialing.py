@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from forkline import AsyncClient, UnreachableError
+from forkline import AsyncClient, Client, RunNotFoundError, UnreachableError
 from forkline.client import connection_pool, delivery, dialing, host_resolver
 from forkline.client.dialing import dial_host
 from forkline.metadata.member_connections import MemberConnections
@@ -17,7 +17,7 @@ from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
 from forkline.rpc.transport import Endpoint
 from tests.client.name_server import HOST, name_server
-from tests.client.scripted_node import acknowledge
+from tests.client.scripted_node import acknowledge, reply_with_problem
 from tests.client.test_half_open_connections import RECORD
 from tests.rpc.test_peers import ENDPOINT, KEY, Echo, answer_echo
 
@@ -244,3 +244,16 @@ def test_paused_node_at_the_first_address_does_not_hide_the_second(
     name_server.addresses = [SILENT_ADDRESS, "127.0.0.1"]
     with socket.create_server((SILENT_ADDRESS, port)):
         run_scenario(scenario())
+
+
+@pytest.mark.parametrize("paused_count", [1, 2])
+def test_result_is_read_past_paused_first_addresses(name_server, start_node, paused_count):
+    port = int(start_node(reply_with_problem(404, RunNotFoundError.code)).url.rpartition(":")[2])
+    paused_addresses = [f"127.0.0.{2 + index}" for index in range(paused_count)]
+    name_server.addresses = [*paused_addresses, "127.0.0.1"]
+    with contextlib.ExitStack() as stack:
+        for address in paused_addresses:
+            stack.enter_context(socket.create_server((address, port)))
+        client = Client(f"http://{HOST}:{port}", reduce_timeout_seconds=15 * paused_count)
+        with client, pytest.raises(RunNotFoundError):
+            client.get_result("r1")

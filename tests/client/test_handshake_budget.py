@@ -243,3 +243,22 @@ def test_cancelled_connection_is_charged_only_if_tcp_has_connected(monkeypatch, 
         with budget.charge_connection(pending):
             raise asyncio.CancelledError
     assert budget.get_balance() == expected_balance
+
+
+def test_busy_node_is_reached_past_a_paused_one_behind_a_load_balancer(monkeypatch):
+    start_tls, connections = NodeConnection.start_tls, []
+
+    async def delay_handshake(connection, *arguments):
+        connections.append(connection)
+        await (asyncio.Event().wait() if connection is connections[0] else asyncio.sleep(5))
+        await start_tls(connection, *arguments)
+
+    monkeypatch.setattr(NodeConnection, "start_tls", delay_handshake)
+    monkeypatch.setattr(connection_pool, "READ_TIMEOUT_SECONDS", 0.5)  # a timeout of 0.3 s
+    with (
+        run_server(tls_context=SERVER_CONTEXT) as server,
+        AUTHORITY.cert_pem.tempfile() as ca_file,
+    ):
+        url = f"https://localhost:{server.port}"
+        with forkline.Client(url, ca_file=ca_file, timeout_seconds=20) as client:
+            assert client.submit("r1", make_record(0)) == compute_record_id(make_record(0))

@@ -213,3 +213,23 @@ def test_analysis_in_a_client_install_names_the_missing_package(refusing_url, me
     error = run_restricted(program, refusing_url).stderr.splitlines()[-1]
     assert error.startswith(b"forkline.errors.")
     assert b"not forkline-client" in error
+
+
+def test_first_call_works_inside_an_event_loop_at_exit(start_node):
+    program = """
+import asyncio
+
+def refuse_thread(thread):  # as Python 3.12 does once the main thread has returned
+    raise RuntimeError
+
+async def get_run():
+    loop = asyncio.get_running_loop()
+    with Client(url) as client:
+        print(client.get_run("r1").run_id)
+    await asyncio.sleep(0.01)
+    assert asyncio.get_running_loop() is loop
+
+threading.Thread.start = refuse_thread
+asyncio.run(get_run())
+"""
+    assert run_program(program, start_node(DESCRIBE_RUN).url) == {"r1"}

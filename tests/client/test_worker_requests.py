@@ -4,11 +4,20 @@ import asyncio
 import contextlib
 import gzip
 import random
-from collections import Counter
+from collections import Counter, UserList
 
+import numpy as np
 import pytest
 
-from forkline import AsyncClient, Client, InvalidRecordError, Record, RunSealedError
+from forkline import (
+    AsyncClient,
+    Client,
+    InvalidRecordError,
+    Partial,
+    Record,
+    RunSealedError,
+    read_records,
+)
 from forkline.cli.sources.spool import spool_records
 from forkline.client import batches, record_spool
 from forkline.client.batch_window import BatchWindow, RunRequests
@@ -107,6 +116,22 @@ def test_no_state_that_a_seal_can_take_has_a_part_of_a_worker(
         # An iterator does not show that a worker will recur. Another worker is then withheld.
         if is_grouped or len(state) == len(totals):
             assert state.items() <= totals.items()
+
+
+@pytest.mark.parametrize("source", ["partial", "file", "array", "user_list", "keys"])
+def test_finite_source_is_grouped_before_its_first_request(monkeypatch, tmp_path, source):
+    monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 1)
+    inputs = build_inputs("abcdefgh" * 3)
+    (path := tmp_path / "records.jsonl").write_bytes(b"\n".join(map(batches.encode_json, inputs)))
+    records = {
+        "partial": lambda: Partial.from_records(inputs),
+        "file": lambda: read_records(path),
+        "array": lambda: np.array(inputs),
+        "user_list": lambda: UserList(inputs),
+        "keys": lambda: dict.fromkeys(Record.from_dict(x).to_stored() for x in inputs).keys(),
+    }[source]()
+    assert len((run := FakeRun()).submit_many(records)) == len(inputs)
+    assert {count for state in run.states for count in state.values()} == {3}
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 from forkline.analysis.gate_queries import AnalyzedRun, OmittedLateRecords
@@ -59,12 +59,14 @@ def omit_given_options(declared: Mapping[str, Any], given: Mapping[str, Any]) ->
 
 def check_selection(run_ids: Sequence[str], is_filtered: bool) -> None:
     """Raise `InvalidRequestError` unless either distinct `run_ids` or a filter select the runs."""
-    if isinstance(run_ids, str) or bool(run_ids) == is_filtered:
+    is_list = isinstance(run_ids, Collection) and not isinstance(run_ids, str)
+    is_valid = (is_list and all(isinstance(x, str) for x in run_ids)) or run_ids is None
+    if not is_valid or bool(run_ids) == is_filtered:
         raise InvalidRequestError(
             f"expected either a list of run IDs or a filter such as a label, got {run_ids!r:.200} "
             f"and {'a' if is_filtered else 'no'} filter"
         )
-    if repeated := [name for name, count in Counter(run_ids).items() if count > 1]:
+    if repeated := [name for name, count in Counter(iter(run_ids or ())).items() if count > 1]:
         raise InvalidRequestError(f"{repeated[0]!r} is given twice")
 
 

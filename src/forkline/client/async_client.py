@@ -6,6 +6,7 @@ import dataclasses
 import functools
 import importlib
 import itertools
+import numbers
 import tempfile
 import time
 import warnings
@@ -71,7 +72,12 @@ from forkline.gates.policy import (
 )
 from forkline.records import Record
 from forkline.records.roster_entries import RosterLike, pack_roster, unpack_roster
-from forkline.request_validation import build_run_filter, convert_document
+from forkline.request_validation import (
+    build_pooling_options,
+    build_run_filter,
+    convert_document,
+    require_type,
+)
 from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
     ARCHIVE_TYPE,
@@ -393,6 +399,7 @@ class AsyncClient:
         on_progress: Callable[[int], object] = lambda acknowledged_count: None,
     ) -> list[str]:
         """Like `submit_many`, for records that are already encoded."""
+        require_type("on_progress", on_progress, Callable, "a function")
         submission, session = self.start_submission(run_id, concurrency), self._get_session()
         iterator, blocked_seconds = iter(batches), 0.0
 
@@ -470,6 +477,7 @@ class AsyncClient:
         Raises:
             RunIncompleteError: The run is empty or lacks expected workers. It stays open.
         """
+        require_type("allow_incomplete", allow_incomplete, int | None, "a boolean")
         body = msgspec.json.encode({"allow_incomplete": allow_incomplete})
         request = ApiRequest(
             "POST", build_run_path(run_id, "/seal"), body, run_id=run_id, is_long=True
@@ -602,6 +610,8 @@ class AsyncClient:
         from forkline.analysis.outcome_counts import OutcomeCounter
         from forkline.analysis.run_selection import remove_amended_runs
 
+        build_pooling_options(metric=metric, where=where)
+        require_type("pass_score", pass_score, numbers.Real | None, "a number")
         counter = OutcomeCounter(metric, pass_score, where)
         runs = await self.find_runs(run_ids, **filters)
         if not run_ids:
@@ -659,7 +669,7 @@ class AsyncClient:
                 is not the whole export.
         """
         path = build_run_path(run_id, "/late_records" if late else "/records")
-        flags = ["raw=true"] * raw + ["for_gate=true"] * for_gate
+        flags = ["raw=true"] * bool(raw) + ["for_gate=true"] * bool(for_gate)
         path += f"?{'&'.join(flags)}" if flags else ""
         request = ApiRequest("GET", path, run_id=run_id, is_long=True, stream_type=NDJSON_TYPE)
         async with contextlib.aclosing(iterate_export(self._get_session(), request)) as chunks:
@@ -716,7 +726,7 @@ class AsyncClient:
         Raises:
             ConflictError: The run has no such archive yet, or several.
         """
-        path = build_run_path(run_id, "/archive") + "?content=roster" * roster
+        path = build_run_path(run_id, "/archive") + "?content=roster" * bool(roster)
         session = self._get_session()
         reply = await session.send(
             ApiRequest("GET", path, run_id=run_id, is_long=True, stream_type=ARCHIVE_TYPE)
@@ -857,6 +867,6 @@ def _check_record_count(batch: RequestBatch, record_ids: list[str]) -> None:
 
 def _build_node_path(name: str) -> str:
     # Even when percent-encoded, a dot segment would be resolved to another path.
-    if name in ("", ".", "..") or not name.isprintable():
+    if not isinstance(name, str) or name in ("", ".", "..") or not name.isprintable():
         raise InvalidRequestError(f"invalid node name {name!r}")
     return f"/v1/cluster/nodes/{quote(name, safe='')}"

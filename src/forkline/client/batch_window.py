@@ -1,6 +1,7 @@
 """The requests of one call that are in flight to a run, and the transactions among them."""
 
 import asyncio
+import numbers
 import sys
 import time
 from collections import deque
@@ -20,6 +21,7 @@ from forkline.errors import (
     RunSealedError,
     UnavailableError,
 )
+from forkline.request_validation import require_type
 from forkline.schema import StagedPart
 
 T = TypeVar("T")
@@ -67,6 +69,7 @@ class BatchWindow:
     """Sends up to `concurrency` batches at once and collects their replies in order."""
 
     def __init__(self, run_id: str, requests: RunRequests, concurrency: int) -> None:
+        require_type("concurrency", concurrency, numbers.Real, "a number")
         if concurrency < 1:
             raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency!r}")
         self._run_id = run_id

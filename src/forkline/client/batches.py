@@ -5,8 +5,8 @@ import re
 import struct
 import sys
 import unicodedata
-from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence, ValuesView
+from collections import UserList, deque
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set, ValuesView
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from typing import Annotated, Any, TypeAlias, TypeVar
@@ -29,7 +29,7 @@ RecordLike: TypeAlias = Record | Mapping[str, Any] | bytes  # the bytes of a sto
 
 MAX_BATCH_BYTES = 10**6  # below 1 MiB, which is the default body limit of nginx
 # These can be iterated twice. Other collections, such as a progress bar, may wrap an iterator.
-_CONTAINER_TYPES = (list, tuple, set, frozenset, deque, ValuesView)
+_CONTAINER_TYPES = (list, tuple, Set, deque, UserList, ValuesView)
 
 _Finite = Annotated[float, msgspec.Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
 _Score: TypeAlias = bool | int | _Finite
@@ -130,8 +130,20 @@ def encode_batches(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
         raise InvalidRecordError(
             f"records must be an iterable of records, got one {type(records).__name__}"
         )
-    is_interleaved = isinstance(records, _CONTAINER_TYPES) and _has_interleaved_workers(records)
+    if not _is_iterable(records):
+        raise InvalidRecordError(f"records must be an iterable of records, got {records!r:.100}")
+    is_container = isinstance(records, _CONTAINER_TYPES) or hasattr(records, "__array__")
+    # A `Partial` or a file waits for no worker, so its records are grouped before any is sent.
+    is_interleaved = getattr(records, "is_finite", False) is True or (
+        is_container and _has_interleaved_workers(records)
+    )
     return _pack_call(_encode_records(records), is_interleaved)
+
+
+def _is_iterable(value: object) -> bool:
+    """Unlike `iter`, this runs no code of the caller."""
+    is_scalar_array = getattr(value, "shape", None) == ()
+    return (isinstance(value, Iterable) or hasattr(value, "__getitem__")) and not is_scalar_array
 
 
 def join_lines(lines: Iterable[bytes]) -> Iterator[RequestBatch]:

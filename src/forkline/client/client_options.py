@@ -4,6 +4,7 @@ import base64
 import contextlib
 import ipaddress
 import math
+import numbers
 import os
 import re
 import ssl
@@ -14,6 +15,7 @@ from urllib.parse import SplitResult, unquote, urlsplit
 
 from forkline.client.fork_guard import FORK_LOCK
 from forkline.errors import InvalidRequestError
+from forkline.request_validation import require_type
 
 DEFAULT_URL = "http://127.0.0.1:7400"
 _VISIBLE_ASCII = r"[!-~]*"  # safe in a request line or a header
@@ -78,10 +80,13 @@ class ClientOptions:
     def __post_init__(self) -> None:
         if self.token is None:
             self.token = os.environ.get("FORKLINE_TOKEN", "")
+        if not isinstance(self.token, str):  # The error must not quote a credential.
+            raise InvalidRequestError(f"token must be a string, got {type(self.token).__name__}")
         # A token read from a file usually ends in a newline.
         self.token = self.token.strip()
         if not re.fullmatch(_VISIBLE_ASCII, self.token):
             raise InvalidRequestError("token must be printable ASCII without spaces")
+        require_type("ca_file", self.ca_file or "", str | bytes | os.PathLike, "a path")
         self.ca_file = os.fspath(self.ca_file or os.environ.get("FORKLINE_CA_FILE", "")) or None
         if self.cluster_id is None:
             self.cluster_id = os.environ.get("FORKLINE_CLUSTER_ID", "")
@@ -96,7 +101,10 @@ class ClientOptions:
                 f"max_concurrency must be an integer of at least 1, got {self.max_concurrency!r}"
             )
         for name, value in vars(self).items():
-            if name.endswith("_seconds") and value is not None and not 0 < value < math.inf:
+            if not name.endswith("_seconds") or value is getattr(ClientOptions, name):
+                continue
+            require_type(name, value, numbers.Real, "a number")
+            if not 0 < value < math.inf:
                 raise InvalidRequestError(f"{name} must be finite and positive, got {value!r}")
 
     @property
@@ -117,7 +125,9 @@ def parse_urls(urls: str | Iterable[str] | None) -> list[str]:
     """Return the distinct base URLs in `urls`, which defaults to `FORKLINE_URL`."""
     if urls is None:
         urls = os.environ.get("FORKLINE_URL") or DEFAULT_URL
-    texts = [urls] if isinstance(urls, str) else urls
+    texts = list(urls) if isinstance(urls, Iterable) and not isinstance(urls, str) else [urls]
+    for text in texts:
+        require_type("urls", text, str, "a string, or a list of strings")
     parts = [part for text in texts for part in text.replace(",", " ").split()]
     if not parts:
         raise InvalidRequestError(f"urls must hold at least one URL, got {urls!r}")

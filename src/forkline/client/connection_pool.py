@@ -111,6 +111,9 @@ class _NodeRoute:
         self.idle: deque[tuple[NodeConnection, float]] = deque()  # oldest first
         self.connections: weakref.WeakSet[NodeConnection] = weakref.WeakSet()
         self.resolved_at = math.inf  # when the first lookup of the host ended
+        self.silence_seconds = options.failover_seconds
+        # By address: when a silent connection to it was last given up, until it replies again.
+        self.abandoned_at: dict[str, float] = {}
         self._target_prefix = self.base.path
         self._headers = f"Host: {self.base.netloc}\r\nUser-Agent: forkline-python\r\n"
         if options.token:
@@ -137,8 +140,16 @@ class _NodeRoute:
             self.idle.pop()[0].abort()
         return False
 
-    def count_silent_connections(self, address: str, min_seconds: float) -> int:
-        return sum(c.address == address and c.is_silent(min_seconds) for c in self.connections)
+    def get_penalty(self, address: str) -> tuple[int, float]:
+        """A name can lead to several nodes, and the kernel of a paused one accepts connections."""
+        connections = (item for item in self.connections if item.address == address)
+        silent_count = sum(item.is_silent(self.silence_seconds) for item in connections)
+        return silent_count, self.abandoned_at.get(address, -math.inf)
+
+    def abort_connection(self, connection: NodeConnection) -> None:
+        if connection.is_silent(self.silence_seconds):
+            self.abandoned_at[connection.address] = time.monotonic()
+        connection.abort()
 
     def record_lookup(self) -> None:
         self.resolved_at = min(self.resolved_at, time.monotonic())
@@ -339,7 +350,7 @@ class ConnectionPool:
         try:
             return await self._exchange_request(connection, url, route, request, on_silence)
         except BaseException as error:
-            connection.abort()
+            route.abort_connection(connection)
             if not isinstance(error, OSError):
                 raise
             # A proxy that refuses an upload may reset it. A node's refusal needs its body.
@@ -371,6 +382,7 @@ class ConnectionPool:
         if request.is_long:
             self.handshakes.add_credit(LONG_REQUEST_CREDIT)
         chunks = [await read_chunk()]
+        route.abandoned_at.pop(connection.address, None)
         if connection.status != 429:
             self.handshakes.add_credit(1)
         is_success = connection.status < 300
@@ -424,7 +436,7 @@ class ConnectionPool:
                 await connection.start_tls(context, str(route.base.hostname))
         except BaseException:
             if connection is not None:
-                connection.abort()
+                route.abort_connection(connection)
                 if 300 <= connection.status < 500:
                     return classify_reply(url, connection.status, connection.headers, b"")
             raise
@@ -437,15 +449,13 @@ class ConnectionPool:
         url = route.proxy.url if route.proxy else route.base
         is_tls = route.proxy is not None and url.scheme == "https"
         context = self._options.tls_context if is_tls else None
-        # A name can lead to several nodes, and the kernel of a paused one accepts connections.
-        seconds = self._options.failover_seconds
         tcp_socket = await dial_host(
             str(url.hostname),
             _get_port(url),
             CONNECT_TIMEOUT_SECONDS,
             # A name's former address can lead to another cluster, whose reply would set the ID.
             may_use_last_answer=bool(self.cluster_id or route.proxy or self._is_only_probing),
-            get_penalty=lambda address: route.count_silent_connections(address, seconds),
+            get_penalty=route.get_penalty,
             progress=pending,
         )
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):

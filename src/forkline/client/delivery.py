@@ -507,7 +507,11 @@ class _Delivery:
                 self._nodes.suspect(attempt.url)
         # Once every URL has stalled, the oldest may be hung and the others in long queues.
         has_every_url_stalled = len(urls) > 1 and all(self._stall_counts[url] for url in urls)
-        for task in tasks[MAX_LOST_ATTEMPTS if has_every_url_stalled else 1 :]:
+        # One more stays for each connection that the budget would have allowed by now.
+        refill_seconds = self._session.pool.handshakes.refill_seconds
+        refill_count = int((time.monotonic() - self._attempts[tasks[0]].sent_at) / refill_seconds)
+        kept_count = min(1 + max(has_every_url_stalled, refill_count), MAX_ATTEMPTS_IN_FLIGHT)
+        for task in tasks[kept_count:]:
             del self._attempts[task]
             _abandon_attempt(task)
         urls = self._nodes.order_urls(self._request.run_id)
@@ -533,7 +537,8 @@ class _Delivery:
             self._session.pool.close_idle_connections(idle_before=now - RESUME_SECONDS)
             self._retry_url, has_marked = url, True
         # The oldest stays, because a node that was only paused answers it first.
-        lost_tasks = [task for task, attempt in self._attempts.items() if attempt.is_lost]
+        is_waiting = self._session.pool.is_waiting_to_send  # `_mark_stalled_attempts` limits those
+        lost_tasks = [t for t, a in self._attempts.items() if a.is_lost and not is_waiting(t)]
         for task in lost_tasks[1 : len(lost_tasks) - MAX_LOST_ATTEMPTS + 1]:
             del self._attempts[task]
             _abandon_attempt(task)

@@ -46,7 +46,7 @@ async def dial_host(
     *,
     should_redial: bool = False,
     may_use_last_answer: bool = True,
-    get_penalty: Callable[[str], int] = lambda address: 0,
+    get_penalty: Callable[[str], tuple[float, ...]] = lambda address: (),
     progress: DialProgress | None = None,
 ) -> socket.socket:
     """Return a socket that is connected to the first address of `host` that accepts.

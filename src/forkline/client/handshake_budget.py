@@ -52,14 +52,14 @@ class HandshakeBudget:
         self._balance = INITIAL_BALANCE  # before the cost of `_pending`
         self._connected_at = time.monotonic()
         # Sandboxes that were forked from one snapshot must not share their jitter.
-        self._refill_seconds = random.SystemRandom().uniform(*REFILL_SECONDS)
+        self.refill_seconds = random.SystemRandom().uniform(*REFILL_SECONDS)
 
     def get_balance(self) -> int:
         """Return the number of further connections that the client may open."""
         # Many calls that wait for one hung node count once, so that they can all be hedged.
         urls = {item.url for item in self._pending if item.is_waiting}
         balance = max(self._balance - len(urls), 0)
-        refill_count = int((time.monotonic() - self._connected_at) / self._refill_seconds)
+        refill_count = int((time.monotonic() - self._connected_at) / self.refill_seconds)
         return max(balance, min(balance + refill_count, INITIAL_BALANCE))
 
     def is_handshaking(self, url: str) -> bool:

@@ -24,7 +24,7 @@ from forkline.client.client_options import ClientArguments
 from forkline.client.log_thread import LogThread
 from forkline.errors import InvalidRequestError
 from forkline.records import Record
-from forkline.request_validation import convert_value
+from forkline.request_validation import convert_value, require_type
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -63,7 +63,13 @@ def _run_loop_without_thread(future: Future[Any]) -> None:
     if _loop and not _loop_thread:
         with _lock:
             if not _loop.is_running():  # as it is if this is a finalizer
-                _loop.run_until_complete(asyncio.wrap_future(future, loop=_loop))
+                # asyncio refuses a second loop in one thread, although the caller's is blocked.
+                outer_loop = asyncio._get_running_loop()
+                asyncio._set_running_loop(None)
+                try:
+                    _loop.run_until_complete(asyncio.wrap_future(future, loop=_loop))
+                finally:
+                    asyncio._set_running_loop(outer_loop)
 
 
 def _is_loop_thread() -> bool:
@@ -247,6 +253,7 @@ class Client:
         on_progress: Callable[[int], object] = lambda acknowledged_count: None,
     ) -> list[str]:
         """Like `submit_many`, for records that are already encoded."""
+        require_type("on_progress", on_progress, Callable, "a function")
         submission = self._client.start_submission(run_id, concurrency)
         try:
             for batch in batches:

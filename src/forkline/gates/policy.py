@@ -8,7 +8,7 @@ import msgspec
 
 from forkline.errors import ForklineError, InvalidRequestError
 from forkline.gates.gate_schema import Decision, GateOptions, GateReport, split_gate_arguments
-from forkline.request_validation import build_pooling_options
+from forkline.request_validation import build_pooling_options, require_type
 from forkline.schema import MethodOptions
 
 PolicyLike: TypeAlias = str | Mapping[str, Any]  # TOML text, or the same document as a mapping
@@ -75,6 +75,7 @@ def parse_policy(policy: PolicyLike) -> list[PolicyCheck]:
     """
     import tomllib  # Every client imports this module, and few read a policy.
 
+    require_type("policy", policy, str | Mapping, "TOML text or a mapping")
     try:
         defaults = tomllib.loads(policy) if isinstance(policy, str) else dict(policy)
     except tomllib.TOMLDecodeError as error:

@@ -516,7 +516,9 @@ def read_records(
         ConflictError: A log failed before it scored a sample, or a table has several models.
         OSError: The file cannot be read.
     """
-    return ValidRecords(_iterate_file_records(path, options, on_notice or warnings.warn))
+    records = _iterate_file_records(path, options, on_notice or warnings.warn)
+    # A pipe can be the output of a running evaluation.
+    return ValidRecords(records, is_finite=isinstance(path, str | Path) and os.path.isfile(path))
 
 
 def _iterate_file_records(

@@ -24,6 +24,7 @@ class Partial:
     """
 
     __slots__ = ("_records",)
+    is_finite = True  # `submit_many` then groups the records by worker before it sends any
 
     def __init__(self) -> None:
         self._records: list[bytes] = []

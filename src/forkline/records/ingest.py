@@ -139,8 +139,9 @@ def encode_mapping(fields: Mapping[str, Any]) -> bytes:
 class ValidRecords(Iterator[bytes]):
     """Stored records that this process has encoded or verified, and need not verify again."""
 
-    def __init__(self, records: Iterator[bytes]) -> None:
+    def __init__(self, records: Iterator[bytes], *, is_finite: bool = False) -> None:
         self._records = records
+        self.is_finite = is_finite  # `submit_many` then groups all by worker before it sends any
 
     def __next__(self) -> bytes:
         return next(self._records)

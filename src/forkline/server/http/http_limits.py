@@ -18,6 +18,7 @@ WRITE_BUFFER_BYTES = 4096
 KERNEL_UNSENT_BYTES = 256 * 1024
 # The socket buffers and the client can hold this much, so its progress is invisible meanwhile.
 MAX_READ_AHEAD_BYTES = 8 * MIB
+MAX_REPEATED_BODY_BYTES = 64 * 1024  # read despite a refusal, if the client will send it again
 MAX_CONCURRENT_REQUESTS = 1024  # each of gates, other reads, and those that need "operate"
 MAX_CONCURRENT_EXPORTS = 16
 RESERVED_GATE_EXPORTS = 4  # further ones, so that slow exports do not block a gate's download

@@ -26,6 +26,7 @@ from forkline.server.http.http_context import HttpRequest, ServerContext
 from forkline.server.http.http_limits import (
     MAX_HEAD_BYTES,
     MAX_READ_AHEAD_BYTES,
+    MAX_REPEATED_BODY_BYTES,
     WRITE_BUFFER_BYTES,
 )
 from forkline.server.http.kernels.socket_kernels import CONTINUE
@@ -204,7 +205,9 @@ class HttpConnection:
             return
         request = self._request = self._server.application.prepare_request(data[:head_size])
         body_size = request.head.body_size
-        if request.rejection is not None and body_size != 0:
+        # A client repeats a request whose URLs were unknown, which must need no second handshake.
+        max_size = MAX_REPEATED_BODY_BYTES if request.url_digests else 0
+        if request.rejection is not None and (body_size is None or body_size > max_size):
             self._reject_request(request.rejection)
         elif body_size == len(data) - head_size:
             self._charge_bytes(body_size)
