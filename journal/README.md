@@ -149,3 +149,4 @@ outdated. The [manual](../docs/README.md) describes the present.
 - [Measurements of 0.3.0](release-measurements.md)
 - [What the fixes of 0.4.0 cost the main job](cost-of-correctness-fixes.md)
 - [Trials of the time to a decision](decision-time-trials.md)
+- [Where the main job's time goes](time-breakdown.md)
