@@ -9,8 +9,10 @@ from calibration.shared_test_designs import SharedTests
 from calibration.shared_tests import MAX_MISS_RATE, measure_design
 from forkline import Record, pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.interval_coverage import assert_rare_misses
 from tests.pooling.means.builders import get_half_width, list_ids
 from tests.pooling.means.test_partial_suites import measure_omissions
+from tests.pooling.means.test_repeated_tests import build_run
 
 
 def assert_design_is_covered(design, run_count):
@@ -50,3 +52,35 @@ def test_flat_list_of_few_tests_shows_many_repeats(has_trigger):
     half_width = get_half_width(pool([Record.from_scores(scores, evidence, worker_id="w")]))
 
     assert_correct(half_width > 0.3, half_width)
+
+
+@xfail_with_trigger("A re-execution of the common suite looks like a further worker")
+def test_reexecutions_under_new_ids_keep_the_coverage_of_one_suite(has_trigger):
+    """Each of 24 workers omits one of 400 tests, and the better half runs again."""
+
+    def is_missed(rng):
+        effects, difficulties = rng.normal(0, 0.5, 24), rng.normal(0, 0.3, 400)
+
+        def build_record(worker, prefix):
+            scores = np.delete(difficulties + effects[worker] + rng.normal(0, 0.3, 400), worker)
+            evidence = {"test_case": [f"t{x}" for x in range(400) if x != worker]}
+            return Record.from_scores(scores.tolist(), evidence, worker_id=f"{prefix}{worker}")
+
+        records = [build_record(worker, "w") for worker in range(24)]
+        records += [build_record(x, "v" if has_trigger else "w") for x in np.argsort(effects)[12:]]
+        return pool(records).interval.lower > 0
+
+    assert_rare_misses(is_missed, 100)
+
+
+@xfail_with_trigger("A pass rate with too few digits for its samples may be a cost")
+def test_rounded_pass_rates_keep_the_precision_of_their_tests(has_trigger):
+    means = np.random.default_rng(1).beta(0.3, 0.3, (32, 39))
+    records = build_run(means, 20, is_pass_fail=True, has_test_precisions=True)
+    expected = get_half_width(pool(records))
+    for record in records:
+        record["estimate"] = round(record["estimate"], 2 if has_trigger else 3)
+
+    ratio = get_half_width(pool(records)) / expected
+
+    assert_correct(ratio < 1.05, ratio)

@@ -4,6 +4,7 @@ import contextlib
 
 import pandas as pd
 
+import forkline
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import FileSet
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
@@ -27,3 +28,17 @@ def test_rounded_mean_with_an_unknown_label_is_refused(tmp_path, has_trigger):
     test_ids = [*TEST_IDS, "Keskiarvo" if has_trigger else "Average"]
     path = write_table(tmp_path / "a.csv", [0.25, 0.75] * 10 + [0.5], test_ids)
     assert_correct(is_refused(path), "it is a test")
+
+
+@xfail_with_trigger("the metadata of a record has no room for a sketch of every field")
+def test_field_beside_very_many_columns_is_not_lost(tmp_path, has_trigger):
+    records = []
+    for shard in "ab":
+        test_ids = [f"{shard}-{index}" for index in range(40)]
+        columns = {f"c{index}": test_ids for index in range(60 if has_trigger else 20)}
+        columns["zone"] = [f"z{index}" for index in range(40)]
+        path = write_table(tmp_path / f"{shard}.csv", [0, 1] * 20, test_ids, **columns)
+        records += forkline.read_records(path)
+    with contextlib.suppress(ConflictError):
+        report = forkline.evaluate_gate(records, at_least=0, branch_depth=0)
+        assert_correct(False, report.gate_interval)
