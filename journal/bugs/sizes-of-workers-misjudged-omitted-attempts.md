@@ -36,4 +36,4 @@ Another independent tester (a model) found them.
 | The same tests on 40 workers lack 160 attempts against 32 | Private tests were scaled with the workers | Further workers add only the common tests. Beside a baseline of half as many workers, 17% then count as missing where 25% are |
 
 The second row undoes the fix for 64 sampled trials against 128, which are inconclusive again: their counts are those of lost trials, and a wrong pass is worse.
-`--repeats planned` decides them. `tests/known_issues/test_false_refusals.py` shows it.
+[A later fix](sampled-workers-hid-omissions-or-lacked-attempts.md) tells them apart by their names.

@@ -1,19 +1,22 @@
 """Overlapping workers lack no attempt by design, and their omitted failures count."""
 
+import dataclasses
 import random
 
 import pytest
+from msgspec.structs import replace
 
 import forkline
 from tests.gates.attempt_layouts import convert_to_mean
+from tests.gates.builders import build_gate, compute_interval
 from tests.gates.worker_designs import (
     build_flat_means,
     draw_replicated_shards,
     draw_sampled_run,
+    draw_scores,
     draw_tiered_run,
     omit_failures,
 )
-from tests.known_issues.expected_failures import IncorrectBehaviorError, assert_correct
 
 
 def list_missing_parts(*runs, **options):
@@ -154,16 +157,7 @@ def convert_to_flat_mean(record):
     [
         (4, 64, dict),
         (64, 64, dict),
-        pytest.param(
-            0,
-            32,
-            dict,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=IncorrectBehaviorError,
-                reason="the sampled tests of further workers offset omitted failures",
-            ),
-        ),
+        (0, 32, dict),
         (0, 64, convert_to_flat_mean),
     ],
 )
@@ -176,8 +170,7 @@ def test_workers_of_the_baseline_show_omitted_failures(
     options = {"at_least": 0, "allow_different_tests": True, "score_range": (0, 1)}
     report = forkline.evaluate_gate(*runs, **options)
     assert report.decision == "inconclusive"
-    share = sum(part.share for part in report.missing.parts)
-    assert_correct(share > 0.2, share)
+    assert sum(part.share for part in report.missing.parts) > 0.2
 
 
 @pytest.mark.parametrize(
@@ -253,3 +246,98 @@ def test_more_workers_for_the_same_tests_lack_nothing():
         return records
 
     assert not list_missing_parts(draw_run(40), draw_run(32))
+
+
+def test_slice_of_shared_seeds_shows_omitted_failures():
+    runs = omit_failures(draw_sampled_run(0, 0.5, 64, 4)), draw_sampled_run(0, 0.52, 64, 4)
+    for record in (*runs[0], *runs[1]):
+        record["tags"] = {test: {"suite": "s"} for test in record["scores"]}
+    options = {"at_least": 0, "allow_different_tests": True, "where": {"suite": "s"}}
+    assert forkline.evaluate_gate(*runs, **options).decision != "pass"
+
+
+@pytest.mark.parametrize("shared_count", [0, 20])
+def test_further_sampled_workers_hide_no_omitted_failures(shared_count):
+    def draw_run(seed, pass_rate, worker_count):
+        rng, records = random.Random(seed), []
+        for worker in range(worker_count):
+            tests = [*range(shared_count), *rng.sample(range(20, 320), 80)]
+            scores = {f"t{test}": int(rng.random() < pass_rate) for test in tests}
+            records.append({"worker_id": f"w{worker}", "scores": scores})
+        return records
+
+    runs = omit_failures(draw_run(0, 0.45, 48)), draw_run(1, 0.5, 32)
+    assert forkline.evaluate_gate(*runs, at_least=0, score_range=(0, 1)).decision != "pass"
+
+
+def test_few_shared_tests_show_the_omitted_failures_of_private_ones():
+    runs = omit_failures(draw_tiered_run(0.45, 32, 5, 80)), draw_tiered_run(0.5, 32, 5, 80)
+    assert forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True).decision != "pass"
+
+
+def test_sampled_trials_lack_none_against_a_larger_baseline():
+    runs = draw_sampled_run(0, 0.6, 64, 64), draw_sampled_run(1, 0.5, 128, 128)
+    assert not list_missing_parts(*runs, allow_different_tests=True)
+    for index in range(3):
+        del runs[0][0]["scores"][f"shared-{index}"]
+    assert sum(x.share for x in list_missing_parts(*runs, allow_different_tests=True)) < 0.002
+
+
+@pytest.mark.parametrize("kept_slice", [slice(1, None), slice(None, None, 2)])
+def test_gap_in_the_numbers_of_sampled_trials_shows_lost_ones(kept_slice):
+    runs = draw_sampled_run(0, 0.6, 64, 64)[kept_slice], draw_sampled_run(1, 0.5, 64, 64)
+    assert list_missing_parts(*runs, allow_different_tests=True)
+
+
+def test_expected_workers_show_that_fewer_sampled_trials_are_planned():
+    runs = draw_sampled_run(0, 0.6, 64, 64)[::2], draw_sampled_run(1, 0.5, 64, 64)
+    evidence, options = build_gate(runs, at_least=0, allow_different_tests=True)
+    assert compute_interval(evidence, options).parts
+    document = replace(evidence.document, a=replace(evidence.document.a, expected_workers=32))
+    assert not compute_interval(dataclasses.replace(evidence, document=document), options).parts
+
+
+def test_fewer_numbered_trials_that_divide_the_same_tests_show_omitted_failures():
+    def draw_run(worker_count, pass_rate):
+        rng = random.Random(worker_count)
+        return [
+            {
+                "worker_id": f"w{worker}",
+                "trial": f"seed-{worker}",
+                "scores": draw_scores(rng, "shared", 20, pass_rate)
+                | {
+                    f"t{n // 2}": int(rng.random() < pass_rate)
+                    for n in range(worker, 2560, worker_count)
+                },
+            }
+            for worker in range(worker_count)
+        ]
+
+    parts = list_missing_parts(omit_failures(draw_run(32, 0.5)), draw_run(48, 0.5))
+    assert any("attempts" in part.description and part.share > 0.1 for part in parts)
+
+
+def test_whole_sampled_workers_lack_nothing_of_a_known_suite():
+    records = draw_sampled_run(0, 0.6)
+    for record in records:
+        record["scores"] = {x: y for x, y in record["scores"].items() if "shared" not in x}
+    assert not list_missing_parts(records, expected_worker_tests=20, expected_tests=100)
+    assert list_missing_parts(omit_failures(records), expected_tests=100)
+
+
+@pytest.mark.parametrize("is_shuffled", [False, True])
+@pytest.mark.parametrize("lost_count", [1, 20, 40])
+def test_lost_shards_of_a_known_suite_are_no_samples(is_shuffled, lost_count):
+    rng, records = random.Random(lost_count), []
+    for epoch in range(12):
+        tests = rng.sample(range(200), 200) if is_shuffled else range(200)
+        for shard in range(10):
+            scores = {f"t{test}": int(rng.random() < 0.6) for test in tests[shard::10]}
+            records.append({"worker_id": f"w{epoch}-{shard}", "scores": scores})
+    kept = rng.sample(records, len(records) - lost_count)
+    assert list_missing_parts(kept, expected_worker_tests=20, expected_tests=200)
+
+
+def test_sampled_workers_that_share_seeds_decide_with_one_further_worker():
+    runs = draw_sampled_run(1, 0.6, 33, 4), draw_sampled_run(2, 0.5, 32, 4)
+    assert forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True).decision == "pass"

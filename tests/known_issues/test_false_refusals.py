@@ -66,26 +66,21 @@ def test_run_with_two_overlapping_exports_is_whole(client, run_id, has_trigger):
         assert client.evaluate_gate(run_id, at_least=0.5).decision == "pass"
 
 
-@xfail_with_trigger("half as many sampled trials look like the survivors of lost ones")
-def test_sampled_trials_lack_none_against_a_larger_baseline(has_trigger):
-    count = 128 if has_trigger else 64
-    runs = draw_sampled_run(0, 0.6, 64, 64), draw_sampled_run(1, 0.5, count, count)
+@xfail_with_trigger(
+    "without consecutive numbers, fewer trials look like the survivors of lost ones"
+)
+def test_fewer_sampled_trials_with_arbitrary_names_lack_none(has_trigger):
+    runs = draw_sampled_run(0, 0.6, 64, 64), draw_sampled_run(1, 0.5, 128, 128)
+    for index, record in enumerate(runs[0]):
+        record["trial"] = f"seed-{index * (7 if has_trigger else 1)}"
     report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True)
     assert_correct(not report.missing.parts, report.missing.parts)
 
 
-@xfail_with_trigger("whole workers that draw their tests look like shards with lost workers")
-def test_whole_sampled_workers_lack_nothing_of_a_known_suite(has_trigger):
-    records = draw_sampled_run(0, 0.6)
+@xfail_with_trigger("in one run, uneven samples that share seeds look like omitted attempts")
+def test_uneven_samples_that_share_seeds_lack_none(has_trigger):
+    records = draw_sampled_run(0, 0.6, 32, 4, min_count=15 if has_trigger else 20)
     for record in records:
         record["scores"] = {x: y for x, y in record["scores"].items() if "shared" not in x}
-    options = {"expected_tests": 100} if has_trigger else {}
-    report = forkline.evaluate_gate(records, at_least=0.5, expected_worker_tests=20, **options)
+    report = forkline.evaluate_gate(records, at_least=0.5)
     assert_correct(not report.missing.parts, report.missing.parts)
-
-
-@xfail_with_trigger("with unequal numbers of workers, each test's chance difference is a lack")
-def test_sampled_workers_that_share_seeds_decide_with_one_further_worker(has_trigger):
-    runs = draw_sampled_run(1, 0.6, 32 + has_trigger, 4), draw_sampled_run(2, 0.5, 32, 4)
-    report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True)
-    assert_correct(report.decision == "pass", report.missing.parts)

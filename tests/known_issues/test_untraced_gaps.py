@@ -10,7 +10,7 @@ from tests.cli.gate_inputs import BASELINE, BETTER, WORSE, build_records
 from tests.gates.attempt_layouts import convert_to_mean
 from tests.gates.builders import gate_difference, gate_records
 from tests.gates.test_bounds import draw_shared_and_private_tests
-from tests.gates.worker_designs import draw_sampled_run, omit_failures
+from tests.gates.worker_designs import omit_failures
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
 
@@ -81,26 +81,21 @@ def test_omitted_private_tests_of_a_mixed_run_do_not_pass(has_trigger):
     assert_correct(report.decision != "pass", report.gate_interval)
 
 
-@xfail_with_trigger("the sizes of workers count the tests outside a slice too")
-def test_slice_of_shared_seeds_shows_omitted_failures(has_trigger):
-    runs = omit_failures(draw_sampled_run(0, 0.5, 64, 4)), draw_sampled_run(0, 0.52, 64, 4)
-    for record in (*runs[0], *runs[1]):
-        record["tags"] = {test: {"suite": "s"} for test in record["scores"]}
-    where = {"suite": "s"} if has_trigger else None
-    report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True, where=where)
-    assert_correct(report.decision != "pass", report.gate_interval)
+@xfail_with_trigger("chance explains a large difference in the mean size of very uneven workers")
+def test_very_uneven_samples_hide_no_omitted_failures(has_trigger):
+    def draw_run(seed, pass_rate, sizes):
+        rng = random.Random(seed)
+        return [
+            {
+                "worker_id": f"w{worker}",
+                "scores": {
+                    f"t{n}": int(rng.random() < pass_rate) for n in rng.sample(range(400), x)
+                },
+            }
+            for worker, x in enumerate(sizes)
+        ]
 
-
-@xfail_with_trigger("the sampled tests of further workers offset omitted failures")
-def test_further_sampled_workers_hide_no_omitted_failures(has_trigger):
-    def draw_run(seed, pass_rate, worker_count):
-        rng, records = random.Random(seed), []
-        for worker in range(worker_count):
-            tests = [*range(20), *rng.sample(range(20, 320), 80)]
-            scores = {f"t{test}": int(rng.random() < pass_rate) for test in tests}
-            records.append({"worker_id": f"w{worker}", "scores": scores})
-        return records
-
-    runs = omit_failures(draw_run(0, 0.45, 48 if has_trigger else 32)), draw_run(1, 0.5, 32)
-    report = forkline.evaluate_gate(*runs, at_least=0, score_range=(0, 1))
+    sizes = [20, 380] * 6 if has_trigger else [200] * 12
+    runs = omit_failures(draw_run(0, 0.45, sizes)), draw_run(1, 0.5, sizes)
+    report = forkline.evaluate_gate(*runs, at_least=0, allow_different_tests=True)
     assert_correct(report.decision != "pass", report.gate_interval)

@@ -6,12 +6,19 @@ every attempt replaces them. The method has already imputed the short lists of s
 """
 
 import math
+from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from forkline.gates.completeness import count_missing_workers
 from forkline.gates.evidence import GateEvidence
 from forkline.gates.gate_schema import GateOptions
+from forkline.gates.sampled_tests import (
+    has_binomial_counts,
+    has_collisions_of_samples,
+    varies_from_other_run,
+)
 from forkline.gates.size_distribution import MIN_WHOLE_SHARE, WorkerSizes, find_median
 from forkline.results import MIN_MEAN_REPEAT_COUNT, Comparison
 
@@ -43,6 +50,17 @@ class _Tests(NamedTuple):
     trial_count: int
     other_trial_count: int
     test_count: int
+
+
+def _count_pairs(tests: Iterable[_Tests]) -> int:
+    return sum(x.trial_count * x.test_count for x in tests)
+
+
+def _count_tests_by_trials(tests: Iterable[_Tests]) -> Counter[int]:
+    counts = Counter[int]()
+    for x in tests:
+        counts[x.trial_count] += x.test_count
+    return counts
 
 
 def count_absent_attempts(
@@ -98,9 +116,46 @@ class _RunAttempts:
             own = [x for x in own if x.trial_count > 1] or own  # Those IDs may be observations.
         self._own_tests, self._tests = own, common or own
         self._test_count = sum(x.test_count for x in self._tests)
-        self._pair_count = sum(x.trial_count * x.test_count for x in self._tests)
-        self._own_pair_count = sum(x.trial_count * x.test_count for x in own)
+        self._pair_count, self._own_pair_count = _count_pairs(self._tests), _count_pairs(own)
         self._max_count = max(x.trial_count for x in self._tests)
+        self._has_suite = self._has_suite and not self._samples_known_suite()
+
+    def _samples_known_suite(self) -> bool:
+        """Return whether whole workers have sampled `expected_tests`, and so lack none of them."""
+        sizes, suite_size = self._sizes, self._options.expected_tests or 0
+        # `expected_worker_tests` counts what a few short workers lack.
+        is_size_stated = sizes.largest == self._options.expected_worker_tests
+        is_whole = sizes.are_whole or (is_size_stated and sizes.are_mostly_largest)
+        has_samples = self._has_counted_sizes and self._survey.has_distinct_tests
+        if self.is_open or not (is_whole and has_samples):
+            return False
+        counts = _count_tests_by_trials(self._own_tests)
+        counts[0] = suite_size - counts.total()
+        shared_count = counts.pop(sizes.worker_count, 0)
+        # Without a stated size, workers with most of the suite may all have been cut short.
+        is_planned = is_size_stated or 2 * sizes.largest - shared_count <= suite_size
+        holder_count = self.counts.declared_trial_count or sizes.worker_count
+        return is_planned and has_binomial_counts(counts, holder_count)
+
+    @property
+    def _samples_within_trials(self) -> bool:
+        """Whether the workers that share a trial each sample their tests, and are no shards."""
+        if self.is_open or not (self._has_counted_sizes and self._has_shared_trials):
+            return False
+        trial_count = self.counts.declared_trial_count
+        if not self._result.metrics:  # Means count a trial once for each of its sets of tests.
+            counts = {row[0]: row[1] for row in self.counts.trial_counts}
+            test_count = sum(counts.values())
+            if self._is_paired and 2 * self._own_pair_count <= trial_count * test_count:
+                return self._survey.has_distinct_tests
+            return max(counts) > trial_count and 2 * counts.get(trial_count, 0) < test_count
+        holder_ratio = self._unsliced_holder_ratio if self._result.where else self._holder_ratio
+        return self._survey.has_distinct_tests and has_collisions_of_samples(
+            _count_tests_by_trials(self._own_tests),
+            trial_count,
+            self._sizes.worker_count,
+            holder_ratio,
+        )
 
     def _limit_trials(self, count: int) -> int:
         """The method counts a trial again in each fork, and in each set of tests of a mean."""
@@ -219,12 +274,16 @@ class _RunAttempts:
             # The first records of a run may have one passed trial of each test, and not the same.
             max_count = counts.declared_trial_count
         # Whole workers omit nothing, so only their draws explain the difference from `other`.
-        has_own_draws = self._has_workers_of(other) and all(
+        has_own_draws = not self._bound_lack_of_workers(other) and all(
             run._shares_trials and run._sizes.are_whole for run in (self, other)
         )
         if has_own_draws and not other._is_balanced:
             return AbsentAttempts()
-        if not self._samples_tests or (self._is_paired and other._is_balanced):
+        is_sampled = self._samples_tests
+        if self._samples_within_trials:
+            is_sampled |= other._samples_within_trials if self._is_paired else self._sizes.are_whole
+        is_other_suite = self._is_paired and other._is_balanced and not other._samples_within_trials
+        if not is_sampled or is_other_suite:
             return self._count_lacking_trials(max_count)
         if self._is_paired:  # Each side has drawn its own tests, so only the totals compare.
             total = sum(min(max_count, x.other_trial_count) * x.test_count for x in self._tests)
@@ -237,23 +296,39 @@ class _RunAttempts:
                 lack = other._survey.largest_sample_total - self._survey.largest_sample_total
                 count = min(count, lack)
             # Such totals differ by chance, and `count_short_workers` compares the sizes instead.
-            count = 0 if self._has_workers_of(other) else count
-            absent = self._spread_trials(count - self._count_missing_trials())
-            if other._samples_tests or not other._is_declared:
+            lack_limit = self._bound_lack_of_workers(other)
+            absent = self._spread_trials(min(count, lack_limit) - self._count_missing_trials())
+            if other._samples_tests or other._samples_within_trials or not other._is_declared:
                 return AbsentAttempts(absent.count, absent.share, is_uniform=False)
         elif not (self._has_suite or self._may_have_partial_workers):
             return AbsentAttempts()
         return self._count_lacking_trials(max_count)
 
-    def _has_workers_of(self, other: "_RunAttempts") -> bool:
-        """Return whether the run has as many workers as `other`, and about as large ones."""
-        return (
-            self._is_paired
-            and not self.is_open
-            and self._has_counted_sizes
-            and other._has_counted_sizes
-            and self._result.worker_count >= other._result.worker_count
-            and not self._sizes.are_smaller_than(other._sizes)
+    def _bound_lack_of_workers(self, other: "_RunAttempts") -> float:
+        """Return the most attempts by which its workers are short, or inf if some may be lost."""
+        sizes, other_sizes = self._sizes, other._sizes
+        if self.is_open or not self._can_compare_sizes(other):
+            return math.inf
+        is_smaller = sizes.are_smaller_than(other_sizes)
+        if self._result.worker_count >= other._result.worker_count:
+            return math.inf if is_smaller else 0.0
+        if not self._plans_fewer_workers(other):
+            return math.inf
+        count = is_smaller * sizes.count_deficit(other_sizes)
+        if sizes.are_whole or other._varies_from(self):
+            return count
+        # Fewer workers that divide the same tests are larger, even with omitted attempts.
+        is_size_known = sizes.are_mostly_largest
+        return max(count, sizes.count_shortfall(sizes.largest, 0)) if is_size_known else math.inf
+
+    def _plans_fewer_workers(self, other: "_RunAttempts") -> bool:
+        """Return whether it has fewer workers, and expects no more or numbers them without gaps."""
+        first_number, other_number = (x._survey.first_worker_number for x in (self, other))
+        max_first_number = 1 if other_number is None else other_number
+        worker_count = self._result.worker_count
+        return worker_count < other._result.worker_count and (
+            (self._result.expected_workers or math.inf) <= worker_count
+            or (first_number is not None and first_number <= max_first_number)
         )
 
     def _count_lacking_trials(
@@ -297,44 +372,157 @@ class _RunAttempts:
     def count_short_workers(self, other: "_RunAttempts") -> AbsentAttempts:
         """Return the attempts by which uneven workers fall short of the other side's.
 
+        Smaller workers alone show no lack, because more workers may divide the same attempts.
+        """
+        if not self._can_compare_sizes(other) or self._sizes.are_whole:
+            return AbsentAttempts()
+        share = max(
+            self._measure_lack_of_samples(other),
+            self._measure_lack_of_shared_tests(other),
+            self._measure_lack_of_total(other),
+        )
+        if (count := round(self._pair_count * self._holder_ratio * share / (1 - share))) <= 0:
+            return AbsentAttempts()
+        return AbsentAttempts(count * self.counts.repeat_count, share, is_uniform=False)
+
+    def _can_compare_sizes(self, other: "_RunAttempts") -> bool:
+        return self._is_paired and self._has_counted_sizes and other._has_counted_sizes
+
+    def _count_max_reruns(self, other: "_RunAttempts") -> int:
+        """With as many workers as `other`, none is a rerun. Nor is one that adds to a trial."""
+        return abs(self._sizes.worker_count - other._sizes.worker_count) * (not self._is_declared)
+
+    def _has_equal_samples(self, other: "_RunAttempts") -> bool:
+        """Return whether the workers may have those of `other`, so that no lack is by chance."""
+        return (
+            self._sizes.worker_count == other._sizes.worker_count
+            and not (self._has_own_tests or self._has_shared_trials)
+            and all(x.trial_count <= x.other_trial_count for x in self._tests)
+        )
+
+    @property
+    def _has_shared_trials(self) -> bool:
+        """Whether a test's number of trials may be less than its number of workers."""
+        return self._is_declared and self.counts.declared_trial_count < self._sizes.worker_count
+
+    def _varies_from(self, other: "_RunAttempts") -> bool:
+        """Return whether its tests look sampled, apart from those of every worker of `other`."""
+        other_counts = _count_tests_by_trials(other._own_tests)
+        other_counts.pop(other._sizes.worker_count, None)
+        holder_count = self.counts.declared_trial_count or self._sizes.worker_count
+        return varies_from_other_run(self._tests, other_counts, holder_count)
+
+    def _has_samples_like(self, other: "_RunAttempts") -> bool:
+        """Return whether each worker brings its own tests, so that sizes compare in any number."""
+        if not self._has_shared_trials:
+            return self._varies_from(other) and other._varies_from(self)
+        if not (other._shares_trials or other._samples_within_trials):
+            return False
+        # The trials of a test show no omission, so only the sizes can.
+        further_share = 1 - other._sizes.worker_count / self._sizes.worker_count
+        counts = _count_tests_by_trials(self._own_tests)
+        own_count = counts.total() - self._test_count
+        return (
+            further_share <= 0
+            or 2 * own_count > further_share * max(1, counts.total() - counts[max(counts)])
+            or (other._varies_from(self) and other._samples_within_trials)
+        )
+
+    def _measure_lack_of_samples(self, other: "_RunAttempts") -> float:
+        """Return the missing share by the average size of workers that sample their tests."""
+        other_sizes = other._sizes
+        sizes = self._sizes.omit_reruns(other_sizes, self._count_max_reruns(other))
+        # Without a range, any lack is a refusal, so it must be beyond chance.
+        is_certain = self._has_equal_samples(other) or sizes.are_smaller_than(other_sizes)
+        if not (self._has_samples_like(other) and (is_certain or self._result.score_range)):
+            return 0.0
+        chance_count = 0.0 if is_certain else sizes.compute_chance_deficit(other_sizes)
+        full_size = sizes.largest if sizes.are_mostly_largest else other_sizes.largest
+        count = min(
+            sizes.count_deficit(other_sizes) - chance_count, sizes.count_shortfall(full_size, 0)
+        )
+        if count <= 0:
+            return 0.0
+        share = count / (sizes.total + count)
+        if self._result.where:  # The sizes count other tests too, and all may be in the slice.
+            if not self._has_shared_trials:
+                ratio = sizes.worker_count / other_sizes.worker_count
+                count = min(count, ratio * other._own_pair_count - self._own_pair_count)
+            elif not is_certain:
+                return share
+            holder_ratio = self._has_shared_trials and self._unsliced_holder_ratio
+            share = max(share, count / (self._own_pair_count * max(1, holder_ratio) + count))
+        return share
+
+    @property
+    def _unsliced_holder_ratio(self) -> float:
+        """`_holder_ratio` under `where`, if the slice's tests are like the others."""
+        test_count = sum(x.test_count for x in self._own_tests)
+        slice_share = test_count / (self._design.unsliced_test_count or test_count)
+        return max(1.0, self._sizes.total * slice_share / self._own_pair_count)
+
+    def _measure_lack_of_shared_tests(self, other: "_RunAttempts") -> float:
+        """Return the missing share by the tests that every worker of `other` has.
+
+        Only those have a known number of attempts. The other tests lack the same share, as far as
+        the sizes allow.
+        """
+        sizes, other_count = self._sizes, other._sizes.worker_count
+        shared = [x for x in self._tests if x.other_trial_count >= other_count > 2]
+        if not shared or self._has_shared_trials:
+            return 0.0
+        if 2 * max(x.trial_count for x in shared) <= sizes.worker_count:  # They are sharded.
+            return 0.0
+        full_size = max(sizes.largest, other._sizes.largest)
+        max_rerun_count = self._count_max_reruns(other)
+        max_count = sizes.count_shortfall(full_size, max_rerun_count)
+        worker_count = sizes.worker_count - sizes.count_reruns(full_size, max_rerun_count)
+        count = sum(max(0, worker_count - x.trial_count) * x.test_count for x in shared)
+        count, shared_pairs = min(count, max_count), _count_pairs(shared)
+        share = count / (shared_pairs + count)
+        rest_pairs, rest_count = self._own_pair_count - shared_pairs, max_count - count
+        if not self._options.allow_different_tests:  # Another part counts the absent tests.
+            rest_count -= sum(x.test_count for x in other._own_tests) - self._test_count
+            rest_count = min(rest_count, self._count_repeated_pairs() - shared_pairs)
+        rest_share = min(share, rest_count / (rest_pairs + rest_count)) if rest_count > 0 else 0.0
+        weight = shared_pairs / self._own_pair_count
+        if self._result.metrics:  # Each common test counts once.
+            weight = sum(x.test_count for x in shared) / self._test_count
+        return weight * share + (1 - weight) * rest_share
+
+    def _count_repeated_pairs(self) -> int:
+        return _count_pairs([x for x in self._tests if x.other_trial_count > 1])
+
+    def _measure_lack_of_total(self, other: "_RunAttempts") -> float:
+        """Return the missing share if further workers only divide the attempts of `other`.
+
         Each side may have drawn its own tests, so a lack must show on the common tests and on all.
         """
         sizes, other_sizes = self._sizes, other._sizes
-        has_equal_forms = self._has_counted_sizes and other._has_counted_sizes
         if self._is_declared:  # Workers may share a trial, whose tests then show no omission.
             may_lack_tests = self._samples_tests or other._shares_trials
         else:
             may_lack_tests = not self._is_balanced and self._overlap >= _MIN_PENDING_OVERLAP
-        if not (self._is_paired and has_equal_forms and may_lack_tests) or sizes.are_whole:
-            return AbsentAttempts()
-        if other._overlap * other._holder_ratio <= _MIN_REPLICATED_OVERLAP:
-            return AbsentAttempts()
+        is_replicated = other._overlap * other._holder_ratio > _MIN_REPLICATED_OVERLAP
+        if not (may_lack_tests and is_replicated):
+            return 0.0
         # A difference that chance explains counts only where that costs a little width.
         is_cheap = other_sizes.are_nearly_even and self._result.score_range
-        if not (is_cheap or sizes.are_smaller_than(other_sizes)):
-            return AbsentAttempts()
+        if not (is_cheap or self._has_equal_samples(other) or sizes.are_smaller_than(other_sizes)):
+            return 0.0
         ratio = min(1.0, sizes.worker_count / other_sizes.worker_count)
         further_count = max(0, sizes.worker_count - other_sizes.worker_count)
         # Further workers may divide all tests among themselves, except those that every worker has.
         is_sharded = 2 * self._max_count * self._holder_ratio <= sizes.worker_count
         common_count = sum(x.test_count for x in other._tests if x.trial_count == other._max_count)
         further_pairs = further_count * common_count * (other._has_common_tests and not is_sharded)
-        # With as many workers as the other side, none is a rerun. Nor is one that adds to a trial.
-        max_rerun_count = abs(sizes.worker_count - other_sizes.worker_count) * (
-            not self._is_declared
-        )
         present_count = self._pair_count * self._holder_ratio
-        count = round(
-            min(
-                ratio * other._pair_count * other._holder_ratio + further_pairs - present_count,
-                ratio * other_sizes.total + further_pairs - sizes.total,
-                sizes.count_shortfall(other_sizes.largest, max_rerun_count),
-            )
+        count = min(
+            ratio * other._pair_count * other._holder_ratio + further_pairs - present_count,
+            ratio * other_sizes.total + further_pairs - sizes.total,
+            sizes.count_shortfall(other_sizes.largest, self._count_max_reruns(other)),
         )
-        if count <= 0:
-            return AbsentAttempts()
-        share = count / (present_count + count)
-        return AbsentAttempts(count * self.counts.repeat_count, share, is_uniform=False)
+        return count / (present_count + count) if count > 0 else 0.0
 
     @property
     def _has_counted_sizes(self) -> bool:
@@ -451,6 +639,8 @@ class _RunAttempts:
         counts, others = self.counts, other.counts
         full_count = sum(x.test_count for x in self._tests if x.trial_count == self._max_count)
         has_uneven_trials = trials.count and 2 * full_count <= self._test_count
+        if self._samples_tests or self._samples_within_trials:  # Its workers show what it lacks.
+            has_uneven_trials = has_uneven_trials and self._bound_lack_of_workers(other) == math.inf
         has_repeats = (
             bool(self._result.metrics)
             or counts.has_flat_lists

@@ -35,25 +35,47 @@ class WorkerSizes:
         return 2 * self._counts.get(self.largest, 0) > self.worker_count
 
     def count_shortfall(self, full_size: int, max_rerun_count: int) -> int:
-        """Return the tests that workers lack of `full_size`.
-
-        Up to `max_rerun_count` of the smallest are shards or reruns, if they have at most half of
-        it, and far less than the median.
-        """
-        min_size = min(full_size / 2, find_median(self._counts.items()) * 2 / 3)
-        shortfall = 0
+        """Return the tests that workers lack of `full_size`, other than shards or reruns."""
+        shortfall, rerun_count = 0, self.count_reruns(full_size, max_rerun_count)
         for size, count in sorted(self._counts.items()):
-            rerun_count = min(count, max_rerun_count) if size <= min_size else 0
-            max_rerun_count -= rerun_count
-            shortfall += max(0, full_size - size) * (count - rerun_count)
+            shortfall += max(0, full_size - size) * max(0, count - rerun_count)
+            rerun_count = max(0, rerun_count - count)
         return shortfall
+
+    def count_reruns(self, full_size: int, max_count: int) -> int:
+        """Return the workers with at most half of `full_size`, and far less than the median."""
+        max_size = min(full_size / 2, find_median(self._counts.items()) * 2 / 3)
+        return min(max_count, sum(n for size, n in self._counts.items() if size <= max_size))
+
+    def omit_reruns(self, other: "WorkerSizes", max_count: int) -> "WorkerSizes":
+        """Return the sizes without those reruns that are smaller than every worker of `other`."""
+        counts, rerun_count = dict(self._counts), self.count_reruns(other.largest, max_count)
+        for size in sorted(x for x in counts if x < min(other._counts)):
+            omitted_count = min(rerun_count, counts[size])
+            counts[size] -= omitted_count
+            rerun_count -= omitted_count
+        return WorkerSizes({size: count for size, count in counts.items() if count})
+
+    def count_deficit(self, other: "WorkerSizes") -> float:
+        """Return how many more tests equally many workers of `other` have."""
+        return self.worker_count * other._mean - self.total
 
     def are_smaller_than(self, other: "WorkerSizes") -> bool:
         """Return whether they are smaller than a sample of sizes like those of `other` would be."""
+        return other._mean - self._mean > _MAX_CHANCE_Z_SCORE * self._compute_error(other)
+
+    def compute_chance_deficit(self, other: "WorkerSizes") -> float:
+        """Return how many of the tests that they lack of the mean size of `other` to excuse.
+
+        That is all of them up to half of the limit of `are_smaller_than`, and none from that limit.
+        """
+        limit, deficit = _MAX_CHANCE_Z_SCORE * self._compute_error(other), other._mean - self._mean
+        return self.worker_count * max(0.0, min(deficit, limit - deficit))
+
+    def _compute_error(self, other: "WorkerSizes") -> float:
         squares = math.fsum((x - other._mean) ** 2 * n for x, n in other._counts.items())
         variance = squares / max(1, other.worker_count - 1)
-        error = math.sqrt(variance * (1 / self.worker_count + 1 / other.worker_count))
-        return other._mean - self._mean > _MAX_CHANCE_Z_SCORE * error
+        return math.sqrt(variance * (1 / self.worker_count + 1 / other.worker_count))
 
 
 def find_median(counts_by_value: Collection[tuple[int, int]]) -> int:

@@ -1,0 +1,46 @@
+# Sampled workers hid omitted failures, or lacked attempts that they never had
+
+**Found by** independent testers (models), and then by a property over random designs.
+
+**How it showed.** A worse model that omitted half of its failures passed with 48 sampled workers against 32. So it did where most tests
+were private, and in a slice of shared seeds. Complete runs were inconclusive: 64 sampled trials against 128, shared seeds with one further
+worker, and equal samples under `--expected-tests`. Earlier fixes had [moved between the two errors](sizes-of-workers-misjudged-omitted-attempts.md).
+
+**Cause.** One formula served two designs. If more workers divide the same attempts, totals compare. If each worker brings its own sample,
+sizes compare. The gate never asked which design it had.
+
+**Fix.** `gates/sampled_tests.py` tells them apart by the variance of a test's number of workers: it is binomial for samples, and about the lost
+share of that for shards. Three lower bounds on the lack then apply:
+
+| Evidence | Bound |
+|---|---|
+| Both sides sample | The difference of the mean sizes |
+| Every worker of the other side has certain tests | The share that those lack, also for the other tests |
+| Otherwise | The difference of the totals, as before |
+
+Fewer sampled trials have the same counts as the survivors of lost ones. Their names differ: lost trials leave gaps in a numbering. So the survey
+now has `first_worker_number`, and consecutive numbers or a met `expected_workers` show that none is lost.
+
+I found no single rule that is simpler than these. Sizes alone make 40 workers lack attempts against 32 that divide the same tests. Totals alone are the bug.
+
+**Measured** on 700 designs of `tests/gates/random_designs.py`, with tests of varied difficulty. Two rounds of corrections used these seeds.
+
+| Candidate at 0.48, baseline at 0.50 | 0.5.0 | Before | After |
+|---|--:|--:|--:|
+| Passes with 12% to 25% of its attempts omitted, all failures | 235 | 80 | 6 |
+| The same, and the baseline lacks 3% at random | 254 | 91 | 14 |
+| Complete, but over 5% counts as missing | 33 | 130 | 9 |
+| The same, with 0.5% lost on each side | 33 | 150 | 29 |
+| The same, with two speculative copies on each side | 32 | 135 | 79 |
+
+**Cost.** The survey reads the names once if a run declares several trials with different tests. Two of the 700 complete comparisons are newly wide,
+both with eight uneven workers in the baseline. A comparison that used to be inconclusive whatever its scores no longer hides the limits below:
+one of the six passes is new.
+
+**What is left.** In each case, a sound run has the same records as an unsound one.
+
+- Omissions within the chance difference of very uneven workers. Always allowing for that difference would take about 20% of the attempts of 32 workers with 20 to 100 tests.
+- The loss of the last numbered trials, or of sampled workers without `trial`, if the run has no `expected_workers`.
+- Fewer sampled trials with arbitrary names still lack attempts, and so do uneven samples that share seeds in `check`.
+
+**Tests.** `tests/gates/test_random_designs.py`, and `tests/gates/test_worker_designs.py` from `test_slice_of_shared_seeds_shows_omitted_failures` on.

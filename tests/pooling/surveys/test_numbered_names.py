@@ -1,0 +1,23 @@
+"""Consecutive numbers in names show that no trial or worker is lost."""
+
+import pytest
+
+from forkline.pooling.surveys.numbered_names import find_first_number
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [
+        (["2", "0", "1"], 0),
+        (["m4-seed-10.json", "m4-seed-11.json", "m4-seed-12.json"], 10),
+        (["w008", "w009", "w010"], 8),
+        (["seed-0", "seed-2"], None),
+        (["seed-10", "seed-20"], None),
+        (["seed-1", "seed-01"], None),
+        (["a-0", "b-1"], None),
+        (["seed", "seed1"], None),
+        (["9" * 20, "9" * 19 + "8"], None),
+    ],
+)
+def test_first_number_is_that_of_names_without_a_gap(names, expected):
+    assert find_first_number(names) == expected
