@@ -471,12 +471,15 @@ class _RunAttempts:
         shared = [x for x in self._tests if x.other_trial_count >= other_count > 2]
         if not shared or self._has_shared_trials:
             return 0.0
-        if 2 * max(x.trial_count for x in shared) <= sizes.worker_count:  # They are sharded.
+        counts = _count_tests_by_trials(shared)
+        if 2 * max(counts) <= sizes.worker_count:  # They are sharded.
             return 0.0
         full_size = max(sizes.largest, other._sizes.largest)
         max_rerun_count = self._count_max_reruns(other)
         max_count = sizes.count_shortfall(full_size, max_rerun_count)
         worker_count = sizes.worker_count - sizes.count_reruns(full_size, max_rerun_count)
+        if 2 * counts[max(counts)] > counts.total():
+            worker_count = min(worker_count, max(counts))  # Omissions would vary their counts.
         count = sum(max(0, worker_count - x.trial_count) * x.test_count for x in shared)
         count, shared_pairs = min(count, max_count), _count_pairs(shared)
         share = count / (shared_pairs + count)
